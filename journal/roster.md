@@ -56,3 +56,23 @@ Time until every node knows of every death, at 300 nodes, over 20 seeds:
   now only a preference.
 
 The current figures are in [docs/membership.md](../docs/membership.md).
+
+## A client that did not find four moved nodes
+
+`UpkeepTest` failed once on processes: 4 of 7 nodes had new addresses, and a read found no majority for 10 s. The first
+guess was that a failed fetch of the node list put off the next by 2 s. That was mended without reproducing anything.
+
+`MovedNodesTest` now plays it in simulated time: four nodes move, and the client reads. Over 5,000 seeds:
+
+| client | median wait | unanswered after 10 s |
+| --- | --- | --- |
+| as it failed | 3.9 s | 560 |
+| with the first guess mended | 3.9 s | 429 |
+| and a fetch that passes on after 50 ms, not 650 | 3.0 s | 151 |
+| or, in place of that, a fetch whenever a cell is silent | 2.0 s | 16 |
+| **both** | 1.6 s | 0; the longest wait was 1.9 s |
+
+So the first guess was a quarter of it, and the second, the slow fetch, was not all of the rest. The client doubted its
+addresses only after the catalog had failed it, and a surviving member's stale answer was checked one time in four.
+Three reachable members could keep that up for the whole 10 s. A doubt costs one small exchange every 2 s at most, so it
+now waits for no evidence. Only the first exchange of a fetch is hedged: a whole roster is 2 MB, and comes from one node.

@@ -17,7 +17,7 @@ public interface Contacts {
     /** Hears of nodes that the party is about to send to, so that it can find addresses that it lacks. */
     default void met(int node) {}
 
-    /** Hears that a cell is silent where the catalog says it is, so its nodes may have new addresses. */
+    /** Hears that a cell is not found where its route says, so its nodes may have new addresses. */
     default void doubtAddresses() {}
 
     /** For a client at this site, if it knows its site. */

@@ -31,8 +31,13 @@ public final class Pull {
 
     /** A newcomer may be turned away, with an introduction to another node. */
     public void from(int node, boolean newcomer, Consumer<Result> done) {
+        fromAny(List.of(node), newcomer, done);
+    }
+
+    /** Pulls from the first of the nodes to answer. A silent one delays the next only by one resend's pause. */
+    public void fromAny(List<Integer> nodes, boolean newcomer, Consumer<Result> done) {
         var question = new Topic.Compare(ledger.root(), newcomer);
-        rpc.ask(List.of(node), topic.compare, priority, question, COMPARE_TIMEOUT_NS, summary -> {
+        rpc.askWhoever(nodes, topic.compare, priority, question, COMPARE_TIMEOUT_NS, (node, summary) -> {
             if (summary == null) {
                 done.accept(Result.NO_ANSWER);
             } else if (summary.offered()) {

@@ -5,12 +5,17 @@ import dev.tidepool.gossip.Ledger;
 import dev.tidepool.gossip.Pull;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** A client's copy of the roster, which it pulls from any node. A fetch after the first moves only what differs. */
 public final class RosterReader {
     private static final long RETRY_PAUSE_NS = 50 * Scheduler.MS;
+
+    /** Of the known nodes, and of the seeds. Together about as many as one try has the time to ask. */
+    private static final int CONTACTS_OF_EACH = 5;
 
     private final Rpc rpc;
     private final List<Integer> seeds;
@@ -41,7 +46,7 @@ public final class RosterReader {
 
     /** Tries nodes until one gives a full copy. {@code done} hears false if time ran out first. */
     public void fetch(long timeoutNs, Consumer<Boolean> done) {
-        attempt(0, rpc.random().nextInt(seeds.size()), rpc.scheduler().nowNs() + timeoutNs, done);
+        attempt(rpc.scheduler().nowNs() + timeoutNs, done);
     }
 
     /** Asks one node, once. {@code DECLINED} says that it runs but is not ready, as before the cluster is founded. */
@@ -53,20 +58,32 @@ public final class RosterReader {
         return seeds;
     }
 
-    /** Known nodes go first, to spare the seeds. Every other try goes to a seed, as the known may all be gone. */
-    private void attempt(int tries, int seedTurn, long deadlineNs, Consumer<Boolean> done) {
-        List<Integer> known = view.nodeIds();
-        boolean askSeed = known.isEmpty() || tries % 2 == 1;
-        int node = askSeed
-                ? seeds.get(seedTurn % seeds.size())
-                : known.get(rpc.random().nextInt(known.size()));
-        fetchFrom(node, result -> {
+    private void attempt(long deadlineNs, Consumer<Boolean> done) {
+        pull.fromAny(contacts(), false, result -> {
             if (result == Pull.Result.LEVEL || rpc.scheduler().nowNs() - deadlineNs >= 0) {
                 done.accept(result == Pull.Result.LEVEL);
             } else {
-                int nextTurn = askSeed ? seedTurn + 1 : seedTurn;
-                rpc.scheduler().after(RETRY_PAUSE_NS, () -> attempt(tries + 1, nextTurn, deadlineNs, done));
+                rpc.scheduler().after(RETRY_PAUSE_NS, () -> attempt(deadlineNs, done));
             }
         });
+    }
+
+    /** A known node goes first, to spare the seeds. Every other is a seed, as the known may all be gone. */
+    private List<Integer> contacts() {
+        var contacts = new LinkedHashSet<Integer>();
+        for (int i = 0; i < CONTACTS_OF_EACH; i++) {
+            addAnother(view.nodeIds(), contacts);
+            addAnother(seeds, contacts);
+        }
+        return List.copyOf(contacts);
+    }
+
+    private void addAnother(List<Integer> nodes, Set<Integer> contacts) {
+        int first = nodes.isEmpty() ? 0 : rpc.random().nextInt(nodes.size());
+        for (int i = 0; i < nodes.size(); i++) {
+            if (contacts.add(nodes.get((first + i) % nodes.size()))) {
+                return;
+            }
+        }
     }
 }

@@ -4,16 +4,18 @@ import dev.tidepool.env.Invariant;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.wire.Writable;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One question, put to some nodes in turn until one answers or time runs out. */
 final class Call<Q extends Writable, R extends Writable> implements Rpc.Listener<R> {
+    private static final int NOBODY = 0;
+
     private final Rpc rpc;
     private final List<Integer> nodes;
     private final Q request;
     private final long deadlineNs;
-    private final Consumer<@Nullable R> done;
+    private final BiConsumer<Integer, @Nullable R> done;
     private final Rpc.Exchange<Q, R> exchange;
     private Scheduler.Timer timer = () -> {};
     private int sends;
@@ -25,7 +27,7 @@ final class Call<Q extends Writable, R extends Writable> implements Rpc.Listener
             Priority priority,
             Q request,
             long timeoutNs,
-            Consumer<@Nullable R> done) {
+            BiConsumer<Integer, @Nullable R> done) {
         Invariant.check(!nodes.isEmpty(), "there is nobody to ask");
         this.rpc = rpc;
         this.nodes = nodes;
@@ -42,7 +44,7 @@ final class Call<Q extends Writable, R extends Writable> implements Rpc.Listener
 
     @Override
     public void answered(int node, R reply) {
-        finish(reply);
+        finish(node, reply);
     }
 
     @Override
@@ -55,12 +57,12 @@ final class Call<Q extends Writable, R extends Writable> implements Rpc.Listener
         long leftNs = deadlineNs - rpc.scheduler().nowNs();
         timer = pauseNs < leftNs
                 ? rpc.scheduler().after(pauseNs, this::send)
-                : rpc.scheduler().after(Math.max(0, leftNs), () -> finish(null));
+                : rpc.scheduler().after(Math.max(0, leftNs), () -> finish(NOBODY, null));
     }
 
-    private void finish(@Nullable R reply) {
+    private void finish(int node, @Nullable R reply) {
         timer.cancel();
         exchange.close();
-        done.accept(reply);
+        done.accept(node, reply);
     }
 }

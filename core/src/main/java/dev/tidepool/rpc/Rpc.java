@@ -8,6 +8,7 @@ import dev.tidepool.wire.Writable;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +60,17 @@ public final class Rpc {
             Q request,
             long timeoutNs,
             Consumer<@Nullable R> done) {
+        askWhoever(nodes, method, priority, request, timeoutNs, (node, reply) -> done.accept(reply));
+    }
+
+    /** As {@link #ask}, and tells which node gave the reply, if there is one. */
+    public <Q extends Writable, R extends Writable> void askWhoever(
+            List<Integer> nodes,
+            Method<Q, R> method,
+            Priority priority,
+            Q request,
+            long timeoutNs,
+            BiConsumer<Integer, @Nullable R> done) {
         new Call<>(this, nodes, method, priority, request, timeoutNs, done).send();
     }
 

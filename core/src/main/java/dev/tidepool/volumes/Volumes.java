@@ -151,6 +151,7 @@ public final class Volumes implements Driver.Locator {
     @Override
     public void locate(Route route, Priority priority) {
         finder.meet(route.location());
+        finder.doubtAddresses();
         if (!route.name().startsWith(CellState.SYSTEM_PREFIX)) {
             locate(route, priority, false);
         }
@@ -161,7 +162,6 @@ public final class Volumes implements Driver.Locator {
         finder.catalog.relocate(route.name(), fresh, priority, LOCATE_TIMEOUT_NS, reply -> {
             Entries entries = reply.answer();
             if (entries == null) {
-                finder.doubtAddresses();
                 return;
             }
             Location location = entries.first().location();
@@ -179,8 +179,6 @@ public final class Volumes implements Driver.Locator {
             } else if (!named) {
                 routes.drop(route.name(), route.cell());
                 driver.abandon(route.cell());
-            } else {
-                finder.doubtAddresses();
             }
         });
     }

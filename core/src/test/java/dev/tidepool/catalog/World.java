@@ -79,7 +79,7 @@ final class World {
             nodes.add(new NodeInfo("n" + i, site, "m" + i, "127.0.0.1:" + (7000 + i)));
             ids.add(nodes.get(i).id());
         }
-        nodes.forEach(this::start);
+        nodes.forEach(node -> start(node, new MemoryStore(1)));
     }
 
     static World founded(long seed, int nodeCount, int shards) {
@@ -89,9 +89,13 @@ final class World {
         return world;
     }
 
-    private void start(NodeInfo node) {
+    void restartAs(int index, NodeInfo changed) {
+        nodes.set(index, changed);
+        start(changed, member(changed.id()).store());
+    }
+
+    private void start(NodeInfo node, Store store) {
         SimHost host = network.start(node.id());
-        var store = new MemoryStore(1);
         var rpc = new Rpc(host, host, random.split());
         var dispatcher = new Dispatcher(host, host, random.split());
         var replicas = new Replicas(node.id(), store);

@@ -82,10 +82,8 @@ public final class DemoCommand implements Callable<Integer> {
                 cut.target().servers().cardinality(),
                 cut.target().nodes().cardinality(),
                 nodes));
-        Recording result = new Replay(storm, console).run(scratch.folder());
-        if (keep != null) {
-            result.write(keep.resolve("history.csv"));
-        }
+        Recording result =
+                new Replay(storm, console).run(scratch.folder(), keep == null ? null : keep.resolve("history.csv"));
         List<Finding> findings = Verifier.ONE_CLOCK.verify(storm, result.rows());
         var summary = new Summary(result.rows());
         console.result(

@@ -37,8 +37,7 @@ public final class ReplayCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         Recording.checkWritable(history);
-        Recording result = new Replay(Workload.read(folder), console).run(scratch.folder());
-        result.write(history);
+        Recording result = new Replay(Workload.read(folder), console).run(scratch.folder(), history);
         var summary = new Summary(result.rows());
         console.result(summary.toString(), ReplayReport.of(summary, result));
         if (result.troubles() > 0) {

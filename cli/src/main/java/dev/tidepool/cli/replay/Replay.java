@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A whole replay on this machine, from starting the nodes to stopping them. */
 public final class Replay {
@@ -32,8 +33,8 @@ public final class Replay {
         this.console = console;
     }
 
-    /** Plays the workload, with the nodes' data under {@code scratch}. */
-    public Recording run(Path scratch) throws IOException, InterruptedException {
+    /** Plays the workload, with the nodes' data under {@code scratch}. The history, if it is wanted, is written before the clean-up, which can take minutes. */
+    public Recording run(Path scratch, @Nullable Path history) throws IOException, InterruptedException {
         long startNs = System.nanoTime();
         if (Files.getFileStore(Files.createDirectories(scratch)).type().equals("tmpfs")) {
             console.note(
@@ -53,7 +54,12 @@ public final class Replay {
             }
             var links = new Links(workload.fleet().nodes());
             try (var servers = StorageServers.open(cluster.file(), workload, birthplaces, links)) {
-                return play(cluster, servers, links, creation);
+                Recording recording = play(cluster, servers, links, creation);
+                if (history != null) {
+                    recording.write(history);
+                    console.note("wrote " + history + "; stopping the nodes");
+                }
+                return recording;
             }
         }
     }

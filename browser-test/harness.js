@@ -25,6 +25,7 @@ export class Cluster {
     this.run("up", "--replicas=1000", "--topology", csv("nodes.csv", "node,zone,rack,machine", nodes),
       "--servers", csv("servers.csv", "server,zone,rack", servers));
     const status = JSON.parse(this.run("status", "--json"));
+    this.token = this.run("token", "monitor", "browser").trim();
     this.urls = new Map(status.nodes.map((node) => [node.node, `http://${node.address}/`]));
   }
 

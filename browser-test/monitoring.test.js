@@ -33,7 +33,7 @@ after(async () => {
 });
 
 /** Any script error, dialog, breach of the content policy or request to another origin fails the test. */
-async function open(prepare = async () => {}, url = home) {
+async function open(prepare = async () => {}, url = home, token = cluster.token) {
   const page = await browser.newPage({ viewport: { width: 1320, height: 900 } });
   page.setDefaultTimeout(PATIENCE_MS);
   page.on("pageerror", (error) => troubles.push(error.message));
@@ -41,7 +41,7 @@ async function open(prepare = async () => {}, url = home) {
   page.on("console", (message) => /Content Security|Trusted/.test(message.text()) && troubles.push(message.text()));
   page.on("request", (request) => request.url().startsWith(url) || troubles.push(request.url()));
   await prepare(page);
-  await page.goto(url);
+  await page.goto(token === null ? url : `${url}#token=${token}`);
   return page;
 }
 
@@ -50,6 +50,7 @@ async function lookUp(page, volume) {
   await page.getByRole("button", { name: "Look up" }).click();
 }
 
+const get = (path) => fetch(home + path, { headers: { Authorization: `Bearer ${cluster.token}` } });
 const membersOfVolume = () => JSON.parse(cluster.run("explain", VOLUME, "--json")).members.map((member) => member.node);
 const keep = (page, name) => process.env.SCREENSHOTS && page.screenshot({ path: `${process.env.SCREENSHOTS}/${name}.png`, fullPage: true });
 const overflows = (page) => page.evaluate(() => document.documentElement.scrollWidth > innerWidth);
@@ -57,6 +58,7 @@ const overflows = (page) => page.evaluate(() => document.documentElement.scrollW
 test("the page shows the fleet and a volume, and names stay text", async () => {
   const page = await open();
   await page.getByText("All is well").waitFor();
+  assert.equal(page.url(), home, "the token has left the address bar");
   assert.equal(await page.locator("#fleet .mark.up").count(), 9);
   await page.getByRole("button", { name: `Rack ${MARKUP}` }).click();
   assert.deepEqual(await page.locator("#rack td:first-child").allTextContents(), ["n2", "n5", "n8"]);
@@ -77,7 +79,7 @@ test("the page shows the fleet and a volume, and names stay text", async () => {
 
 test("promtool accepts the metrics, and they hold all that the rules and the manual name", async () => {
   for (const probe of ["healthz", "readyz"]) assert.equal((await fetch(home + probe)).status, 200);
-  const metrics = await (await fetch(`${home}metrics`)).text();
+  const metrics = await (await get("metrics")).text();
   execFileSync("promtool", ["check", "metrics"], { input: metrics });
   assert.match(metrics, /^tidepool_requests_total\{method="health.ping",outcome="served",priority="heartbeat"\} [1-9]/m);
   assert.match(metrics, /^tidepool_sync_seconds_count [1-9]/m);
@@ -88,17 +90,19 @@ test("promtool accepts the metrics, and they hold all that the rules and the man
   }
 });
 
-test("the page asks for a token when the node does, and then sends it", async () => {
-  const token = cluster.run("token", "monitor", "browser").trim();
-  const page = await open((page) => page.addInitScript(() => sessionStorage.token ??= "wrong"));
-  await page.getByLabel("This node needs a token").fill(token);
+test("the page asks for a token if its link brings none, and then sends it", async () => {
+  const page = await open(undefined, home, null);
+  await page.getByLabel("This node needs a token").fill("wrong");
+  await page.getByRole("button", { name: "Use token" }).click();
+  await page.getByText("this is not a token").waitFor();
+  await page.getByLabel("This node needs a token").fill(cluster.token);
   await page.getByRole("button", { name: "Use token" }).click();
   await page.getByText("All is well").waitFor();
   assert.equal(await page.locator("#sign-in").isVisible(), false);
 });
 
 test("3,000 nodes fit about two screens, and a refresh keeps the focus", async (t) => {
-  const report = await (await fetch(`${home}v1/status`)).json();
+  const report = await (await get("v1/status")).json();
   const nodes = Array.from({ length: 3_000 }, (_, n) => {
     const rack = Math.floor(n / 50);
     const condition = rack === 27 ? "HELD" : n === 2_345 ? "DISK_FAULT" : "UP";

@@ -19,7 +19,7 @@ const key = Buffer.from([0, 255]);
 const none = Buffer.alloc(0);
 const newKey = () => `${(Date.now() / 1000).toFixed(3)}-${randomUUID()}`;
 
-function call(client, method, request, { token, requestKey = newKey(), waitMs = 30_000 } = {}) {
+function call(client, method, request, { token = OPERATOR_TOKEN, requestKey = newKey(), waitMs = 30_000 } = {}) {
   const metadata = new grpc.Metadata();
   metadata.set('idempotency-key', requestKey);
   if (token) metadata.set('authorization', `Bearer ${token}`);
@@ -38,9 +38,11 @@ async function fails(promise, status, outcome) {
 
 test('an operator creates a volume over TLS', async () => {
   const request = { primary: 'east', secondary: 'west' };
-  await fails(call(secure, 'Create', request), 'UNAUTHENTICATED', 'not_applied');
+  for (const client of [secure, plain]) {
+    await fails(call(client, 'Create', request, { token: null }), 'UNAUTHENTICATED', 'not_applied');
+  }
   await fails(call(secure, 'Create', request, { token: WEST_TOKEN }), 'PERMISSION_DENIED', 'not_applied');
-  assert.equal((await call(secure, 'Create', request, { token: OPERATOR_TOKEN })).record.epoch, 1);
+  assert.equal((await call(secure, 'Create', request)).record.epoch, 1);
   await fails(call(plain, 'Create', request), 'ALREADY_EXISTS', 'refused');
 });
 

@@ -5,6 +5,7 @@ usage: idle.py SCRATCH NODES SERVERS [OPTION OF `up`...]    See docs/growth.md.
 """
 import asyncio
 import collections
+import functools
 import json
 import os
 import re
@@ -24,6 +25,11 @@ COMMAND_TIMEOUT_S, SPREAD_TIMEOUT_S = 360, 30
 def tidepool(*args):
     command = [TIDEPOOL, *map(str, args)]
     return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True, timeout=COMMAND_TIMEOUT_S).stdout
+
+
+@functools.cache
+def token():
+    return tidepool("token", "monitor", "idle").strip()
 
 
 def show(what, values):
@@ -62,7 +68,7 @@ class Scraper:
         return self
 
     async def read(self, metric):
-        self.writer.write(f"GET /metrics HTTP/1.1\r\nHost: {self.address}\r\n\r\n".encode())
+        self.writer.write(f"GET /metrics HTTP/1.1\r\nHost: {self.address}\r\nAuthorization: Bearer {token()}\r\n\r\n".encode())
         head = await self.reader.readuntil(b"\r\n\r\n")
         body = await self.reader.readexactly(int(re.search(rb"(?i)content-length: (\d+)", head)[1]))
         return float(re.search(rb"\ntidepool_%s (\S+)" % metric.encode(), body)[1])

@@ -14,9 +14,9 @@ const normal = ({ outcome, reason, record, values }) => ({
   value: String(values?.[0] ?? ''),
 });
 
-export function httpCaller(address) {
+export function httpCaller(address, authorization) {
   return async ({ op, ...fields }, requestKey, waitMs) => {
-    const headers = { 'content-type': 'application/json', ...(requestKey && { 'idempotency-key': requestKey }) };
+    const headers = { authorization, 'content-type': 'application/json', ...(requestKey && { 'idempotency-key': requestKey }) };
     const options = { method: 'POST', headers, body: JSON.stringify(fields), signal: AbortSignal.timeout(waitMs) };
     return fetch(`http://${address}/v1/${op}`, options)
       .then((response) => response.json())
@@ -31,13 +31,14 @@ const definition = protoLoader.loadSync(`${root}server/src/main/protobuf/tidepoo
 });
 const { Tidepool } = grpc.loadPackageDefinition(definition).tidepool.v1;
 
-export function grpcCaller(address) {
+export function grpcCaller(address, authorization) {
   const client = new Tidepool(address, grpc.credentials.createInsecure(), { 'grpc.max_reconnect_backoff_ms': 1000 });
   return ({ op, ...fields }, requestKey, waitMs) => {
     for (const name of ['key', 'expected', 'value']) {
       if (name in fields) fields[name] = Buffer.from(fields[name]);
     }
     const metadata = new grpc.Metadata();
+    metadata.set('authorization', authorization);
     if (requestKey) metadata.set('idempotency-key', requestKey);
     return new Promise((resolve) =>
       client[op](fields, metadata, { deadline: Date.now() + waitMs }, (error, reply) =>

@@ -25,7 +25,8 @@ function randomFor(name) {
 }
 
 const cluster = await up();
-const gateways = cluster.api.flatMap((address) => [httpCaller(address), grpcCaller(address)]);
+const bearer = `Bearer ${(await tidepool('token', 'operator', 'faults')).token}`;
+const gateways = cluster.api.flatMap((address) => [httpCaller(address, bearer), grpcCaller(address, bearer)]);
 const java = javaCaller();
 const rows = [];
 const seen = new Map(VOLUMES.map((volume) => [volume, { record: { epoch: 1, primary: 's1', secondary: 's2' } }]));

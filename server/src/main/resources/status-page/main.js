@@ -53,6 +53,17 @@ byId("sign-in").onsubmit = (event) => {
   refresh();
 };
 
+// A link may bring the token in its fragment, which no request carries. It is taken out of the address bar at once.
+function takeLinkedToken() {
+  const token = new URLSearchParams(location.hash.slice(1)).get("token");
+  if (token === null) return;
+  sessionStorage.setItem("token", encodeURI(token));
+  history.replaceState(null, "", location.pathname);
+}
+
+addEventListener("hashchange", takeLinkedToken);
+takeLinkedToken();
+
 for (;;) {
   if (!document.hidden) await refresh();
   await new Promise((resolve) => setTimeout(resolve, REFRESH_MS));

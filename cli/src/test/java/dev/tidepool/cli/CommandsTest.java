@@ -1,11 +1,15 @@
 package dev.tidepool.cli;
 
+import static java.time.temporal.ChronoUnit.DAYS;
+import static java.time.temporal.ChronoUnit.HOURS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import dev.tidepool.cli.console.Exit;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
@@ -53,6 +57,22 @@ class CommandsTest {
         run("attach a s3 --server s2 --epoch 2").exitsWith(Exit.OK);
         assertThat(run("read a --json").exitsWith(Exit.OK))
                 .contains("\"outcome\":\"ok\"", "\"record\":{\"epoch\":3,\"primary\":\"s2\",\"secondary\":\"s3\"}");
+    }
+
+    @Test
+    @Order(1)
+    void everyTokenExpiresAndAServersOnlyWhenItWasToldTo() {
+        assertThat(expiryOf("token operator ops")).isCloseTo(Instant.now().plus(1, DAYS), within(1, HOURS));
+        assertThat(expiryOf("token monitor page")).isCloseTo(Instant.now().plus(365, DAYS), within(1, HOURS));
+        assertThat(expiryOf("token server s1 --days 90"))
+                .isCloseTo(Instant.now().plus(90, DAYS), within(1, HOURS));
+        run("token server s1").exitsWith(Exit.BAD_INPUT);
+        assertThat(run("up").exitsWith(Exit.OK)).contains("/#token=tp1.monitor.");
+    }
+
+    private static Instant expiryOf(String command) {
+        return Instant.ofEpochSecond(
+                Long.parseLong(run(command).exitsWith(Exit.OK).split("\\.", -1)[3]));
     }
 
     @Test

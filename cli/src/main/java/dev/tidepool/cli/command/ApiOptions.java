@@ -26,8 +26,8 @@ final class ApiOptions {
             names = "--api-security",
             paramLabel = "MODE",
             description =
-                    "AUTO (the default): TLS and a token, except for a node whose address and port are on loopback. STRICT: both, always. "
-                            + "PROXIED: a token, and TLS is a proxy's job.")
+                    "When to use TLS. AUTO (the default): unless the address and the port are on loopback. STRICT: always. "
+                            + "PROXIED: never, as that is a proxy's job. Callers always need a token.")
     private Gateway.Security security = Gateway.Security.AUTO;
 
     @Option(

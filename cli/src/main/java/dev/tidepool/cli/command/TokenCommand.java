@@ -9,6 +9,7 @@ import dev.tidepool.transport.ClusterFile;
 import dev.tidepool.workload.format.BadInputException;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -43,7 +44,11 @@ public final class TokenCommand implements Callable<Integer> {
     @Parameters(index = "1", paramLabel = "NAME", description = "The storage server's name, or a label for the holder.")
     private String name = "";
 
-    @Option(names = "--days", paramLabel = "N", description = "Let it expire after this many days.")
+    @Option(
+            names = "--days",
+            paramLabel = "N",
+            description =
+                    "How long it lasts. Default: 1 for an operator, 365 for a monitor. A server's has no default.")
     private @Nullable Integer days;
 
     @Override
@@ -52,15 +57,24 @@ public final class TokenCommand implements Callable<Integer> {
                 .filter(each -> each.label().equals(role))
                 .findAny()
                 .orElseThrow(() -> new BadInputException("the role must be operator, server or monitor, not " + role));
-        if (days != null && (days < 1 || days > MAX_DAYS)) {
+        int lifeDays = days != null ? days : defaultDays(chosen);
+        if (lifeDays < 1 || lifeDays > MAX_DAYS) {
             throw new BadInputException("--days must be from 1 to " + MAX_DAYS);
         }
         ClusterFile file = cluster.read();
-        String token = new Tokens(file.clusterId(), file::keys)
-                .mint(
-                        BadInput.guard(() -> new Caller(chosen, name)),
-                        days == null ? null : Instant.now().plus(Duration.ofDays(days)));
-        console.result(token, Map.of("token", token, "key", file.keys().activeId()));
+        Instant expiry = Instant.now().plus(Duration.ofDays(lifeDays)).truncatedTo(ChronoUnit.SECONDS);
+        String token =
+                new Tokens(file.clusterId(), file::keys).mint(BadInput.guard(() -> new Caller(chosen, name)), expiry);
+        console.note("it expires at " + expiry);
+        console.result(token, Map.of("token", token, "key", file.keys().activeId(), "expires", expiry.toString()));
         return Exit.OK;
+    }
+
+    private static int defaultDays(Caller.Role role) {
+        if (role == Caller.Role.SERVER) {
+            throw new BadInputException(
+                    "a server's token needs --days: once it has expired the server cannot fail over, so plan its renewal");
+        }
+        return role == Caller.Role.OPERATOR ? 1 : 365;
     }
 }

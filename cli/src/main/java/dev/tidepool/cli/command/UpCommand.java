@@ -7,6 +7,7 @@ import dev.tidepool.cli.console.Exit;
 import dev.tidepool.cli.local.LocalNodes;
 import dev.tidepool.cli.local.Loopback;
 import dev.tidepool.cli.local.NodeJvm;
+import dev.tidepool.cli.local.StatusLink;
 import dev.tidepool.workload.format.BadInputException;
 import dev.tidepool.workload.format.Node;
 import dev.tidepool.workload.format.Server;
@@ -111,7 +112,10 @@ public final class UpCommand implements Callable<Integer> {
                         + "\ndata and logs: " + folder
                         + (noApi
                                 ? ""
-                                : "\nHTTP and gRPC: " + nodes.get(0).address() + ", and every other node's address"),
+                                : "\nHTTP and gRPC: " + nodes.get(0).address() + ", and every other node's address"
+                                        + "\nstatus page:   "
+                                        + StatusLink.of(
+                                                cluster.read(), nodes.get(0).address())),
                 Map.of(
                         "running",
                         nodes.size(),

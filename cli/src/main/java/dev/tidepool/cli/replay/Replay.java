@@ -5,6 +5,7 @@ import dev.tidepool.cli.console.CommandFailure;
 import dev.tidepool.cli.console.Console;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.cli.console.Progress;
+import dev.tidepool.cli.local.StatusLink;
 import dev.tidepool.cli.local.TestCluster;
 import dev.tidepool.client.rehearsal.Rehearsal;
 import dev.tidepool.workload.format.HistoryRow;
@@ -43,7 +44,8 @@ public final class Replay {
         try (var cluster =
                 TestCluster.start(workload.fleet(), workload.volumes().size(), scratch, console::note)) {
             console.note("started " + cluster.topology().size() + " nodes in " + Console.secondsSince(startNs));
-            console.note("status page: http://" + cluster.topology().get(0).address() + "/");
+            console.note("status page: "
+                    + StatusLink.of(cluster.file(), cluster.topology().get(0).address()));
             long createNs = System.nanoTime();
             Birthplaces birthplaces = createVolumes(cluster);
             var creation = Duration.ofNanos(System.nanoTime() - createNs);

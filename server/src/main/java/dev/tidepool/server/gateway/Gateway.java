@@ -11,6 +11,7 @@ import dev.tidepool.server.monitor.MonitorApi;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.util.NetUtil;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
@@ -25,13 +26,13 @@ public final class Gateway implements AutoCloseable {
     private final HttpServer server;
     private final String url;
 
-    /** What callers must bring. */
+    /** When the port uses TLS. Callers always need a token. */
     public enum Security {
-        /** TLS and a token, unless both the port and the node's address are on loopback. */
+        /** Unless both the port and the node's address are on loopback. */
         AUTO,
-        /** TLS and a token, on loopback too. */
+        /** On loopback too. */
         STRICT,
-        /** A token but no TLS, for a port behind a proxy that does the TLS. */
+        /** Never, for a port behind a proxy that does the TLS. */
         PROXIED
     }
 
@@ -47,13 +48,10 @@ public final class Gateway implements AutoCloseable {
             String host,
             Security security,
             @Nullable SslContextBuilder supplied) {
-        public boolean needsToken() {
-            // A loopback port of a node that is known under another address is most likely behind a proxy.
-            return security != Security.AUTO || !bind.getAddress().isLoopbackAddress() || !Doorman.isLoopback(host);
-        }
-
         public boolean needsTls() {
-            return supplied != null || (needsToken() && security != Security.PROXIED);
+            // A loopback port of a node that is known under another address is most likely forwarded to.
+            boolean local = bind.getAddress().isLoopbackAddress() && isLoopback(host);
+            return supplied != null || security == Security.STRICT || (security == Security.AUTO && !local);
         }
     }
 
@@ -66,13 +64,16 @@ public final class Gateway implements AutoCloseable {
         new VolumeApi(process).addTo(routes);
         new MonitorApi(process).addTo(routes);
         var tokens = new Tokens(process.cluster().clusterId(), process::keys);
-        server = new HttpServer(config.bind(), tls, new Doorman(tokens, config.needsToken()), routes);
+        server = new HttpServer(config.bind(), tls, new Doorman(tokens), routes);
         url = (tls == null ? "http://" : "https://")
                 + NetUtil.toSocketAddressString(config.host(), server.address().getPort());
-        LOG.info(
-                "Serving HTTP and gRPC at {}, {}",
-                url,
-                config.needsToken() ? "to holders of a token" : "to this machine");
+        LOG.info("Serving HTTP and gRPC at {}", url);
+    }
+
+    /** By the name alone: what another name resolves to says nothing of who else can use it. */
+    public static boolean isLoopback(String host) {
+        InetAddress literal = NetUtil.createInetAddressFromIpAddressString(host);
+        return literal != null ? literal.isLoopbackAddress() : host.equalsIgnoreCase("localhost");
     }
 
     public String url() {

@@ -75,8 +75,8 @@ class AccessTest extends ServedCluster {
                 token.replace("server", "operator"),
                 new Tokens(cluster.cluster.clusterId(), cluster.cluster::keys)
                         .mint(operator, Instant.now().minusSeconds(1)),
-                new Tokens(cluster.cluster.clusterId() + 1, cluster.cluster::keys).mint(operator, null),
-                new Tokens(cluster.cluster.clusterId(), KeyRing::generate).mint(operator, null))) {
+                new Tokens(cluster.cluster.clusterId() + 1, cluster.cluster::keys).mint(operator, tomorrow()),
+                new Tokens(cluster.cluster.clusterId(), KeyRing::generate).mint(operator, tomorrow()))) {
             assertThat(guarded.token(bad).get("/v1/whoami").summary()).isEqualTo(STRANGER);
         }
         assertThat(guarded.get("/v1/whoami").summary()).isEqualTo(STRANGER);
@@ -88,7 +88,7 @@ class AccessTest extends ServedCluster {
             LockSupport.parkNanos(50 * Scheduler.MS);
         }
         assertThat(guarded.token(token).get("/v1/whoami").message()).contains("retired");
-        assertThat(guarded.token(new Tokens(cluster.cluster.clusterId(), () -> rotated).mint(operator, null))
+        assertThat(guarded.token(new Tokens(cluster.cluster.clusterId(), () -> rotated).mint(operator, tomorrow()))
                         .get("/v1/whoami")
                         .at("/role"))
                 .isEqualTo("operator");
@@ -118,10 +118,13 @@ class AccessTest extends ServedCluster {
     }
 
     @Test
-    void offLoopbackTheDefaultIsTlsAndAToken() {
+    void offLoopbackTheDefaultIsTls() {
         var everywhere =
                 new Gateway.Config(cluster.file, new InetSocketAddress(0), "127.0.0.1", Gateway.Security.AUTO, null);
-        assertThat(everywhere.needsTls() && everywhere.needsToken()).isTrue();
+        assertThat(everywhere.needsTls()).isTrue();
+        var loopback = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+        assertThat(new Gateway.Config(cluster.file, loopback, "node.invalid", Gateway.Security.AUTO, null).needsTls())
+                .isTrue();
         assertThatThrownBy(() -> serve(2, Gateway.Security.STRICT)).hasMessageContaining("cluster.authority");
     }
 
@@ -146,31 +149,23 @@ class AccessTest extends ServedCluster {
     }
 
     @Test
-    void webPagesCannotUseTheOpenLoopbackPort() throws IOException {
-        assertThat(first.with("Origin", "http://127.0.0.1:1")
-                        .post("promote", PROMOTE)
-                        .summary())
-                .isEqualTo(FORBIDDEN);
+    void loopbackNeedsATokenToo() {
+        Http stranger = Http.to(first.url());
+        assertThat(stranger.post("promote", PROMOTE).summary()).isEqualTo(STRANGER);
+        for (String path : List.of("/v1/read?volume=v", "/v1/status", "/metrics")) {
+            assertThat(stranger.get(path).summary()).as(path).isEqualTo(STRANGER);
+        }
         assertThat(first.with("Content-Type", "text/plain")
                         .post("promote", PROMOTE)
                         .status())
                 .isEqualTo(415);
-        assertThat(first.raw("GET /v1/read?volume=v HTTP/1.0\r\nHost: 127.0.0.1.rebound.test\r\n\r\n"))
-                .contains("403 Forbidden");
-        assertThat(first.with("Origin", first.url()).get("/v1/read?volume=v").at("/record/epoch"))
-                .isEqualTo("1");
-    }
-
-    private String mint(Caller.Role role, String name) {
-        return new Tokens(cluster.cluster.clusterId(), cluster.cluster::keys).mint(new Caller(role, name), null);
+        assertThat(first.get("/v1/read?volume=v").at("/record/epoch")).isEqualTo("1");
     }
 
     @Test
-    void proxyInFrontOfALoopbackPortLetsNoStrangerIn() {
-        assertThat(first.with("X-Forwarded-For", "127.0.0.9").get("/v1/whoami").summary())
-                .isEqualTo(STRANGER);
-        var loopback = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-        assertThat(new Gateway.Config(cluster.file, loopback, "node.invalid", Gateway.Security.AUTO, null).needsToken())
-                .isTrue();
+    void aTokenOfTheFirstReleaseThatNeverExpiresStillWorks() {
+        String endless = new Tokens(cluster.cluster.clusterId(), cluster.cluster::keys)
+                .mint(new Caller(Caller.Role.SERVER, "west"), Instant.EPOCH);
+        assertThat(first.token(endless).post("promote", PROMOTE).summary()).isEqualTo("200 ok");
     }
 }

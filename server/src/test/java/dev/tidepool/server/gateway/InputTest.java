@@ -84,7 +84,7 @@ class InputTest extends ServedCluster {
 
     @Test
     void pipelinedRequestsAreAnsweredInOrderAndGarbageEndsTheConnection() throws IOException {
-        Function<String, String> get = path -> "GET " + path + " HTTP/1.1\r\nHost: localhost\r\n\r\n";
+        Function<String, String> get = path -> rawGet(path, "1.1");
         String answers = first.raw(get.apply("/v1/read?volume=v") + get.apply("/v1/whoami") + "not http\r\n\r\n");
         assertThat(answers).containsSubsequence("\"east\"", "\"operator\"", "400 Bad Request", "not valid HTTP");
     }
@@ -93,16 +93,14 @@ class InputTest extends ServedCluster {
     void silentConnectionsMakeWayAndCostNoCallerItsOwn() throws IOException {
         var silent = new ArrayList<Socket>();
         try (Socket caller = first.connect()) {
-            byte[] request = "GET /v1/whoami HTTP/1.1\r\nHost: localhost\r\n\r\n".getBytes(StandardCharsets.UTF_8);
+            byte[] request = rawGet("/v1/whoami", "1.1").getBytes(StandardCharsets.UTF_8);
             caller.getOutputStream().write(request);
             assertThat(caller.getInputStream().read()).isEqualTo('H');
             for (int i = 0; i < 1_100; i++) {
                 silent.add(first.connect());
             }
             assertThat(silent.get(0).getInputStream().read()).isEqualTo(-1);
-            caller.getOutputStream()
-                    .write("GET /v1/read?volume=v HTTP/1.0\r\nHost: localhost\r\n\r\n"
-                            .getBytes(StandardCharsets.UTF_8));
+            caller.getOutputStream().write(rawGet("/v1/read?volume=v", "1.0").getBytes(StandardCharsets.UTF_8));
             assertThat(new String(caller.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
                     .contains("\"east\"");
         } finally {
@@ -120,7 +118,10 @@ class InputTest extends ServedCluster {
         first.key(key).post("transact", "{'volume':'v','writes':[{'key':'k','value':'a'}]}");
         first.write("put", PUT.formatted("b"));
         try (var grpc = new GrpcCaller(second.url(), InsecureChannelCredentials.create())) {
-            assertThat(grpc.call("Transact", transaction.build(), Map.of("idempotency-key", key))
+            assertThat(grpc.call(
+                                    "Transact",
+                                    transaction.build(),
+                                    Map.of("authorization", "Bearer " + operatorToken, "idempotency-key", key))
                             .hasReason())
                     .isFalse();
 
@@ -129,7 +130,14 @@ class InputTest extends ServedCluster {
             TransactRequest newer = transaction.setWrites(0, write).build();
             var refused = catchThrowableOfType(
                     StatusRuntimeException.class,
-                    () -> grpc.call("Transact", newer, Map.of("idempotency-key", Http.keyAt(Instant.now()))));
+                    () -> grpc.call(
+                            "Transact",
+                            newer,
+                            Map.of(
+                                    "authorization",
+                                    "Bearer " + operatorToken,
+                                    "idempotency-key",
+                                    Http.keyAt(Instant.now()))));
             assertThat(refused.getStatus().getCode()).isEqualTo(Status.Code.INVALID_ARGUMENT);
             assertThat(refused).hasMessageContaining("no fields [9] of KeyValue");
         }
@@ -171,5 +179,9 @@ class InputTest extends ServedCluster {
         }
         assertThat(spec.findValuesAsString("$ref"))
                 .allMatch(reference -> spec.at(reference.substring(1)).isObject());
+    }
+
+    private String rawGet(String path, String version) {
+        return "GET " + path + " HTTP/" + version + "\r\nAuthorization: Bearer " + operatorToken + "\r\n\r\n";
     }
 }

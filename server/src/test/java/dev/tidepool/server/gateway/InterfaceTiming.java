@@ -56,7 +56,8 @@ class InterfaceTiming {
     void print() throws IOException, GeneralSecurityException {
         ClusterFile cluster = ClusterFile.read(clusterFile);
         token = "Bearer "
-                + new Tokens(cluster.clusterId(), cluster::keys).mint(new Caller(Caller.Role.SERVER, "east"), null);
+                + new Tokens(cluster.clusterId(), cluster::keys)
+                        .mint(new Caller(Caller.Role.SERVER, "east"), ServedCluster.tomorrow());
         Path trusted = Authority.certificateFile(clusterFile);
         HttpsURLConnection.setDefaultSSLSocketFactory(Http.trusting(trusted).getSocketFactory());
         String plain = System.getProperty("plain");

@@ -4,10 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.server.InProcessCluster;
+import dev.tidepool.server.gateway.access.Caller;
+import dev.tidepool.server.gateway.access.Tokens;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
@@ -26,6 +30,7 @@ abstract class ServedCluster {
     Path folder;
 
     InProcessCluster cluster;
+    String operatorToken;
     Http first;
     Http second;
     final List<Gateway> gateways = new ArrayList<>();
@@ -33,8 +38,9 @@ abstract class ServedCluster {
     @BeforeEach
     void start() throws IOException {
         cluster = new InProcessCluster(folder);
-        first = Http.to(serve(0, Gateway.Security.AUTO).url());
-        second = Http.to(serve(1, Gateway.Security.AUTO).url());
+        operatorToken = mint(Caller.Role.OPERATOR, "ops");
+        first = Http.to(serve(0, Gateway.Security.AUTO).url()).token(operatorToken);
+        second = Http.to(serve(1, Gateway.Security.AUTO).url()).token(operatorToken);
         // The founding reaches a node by gossip, and until then that node says "come back".
         while (first.post("create", "{'volume':'v','primary':'east','secondary':'west'}")
                         .json()
@@ -57,6 +63,14 @@ abstract class ServedCluster {
                 new Gateway(cluster.process(node), new Gateway.Config(cluster.file, bind, "127.0.0.1", security, null));
         gateways.add(gateway);
         return gateway;
+    }
+
+    String mint(Caller.Role role, String name) {
+        return new Tokens(cluster.cluster.clusterId(), cluster.cluster::keys).mint(new Caller(role, name), tomorrow());
+    }
+
+    static Instant tomorrow() {
+        return Instant.now().plus(Duration.ofDays(1));
     }
 
     void loseTheMajority() {

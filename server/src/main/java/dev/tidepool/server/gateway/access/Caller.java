@@ -9,9 +9,6 @@ import java.util.Locale;
  * @param name a storage server's name in the cluster, or a label that tells other callers apart
  */
 public record Caller(Role role, String name) {
-    /** Whoever reaches a loopback port without a token. */
-    public static final Caller LOCAL = new Caller(Role.OPERATOR, "local");
-
     /** On a route that needs no token. */
     public static final Caller ANYONE = new Caller(Role.NONE, "anyone");
 

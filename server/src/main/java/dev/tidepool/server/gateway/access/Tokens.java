@@ -14,7 +14,6 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Bearer tokens: {@code tp1.ROLE.NAME.EXPIRY.KEY.SIGNATURE}. Any node can check one from its key ring alone, also in a
@@ -25,6 +24,8 @@ public final class Tokens {
     private static final Pattern FORM = Pattern.compile(
             "(tp1\\.(monitor|server|operator)\\.([\\w-]{1,171})\\.(\\d{1,12})\\.(\\d{1,3}))\\.([\\w-]{43})");
     private static final Base64.Encoder BASE64 = Base64.getUrlEncoder().withoutPadding();
+
+    /** Version 0.1.0 made such tokens. They last until their key is retired. */
     private static final long NEVER = 0;
 
     private final long clusterId;
@@ -35,15 +36,15 @@ public final class Tokens {
         this.keys = keys;
     }
 
-    /** Signs with the active key. With no expiry, the token lasts as long as that key. */
-    public String mint(Caller caller, @Nullable Instant expiry) {
+    /** Signs with the active key. */
+    public String mint(Caller caller, Instant expiry) {
         KeyRing ring = keys.get();
         String claims = String.join(
                 ".",
                 "tp1",
                 caller.role().label(),
                 BASE64.encodeToString(caller.name().getBytes(StandardCharsets.UTF_8)),
-                Long.toString(expiry == null ? NEVER : expiry.getEpochSecond()),
+                Long.toString(expiry.getEpochSecond()),
                 Integer.toString(ring.activeId()));
         byte[] signature = sign(Objects.requireNonNull(ring.keys().get(ring.activeId())), claims);
         return claims + "." + new String(signature, StandardCharsets.UTF_8);

@@ -53,7 +53,7 @@ public final class VolumeApi {
     private static void rehearse() {
         byte[] json = Json.write(Map.of("volume", "v", "server", "s", "epoch", 1));
         Order order = Endpoint.PROMOTE.order(request -> JsonForm.read(Json.parse(json), request));
-        RequestKeys.of("1000000000.000-id", Caller.LOCAL, order, Instant.now());
+        RequestKeys.of("1000000000.000-id", Caller.ANYONE, order, Instant.now());
         var refused = new Result(Verdict.REFUSED, new VolumeRecord(1, "s", null), List.of(Bytes.EMPTY));
         JsonForm.response(Answer.of(refused)).release();
         GrpcForm.response(Endpoint.PROMOTE, Answer.of(refused)).release();

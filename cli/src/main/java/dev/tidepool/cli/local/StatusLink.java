@@ -1,0 +1,27 @@
+package dev.tidepool.cli.local;
+
+import dev.tidepool.server.gateway.Gateway;
+import dev.tidepool.server.gateway.access.Caller;
+import dev.tidepool.server.gateway.access.Tokens;
+import dev.tidepool.transport.AddressBook;
+import dev.tidepool.transport.ClusterFile;
+import java.time.Duration;
+import java.time.Instant;
+
+/** The address of the status page of a node that was started with the default options. */
+public final class StatusLink {
+    private static final Duration TOKEN_LIFE = Duration.ofDays(1);
+
+    private StatusLink() {}
+
+    /** On loopback it holds a monitor's token. Elsewhere it does not, as that output tends to end up in logs. */
+    public static String of(ClusterFile cluster, String address) {
+        if (!Gateway.isLoopback(AddressBook.parse(address).getHostString())) {
+            return "https://" + address + "/";
+        }
+        var viewer = new Caller(Caller.Role.MONITOR, "page");
+        String token = new Tokens(cluster.clusterId(), cluster::keys)
+                .mint(viewer, Instant.now().plus(TOKEN_LIFE));
+        return "http://" + address + "/#token=" + token;
+    }
+}

@@ -5,6 +5,7 @@ import dev.tidepool.wire.MalformedException;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
+import org.jspecify.annotations.Nullable;
 
 /** Something that a cell can be asked to do. Its encoding starts with a code that never changes. */
 public interface Action extends Writable {
@@ -139,6 +140,17 @@ public interface Action extends Writable {
             return next.generation() == state.generation() + 1
                     ? Effect.of(Verdict.OK, state.with(next))
                     : Effect.of(Verdict.REFUSED, state);
+        }
+
+        /**
+         * Its answer, once its generation is decided: whether the cell has its seats now. It can take effect only once,
+         * so it needs no receipt, and repair leaves a cell's state no larger than it was.
+         */
+        public @Nullable Result shownBy(CellState state) {
+            Verdict verdict = state.membership().equals(next) ? Verdict.OK : Verdict.REFUSED;
+            return state.generation() < next.generation()
+                    ? null
+                    : Effect.of(verdict, state).result();
         }
 
         /** A deleted cell is repaired like any other, until the catalog knows of its end. */

@@ -43,7 +43,7 @@ final class Operation {
         this.sizeBytes = request.checkedSizeBytes();
         Request.Key key = action.readOnly() ? null : request.key();
         this.shared = key != null;
-        this.id = key != null ? key.id() : random.nextLong() | 1;
+        this.id = action instanceof Action.Reseat ? Command.ANONYMOUS : key != null ? key.id() : random.nextLong() | 1;
         this.stamp = key != null ? key.stamp() : 0;
     }
 
@@ -66,11 +66,14 @@ final class Operation {
 
     @Nullable
     Result receiptIn(CellState state) {
+        if (action instanceof Action.Reseat reseat) {
+            return reseat.shownBy(state);
+        }
         return inPlay() ? state.receipts().find(id) : null;
     }
 
     boolean forgottenBy(CellState state) {
-        return inPlay() && state.receipts().mayHaveDropped(stamp);
+        return inPlay() && id != Command.ANONYMOUS && state.receipts().mayHaveDropped(stamp);
     }
 
     /** A value stands only for the slot it was proposed in, so once that is decided without it, it is out of play. */

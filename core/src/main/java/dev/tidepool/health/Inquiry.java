@@ -46,8 +46,9 @@ final class Inquiry {
         Predicate<NodeInfo> sameZone =
                 node -> node.site().zone().equals(suspect.site().zone());
         witnesses = ring.after(start, WITNESSES, other);
-        rackMates = ring.after(start, NEIGHBOURS, other.and(sameRack));
-        zoneMates = ring.after(start, NEIGHBOURS, other.and(sameZone).and(sameRack.negate()));
+        Predicate<NodeInfo> neighbour = other.and(node -> !judge.failedAlone(node.id()));
+        rackMates = ring.after(start, NEIGHBOURS, neighbour.and(sameRack));
+        zoneMates = ring.after(start, NEIGHBOURS, neighbour.and(sameZone).and(sameRack.negate()));
     }
 
     void start() {

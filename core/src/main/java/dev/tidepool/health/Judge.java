@@ -21,6 +21,9 @@ final class Judge {
     /** Longer than the time between two inquiries, so a node that stays cut off never stops knowing it. */
     private static final long CUT_OFF_FOR_NS = 4 * Scheduler.SECOND;
 
+    /** A node that has been down for this long did not go silent together with any that is only now reported. */
+    private static final long APART_NS = 2_500 * Scheduler.MS;
+
     private final RosterView roster;
     private final Scheduler scheduler;
     private final HealthSettings settings;
@@ -69,6 +72,12 @@ final class Judge {
         return failure != null && failure.writtenOff;
     }
 
+    /** Whether the node failed by itself, earlier, and so is no sign of an outage around a later failure. */
+    boolean failedAlone(int node) {
+        Failure failure = failures.get(node);
+        return failure != null && failure.alone;
+    }
+
     void heard(int node, Diagnosis diagnosis) {
         Failure failure = failures.get(node);
         if (diagnosis == Diagnosis.FIT) {
@@ -105,6 +114,9 @@ final class Judge {
         long nowNs = scheduler.nowNs();
         long elapsedNs = nowNs - reviewedAtNs;
         reviewedAtNs = nowNs;
+        failures.values()
+                .forEach(failure ->
+                        failure.alone |= failure.state == NodeState.DOWN && nowNs - failure.changedAtNs >= APART_NS);
         var tally = new Tally();
         failures.forEach(tally::count);
         boolean wasCutOff = cutOff;
@@ -113,7 +125,7 @@ final class Judge {
         var changed = new ArrayList<Integer>();
         failures.forEach((id, failure) -> {
             NodeInfo node = roster.node(id);
-            if (node != null && tally.inOutage(node.site())) {
+            if (node != null && !failure.alone && tally.inOutage(node.site())) {
                 failure.holdFor(nowNs, Math.max(SETTLE_NS, settings.graceNs()));
             } else if (cutOff) {
                 failure.holdFor(nowNs, SETTLE_NS);
@@ -131,6 +143,7 @@ final class Judge {
             NodeState state = held && !failure.writtenOff ? NodeState.HELD : NodeState.DOWN;
             if (state != failure.state) {
                 failure.state = state;
+                failure.changedAtNs = nowNs;
                 changed.add(id);
             }
         });
@@ -163,8 +176,9 @@ final class Judge {
                 return;
             }
             Consumer<Outage> note = failure.writtenOff ? Outage::writeOff : outage -> outage.add(node);
-            note.accept(rack(node.site()));
-            note.accept(zone(node.site()));
+            Consumer<Outage> noteNearby = failure.alone ? Outage::writeOff : note;
+            noteNearby.accept(rack(node.site()));
+            noteNearby.accept(zone(node.site()));
             if (failure.diagnosis.silent()) {
                 note.accept(cluster);
             }
@@ -192,7 +206,9 @@ final class Judge {
         long sinceNs;
         Diagnosis diagnosis;
         NodeState state = NodeState.HELD;
+        long changedAtNs;
         long heldUntilNs;
+        boolean alone;
         boolean writtenOff;
 
         Failure(Diagnosis diagnosis, long nowNs) {

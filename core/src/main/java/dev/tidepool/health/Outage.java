@@ -21,7 +21,7 @@ final class Outage {
         severalMachines |= !node.machine().equals(firstMachine);
     }
 
-    /** A node that was given up long ago counts neither as failed nor as a member. */
+    /** A node that was given up earlier counts neither as failed nor as a member. */
     void writeOff() {
         writtenOff++;
     }

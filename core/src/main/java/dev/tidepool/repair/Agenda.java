@@ -15,6 +15,9 @@ final class Agenda {
     /** About 3 MB for a full queue. Cells past it are left for another pass over the table to find. */
     private static final int MAX_PER_CHORE = 32_768;
 
+    /** The next pass is asked for while there is work left, as it must get past the cells that are done. */
+    private static final int REFILL_AT = MAX_PER_CHORE / 4;
+
     private final Scheduler scheduler;
     private final RepairSettings settings;
 
@@ -35,7 +38,7 @@ final class Agenda {
         onFirst = listener;
     }
 
-    /** The listener hears of a chore whose queue has emptied after it had to turn cells away. */
+    /** The listener hears of a chore whose queue runs low after it had to turn cells away. */
     void onRoomAgain(Consumer<Chore> listener) {
         onRoomAgain = listener;
     }
@@ -52,11 +55,14 @@ final class Agenda {
 
     void remove(Chore chore, long cell) {
         LinkedHashMap<Long, Long> queue = queues.get(chore);
-        if (queue != null && queue.remove(cell) != null && queue.isEmpty()) {
+        if (queue == null || queue.remove(cell) == null) {
+            return;
+        }
+        if (queue.isEmpty()) {
             queues.remove(chore);
-            if (overflowed.remove(chore)) {
-                onRoomAgain.accept(chore);
-            }
+        }
+        if (queue.size() <= REFILL_AT && overflowed.remove(chore)) {
+            onRoomAgain.accept(chore);
         }
     }
 
@@ -76,9 +82,10 @@ final class Agenda {
     }
 
     long count(Predicate<Chore> which) {
-        return queues.entrySet().stream()
-                .filter(queue -> which.test(queue.getKey()))
-                .mapToLong(queue -> queue.getValue().size())
-                .sum();
+        long count = 0;
+        for (Map.Entry<Chore, LinkedHashMap<Long, Long>> queue : queues.entrySet()) {
+            count += which.test(queue.getKey()) ? queue.getValue().size() : 0;
+        }
+        return count;
     }
 }

@@ -1,64 +1,66 @@
 package dev.tidepool.repair;
 
 import dev.tidepool.env.Scheduler;
+import java.util.function.LongSupplier;
 
-/** How much work on cells a node may start: less when others say that they are busy, and little during a storm. */
+/** How much work on cells a node may start: less when it slows others down, and little during a storm. */
 final class Budget {
-    /** Seven drivers, the fewest that a cluster has, then restore over 10,000 seats a second. */
+    /** For one node. Seven, the fewest that a cluster has, then restore over 10,000 seats a second. */
     private static final double MAX_PER_SECOND = 2_000;
 
-    private static final double MIN_PER_SECOND = 20;
+    private static final double MAX_PER_SECOND_IF_ENDANGERED = 8_000;
+    private static final double MIN_PER_SECOND = 10;
 
-    /** Shared by all nodes during a storm, which on a small cluster still replaces 5,000 seats in time. */
-    private static final double STORM_PER_SECOND = 1_000;
+    /** Shared by all nodes: over twice what the aim for a dead node needs. In a large cluster each still has 200. */
+    private static final double CLUSTER_PER_SECOND = 24_000;
+
+    private static final double LEAST_SHARE_PER_SECOND = 200;
+
+    /** Shared by all nodes during a storm. Cells with no slack get several times as much. */
+    private static final double STORM_PER_SECOND = 1_200;
+
+    private static final int STORM_FACTOR_IF_ENDANGERED = 4;
+
+    /** A repair that the storm's rate cannot finish in this time gains next to nothing from it. */
+    private static final int STORM_SECONDS = 10;
+
+    private static final long MAX_WAIT_NS = 12 * Scheduler.SECOND;
+
+    /** The storm's losers come back with questions of their own, and the nodes that it took away may too. */
+    private static final long RAMP_NS = 4 * Scheduler.SECOND;
 
     /** Work that is in no hurry costs this many times more, and a drain a part of that. */
     private static final int GENTLE_COST = 8;
 
     private static final int DRAIN_COST = 2;
 
-    /** Keeps the rate up with syncs of 30 ms. Chores that often time out get only a part, so they block no others. */
-    private static final int MAX_OPEN = 256;
-
     private static final long MAX_BURST_NS = 10 * Scheduler.MS;
     private static final long HALVE_EVERY_NS = 100 * Scheduler.MS;
     private static final long RECOVER_NS = 2 * Scheduler.SECOND;
 
-    /**
-     * A storm is this many failover requests in a window over all nodes, about 1,000 promotes a second, and each node
-     * judges by its own share. It is over a second after they stop.
-     */
-    private static final int STORM_REQUESTS = 2_000;
-
-    /** In a large cluster, so that one promote is not taken for a storm. */
-    private static final int MIN_STORM_SHARE = 5;
-
-    private static final long STORM_WINDOW_NS = 250 * Scheduler.MS;
-    private static final long STORM_TAIL_NS = Scheduler.SECOND;
-
-    /**
-     * A surge is a storm that, were all nodes to see the same, would be some 1,000 promotes a second. All work waits it out,
-     * but for no longer than a rack's failovers take.
-     */
-    private static final int SURGE_REQUESTS = 2_400;
-
-    private static final long MAX_SURGE_NS = 12 * Scheduler.SECOND;
-
     private final Scheduler scheduler;
+    private final LongSupplier seats;
+    private final LongSupplier backlog;
+    private final Storm storm;
+    private final SwapWindow window;
     private int sharers = 1;
     private int open;
+    private int openThatFailOften;
     private long spentUntilNs;
-    private double rateAfterHint = MAX_PER_SECOND;
+    private double shareAfterHint = 1;
     private long hintedNs;
-    private long windowStartNs;
-    private int failoversInWindow;
-    private long stormUntilNs;
-    private long surgeFromNs;
-    private long surgeUntilNs;
 
-    Budget(Scheduler scheduler) {
+    /**
+     * @param seats this node's, which is about as many as a dead one had
+     * @param backlog the cells that wait for this node to mend them
+     */
+    Budget(Scheduler scheduler, LongSupplier seats, LongSupplier backlog) {
         this.scheduler = scheduler;
-        spentUntilNs = windowStartNs = stormUntilNs = surgeUntilNs = scheduler.nowNs();
+        this.seats = seats;
+        this.backlog = backlog;
+        storm = new Storm(scheduler);
+        window = new SwapWindow(scheduler);
+        spentUntilNs = scheduler.nowNs();
         hintedNs = scheduler.nowNs() - RECOVER_NS;
     }
 
@@ -67,60 +69,80 @@ final class Budget {
     }
 
     void sawFailover() {
-        long nowNs = scheduler.nowNs();
-        if (nowNs - windowStartNs > STORM_WINDOW_NS) {
-            windowStartNs = nowNs;
-            failoversInWindow = 0;
-        }
-        if (++failoversInWindow >= Math.max(MIN_STORM_SHARE, STORM_REQUESTS / sharers)) {
-            stormUntilNs = nowNs + STORM_TAIL_NS;
-        }
-        if (failoversInWindow >= Math.max(2 * MIN_STORM_SHARE, SURGE_REQUESTS / sharers)) {
-            if (surgeUntilNs - nowNs <= 0) {
-                surgeFromNs = nowNs;
-            }
-            surgeUntilNs = nowNs + STORM_TAIL_NS;
-        }
-    }
-
-    boolean surge() {
-        long nowNs = scheduler.nowNs();
-        return surgeUntilNs - nowNs > 0 && nowNs - surgeFromNs < MAX_SURGE_NS;
+        storm.sawFailover(sharers);
     }
 
     boolean storm() {
-        return stormUntilNs - scheduler.nowNs() > 0;
+        return storm.raging();
+    }
+
+    /** Whether cells that have slack wait for the storm to pass. The aim for so large a repair leaves time for that. */
+    boolean waitsOutStorm() {
+        return storm.raging()
+                && storm.ageNs() < MAX_WAIT_NS
+                && (seats.getAsLong() > STORM_SECONDS * STORM_PER_SECOND
+                        || backlog.getAsLong() > STORM_SECONDS * stormRate());
     }
 
     /** A node refused some of this work as too much. */
     void hinted() {
         if (scheduler.nowNs() - hintedNs >= HALVE_EVERY_NS) {
-            rateAfterHint = rate() / 2;
+            shareAfterHint = shareLeftByHints() / 2;
             hintedNs = scheduler.nowNs();
         }
     }
 
+    void swapTook(long tookNs) {
+        window.swapTook(tookNs);
+    }
+
     boolean allows(Chore chore) {
-        int most = chore.compareTo(Chore.MEND_ONE) <= 0
-                ? MAX_OPEN
-                : chore.compareTo(Chore.DRAIN) <= 0 ? MAX_OPEN / 2 : MAX_OPEN / 4;
-        return open < most && spentUntilNs - scheduler.nowNs() <= 0 && !surge() && (chore.urgent() || !storm());
+        int most = window.sizeFor(chore);
+        // Chores that often time out have a window of their own, so that they block no others.
+        boolean room = !chore.failsOften()
+                ? open < most
+                : chore.urgent() ? openThatFailOften < most : openThatFailOften < most / 2 && open < most;
+        return room && spentUntilNs - scheduler.nowNs() <= 0 && inSeason(chore);
+    }
+
+    /** Whether no storm holds the chore back. */
+    boolean inSeason(Chore chore) {
+        return chore.endangered() || (chore.urgent() ? !waitsOutStorm() : !storm());
     }
 
     void begin(Chore chore) {
-        open++;
+        count(chore, 1);
         int cost = chore.urgent() ? 1 : chore == Chore.DRAIN ? DRAIN_COST : GENTLE_COST;
+        double rate = Math.max(MIN_PER_SECOND, shareLeftByHints() * rateFor(chore));
         long nowNs = scheduler.nowNs();
-        spentUntilNs =
-                nowNs + Math.max(spentUntilNs - nowNs, -MAX_BURST_NS) + (long) (cost * Scheduler.SECOND / rate());
+        spentUntilNs = nowNs + Math.max(spentUntilNs - nowNs, -MAX_BURST_NS) + (long) (cost * Scheduler.SECOND / rate);
     }
 
-    void end() {
-        open--;
+    void end(Chore chore) {
+        count(chore, -1);
     }
 
-    private double rate() {
-        double recovered = rateAfterHint + MAX_PER_SECOND * (scheduler.nowNs() - hintedNs) / RECOVER_NS;
-        return Math.max(MIN_PER_SECOND, Math.min(recovered, storm() ? STORM_PER_SECOND / sharers : MAX_PER_SECOND));
+    private void count(Chore chore, int change) {
+        if (chore.failsOften()) {
+            openThatFailOften += change;
+        } else {
+            open += change;
+        }
+    }
+
+    private double rateFor(Chore chore) {
+        if (chore.endangered()) {
+            return storm() ? STORM_FACTOR_IF_ENDANGERED * stormRate() : MAX_PER_SECOND_IF_ENDANGERED;
+        }
+        double full = Math.min(MAX_PER_SECOND, Math.max(LEAST_SHARE_PER_SECOND, CLUSTER_PER_SECOND / sharers));
+        return Math.max(stormRate(), full * Math.min(1, (double) storm.calmForNs() / RAMP_NS));
+    }
+
+    private double stormRate() {
+        return Math.max(MIN_PER_SECOND, STORM_PER_SECOND / sharers);
+    }
+
+    private double shareLeftByHints() {
+        return Math.min(1, shareAfterHint + (double) (scheduler.nowNs() - hintedNs) / RECOVER_NS);
     }
 }

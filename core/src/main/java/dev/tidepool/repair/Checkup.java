@@ -9,15 +9,21 @@ import org.jspecify.annotations.Nullable;
 
 /** The condition of one cell's seats, what that calls for, and whose turn it is. */
 final class Checkup {
-    private final CellState state;
+    private final long cell;
+    private final List<Seat> seats;
     private final Fitness fitness;
     private final Condition[] conditions = new Condition[Seat.PER_CELL];
 
     Checkup(CellState state, Fitness fitness) {
-        this.state = state;
+        this(new Glance(state.cell(), state.membership().seats()), fitness);
+    }
+
+    Checkup(Glance glance, Fitness fitness) {
+        cell = glance.cell();
+        seats = glance.seats();
         this.fitness = fitness;
         for (int i = 0; i < conditions.length; i++) {
-            conditions[i] = fitness.of(seat(i));
+            conditions[i] = fitness.of(seats.get(i));
         }
     }
 
@@ -33,9 +39,12 @@ final class Checkup {
     /** The swap that the cell needs and could get, if any. */
     @Nullable
     Chore need() {
+        if (count(Condition.HEALTHY) == Seat.PER_CELL) {
+            return null;
+        }
         int healthy = healthy();
         int stale = count(Condition.STALE);
-        if (count(Condition.HEALTHY) == Seat.PER_CELL || healthy + stale < Seat.MAJORITY) {
+        if (healthy + stale < Seat.MAJORITY) {
             return null;
         }
         if (stale > 0 || (count(Condition.DOWN) > 0 && hasSpare())) {
@@ -49,22 +58,16 @@ final class Checkup {
 
     /**
      * The node's place in the line of members that may drive the cell; 7 if it is not in it. The line starts at a seat
-     * picked by the cell's id, so that the work is spread evenly. Stale members come last, as they may have been wiped.
+     * picked by the cell's id, so that the work is spread evenly. Stale members come last, as they may have been wiped,
+     * unless the cell needs them all anyway: the few that were not rebooted would otherwise drive every renewal.
      */
     int turnOf(int node) {
-        int first = Math.floorMod(state.cell(), Seat.PER_CELL);
-        int turn = 0;
-        for (int step = 0; step < 2 * Seat.PER_CELL; step++) {
-            int i = (first + step) % Seat.PER_CELL;
-            boolean inLine = step < Seat.PER_CELL
-                    ? conditions[i] == Condition.HEALTHY || conditions[i] == Condition.DRAINING
-                    : conditions[i] == Condition.STALE;
-            if (inLine && seat(i).node() == node) {
-                return turn;
-            }
-            turn += inLine ? 1 : 0;
-        }
-        return Seat.PER_CELL;
+        return placeInLine(node, healthy() < Seat.MAJORITY && !mayBeStuck());
+    }
+
+    /** Whether the node is the one that counts the cell in the census. */
+    boolean isCountedBy(int node) {
+        return placeInLine(node, false) == 0;
     }
 
     List<Integer> nodes(Condition... wanted) {
@@ -72,7 +75,7 @@ final class Checkup {
         for (Condition condition : wanted) {
             for (int i = 0; i < conditions.length; i++) {
                 if (conditions[i] == condition) {
-                    nodes.add(seat(i).node());
+                    nodes.add(seats.get(i).node());
                 }
             }
         }
@@ -83,9 +86,28 @@ final class Checkup {
         return nodes(Condition.HEALTHY, Condition.DRAINING, Condition.STALE);
     }
 
+    private int placeInLine(int node, boolean staleAreEqual) {
+        int first = Math.floorMod(cell, Seat.PER_CELL);
+        int turn = 0;
+        for (int step = 0; step < 2 * Seat.PER_CELL; step++) {
+            int i = (first + step) % Seat.PER_CELL;
+            boolean stale = conditions[i] == Condition.STALE;
+            boolean inLine = step < Seat.PER_CELL
+                    ? conditions[i] == Condition.HEALTHY
+                            || conditions[i] == Condition.DRAINING
+                            || (stale && staleAreEqual)
+                    : stale && !staleAreEqual;
+            if (inLine && seats.get(i).node() == node) {
+                return turn;
+            }
+            turn += inLine ? 1 : 0;
+        }
+        return Seat.PER_CELL;
+    }
+
     private boolean hasSpare() {
         int usableMembers = 0;
-        for (Seat seat : state.membership().seats()) {
+        for (Seat seat : seats) {
             usableMembers += fitness.isUsable(seat.node()) ? 1 : 0;
         }
         return fitness.usable().size() > usableMembers;
@@ -97,9 +119,5 @@ final class Checkup {
             count += condition == wanted ? 1 : 0;
         }
         return count;
-    }
-
-    private Seat seat(int position) {
-        return state.membership().seats().get(position);
     }
 }

@@ -7,10 +7,12 @@ import java.util.List;
 enum Chore {
     /** One more loss would stop the cell. */
     MEND_NO_SLACK,
+    /** The same, after a swap that failed or did only a part. */
+    MEND_NO_SLACK_AGAIN,
     MEND_TWO,
-    MEND_ONE,
-    /** A swap that failed, or that left the cell still in need. */
+    /** The same, for a cell that still has slack. */
     MEND_AGAIN,
+    MEND_ONE,
     DRAIN,
     /** This node was offered a seat, or has left the cell, and has heard no more since. */
     FOLLOW_UP,
@@ -24,29 +26,42 @@ enum Chore {
     REBALANCE,
     /** The row may be of no more use. */
     RETIRE,
-    SCRUB,
-    /** A member did not answer when it was handed new seats. Last, as it repeats for as long as a link is cut. */
-    HAND_OVER;
+    SCRUB;
 
     static final List<Chore> ALL = List.of(values());
 
-    /** Whether it goes on during a storm of failovers. */
+    /** Whether it gives a cell back its slack. */
     boolean urgent() {
-        return compareTo(MEND_AGAIN) <= 0;
+        return compareTo(MEND_ONE) <= 0;
+    }
+
+    /** Whether nothing may hold it back. */
+    boolean endangered() {
+        return compareTo(MEND_NO_SLACK_AGAIN) <= 0;
+    }
+
+    /** Whether it is likely to end in a timeout. */
+    boolean failsOften() {
+        return this == MEND_NO_SLACK_AGAIN || this == MEND_AGAIN || compareTo(DRAIN) > 0;
+    }
+
+    /** The chore for the next try. It waits a moment, and then keeps its rank over cells with more slack. */
+    Chore again() {
+        return endangered() ? MEND_NO_SLACK_AGAIN : urgent() ? MEND_AGAIN : this;
     }
 
     boolean changesSeats() {
-        return this != FOLLOW_UP && this != RETIRE && this != SCRUB && this != HAND_OVER;
+        return this != FOLLOW_UP && this != RETIRE && this != SCRUB;
     }
 
     long delayNs(RepairSettings settings) {
         return switch (this) {
             case MEND_NO_SLACK, MEND_TWO, MEND_ONE, DRAIN, RENEW, REBALANCE, SCRUB -> 0;
+            case MEND_NO_SLACK_AGAIN -> Scheduler.SECOND / 5;
             case MEND_AGAIN -> Scheduler.SECOND / 2;
             case MEND_IN_DOUBT -> 2 * Scheduler.SECOND;
             // Longer than a swap can take, so that none under way is fenced.
             case FOLLOW_UP -> 5 * Scheduler.SECOND;
-            case HAND_OVER -> 10 * Scheduler.SECOND;
             case FOLLOW -> settings.followNs();
             case RETIRE -> settings.retentionNs();
         };

@@ -40,17 +40,17 @@ record Compare(List<Known> cells) implements Writable {
         }
     }
 
-    /** Takes the node's newer states of any number of cells. {@code done} hears whether it answered for all. */
-    static void pull(Rpc rpc, Replicas replicas, int node, List<Known> cells, Consumer<Boolean> done) {
+    /** Fetches the node's newer states of any number of cells. {@code done} hears whether it answered for all. */
+    static void pull(Rpc rpc, int node, List<Known> cells, Consumer<CellState> onNewer, Consumer<Boolean> done) {
         var first = new Compare(cells.subList(0, Math.min(cells.size(), MAX_CELLS)));
         rpc.ask(List.of(node), METHOD, Priority.BACKGROUND, first, ASK_NS, newer -> {
             if (newer == null || newer.compared() == 0) {
                 done.accept(false);
                 return;
             }
-            newer.states().forEach(state -> replicas.catchUp(state.cell(), state));
+            newer.states().forEach(onNewer);
             if (newer.compared() < cells.size()) {
-                pull(rpc, replicas, node, cells.subList(newer.compared(), cells.size()), done);
+                pull(rpc, node, cells.subList(newer.compared(), cells.size()), onNewer, done);
             } else {
                 done.accept(true);
             }

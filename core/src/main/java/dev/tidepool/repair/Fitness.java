@@ -4,6 +4,7 @@ import dev.tidepool.cell.Seat;
 import dev.tidepool.health.NodeState;
 import dev.tidepool.placement.Placement;
 import dev.tidepool.topology.NodeInfo;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,11 @@ final class Fitness {
     static final Fitness UNKNOWN = new Fitness(Map.of(), false);
 
     private final Map<Integer, Belief> beliefs;
+
+    /** The beliefs again, in order of id. A pass looks up seven for each row, so these need no boxed key. */
+    private final int[] ids;
+
+    private final Belief[] byId;
     private final boolean cutOff;
     private final List<NodeInfo> usable;
     private @Nullable Placement placement;
@@ -37,6 +43,8 @@ final class Fitness {
     Fitness(Map<Integer, Belief> beliefs, boolean cutOff) {
         this.beliefs = beliefs;
         this.cutOff = cutOff;
+        ids = beliefs.keySet().stream().mapToInt(id -> id).sorted().toArray();
+        byId = Arrays.stream(ids).mapToObj(beliefs::get).toArray(Belief[]::new);
         usable = beliefs.values().stream()
                 .filter(Belief::usable)
                 .map(Belief::info)
@@ -44,7 +52,7 @@ final class Fitness {
     }
 
     Condition of(Seat seat) {
-        Belief belief = beliefs.get(seat.node());
+        Belief belief = beliefIn(seat.node());
         if (belief == null || belief.state() == NodeState.HELD) {
             return Condition.HELD;
         }
@@ -58,8 +66,26 @@ final class Fitness {
     }
 
     boolean isUsable(int node) {
-        Belief belief = beliefs.get(node);
+        Belief belief = beliefIn(node);
         return belief != null && belief.usable();
+    }
+
+    boolean isUp(int node) {
+        Belief belief = beliefIn(node);
+        return belief != null && belief.state() == NodeState.UP;
+    }
+
+    /** The nodes whose seats were healthy by the earlier beliefs, and may not be by these. */
+    long worsenedSince(Fitness earlier) {
+        return Arrays.stream(byId)
+                .filter(belief -> {
+                    Belief before = earlier.beliefIn(belief.info().id());
+                    return before == null
+                            || (before.state() == NodeState.UP
+                                    && (belief.state() != NodeState.UP
+                                            || belief.incarnation() != before.incarnation()));
+                })
+                .count();
     }
 
     /** The nodes that may be given seats, in order of id. */
@@ -81,5 +107,10 @@ final class Fitness {
                     new Placement(beliefs.values().stream().map(Belief::info).toList(), node -> isUsable(node.id()));
         }
         return placement;
+    }
+
+    private @Nullable Belief beliefIn(int node) {
+        int at = Arrays.binarySearch(ids, node);
+        return at < 0 ? null : byId[at];
     }
 }

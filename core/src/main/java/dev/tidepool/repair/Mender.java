@@ -14,9 +14,11 @@ final class Mender {
     private final Steps steps;
     private final Agenda agenda;
     private final Catalog catalog;
+    private final Handover handover;
     private long swapped;
 
-    Mender(Outlook outlook, Planner planner, Steps steps, Agenda agenda, Catalog catalog) {
+    Mender(Outlook outlook, Planner planner, Steps steps, Agenda agenda, Catalog catalog, Handover handover) {
+        this.handover = handover;
         this.outlook = outlook;
         this.planner = planner;
         this.steps = steps;
@@ -33,7 +35,7 @@ final class Mender {
             Chore need = new Checkup(state, outlook.now()).need();
             // A drain that began again at once would keep every other chore from a cell that can never be drained.
             boolean unhurried = need == Chore.MEND_IN_DOUBT || need == Chore.DRAIN;
-            agenda.add(unhurried ? Chore.MEND_IN_DOUBT : Chore.MEND_AGAIN, state.cell());
+            agenda.add(unhurried ? Chore.MEND_IN_DOUBT : need == null ? Chore.MEND_AGAIN : need.again(), state.cell());
         });
     }
 
@@ -44,22 +46,12 @@ final class Mender {
     /** Gives every member that answers a new seat, and so also the one that lost its own. The scrub repeats it. */
     boolean renew(CellState state, Runnable done) {
         List<Integer> answering = new Checkup(state, outlook.now()).answering();
-        return swap(state, Plan.of(state, state.membership().nodes(), answering), done, () -> {});
+        return swap(state, Plan.of(state, state.membership().nodes(), answering, true), done, () -> {});
     }
 
     /** Decides the next generation without the seats that were offered for it, which frees them. */
     boolean fence(CellState state, Runnable done) {
         return swap(state, Plan.sameSeats(state), done, () -> agenda.add(Chore.FOLLOW_UP, state.cell()));
-    }
-
-    /** Hands the state to the members that are up. One that is not catches up by itself when it returns. */
-    boolean handOver(CellState state, Runnable done) {
-        List<Integer> answering = new Checkup(state, outlook.now()).answering();
-        if (answering.isEmpty()) {
-            return false;
-        }
-        steps.install(state, answering, againIfMissed(state), synced -> done.run());
-        return true;
     }
 
     /** Tells the catalog. The members of a shard tell the roster themselves. */
@@ -69,14 +61,6 @@ final class Mender {
         } else {
             catalog.publish(state.name(), state.location(), done);
         }
-    }
-
-    private Steps.Witness againIfMissed(CellState state) {
-        return (node, holding) -> {
-            if (holding == null && state.membership().seatOf(node) != null) {
-                agenda.add(Chore.HAND_OVER, state.cell());
-            }
-        };
     }
 
     private boolean swap(CellState state, @Nullable Plan plan, Runnable done, Runnable failed) {
@@ -93,7 +77,15 @@ final class Mender {
             var concerned = new LinkedHashSet<>(next.membership().nodes());
             concerned.addAll(new Checkup(state, outlook.now()).answering());
             concerned.addAll(plan.asked());
-            steps.install(next, concerned, againIfMissed(next), synced -> {
+            state.membership().nodes().stream()
+                    .filter(node -> !concerned.contains(node))
+                    .forEach(node -> handover.owe(node, next.cell()));
+            Steps.Witness oweIfMissed = (node, holding) -> {
+                if (holding == null) {
+                    handover.owe(node, next.cell());
+                }
+            };
+            steps.install(next, concerned, oweIfMissed, synced -> {
                 swapped++;
                 if (synced) {
                     publish(next, published -> {

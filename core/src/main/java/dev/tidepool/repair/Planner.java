@@ -16,16 +16,18 @@ final class Planner {
         this.roster = roster;
     }
 
-    /** Replaces dead seats and renews stale ones. A draining seat goes too, but only if the cell is then whole. */
+    /** Replaces dead seats and renews stale ones. A draining seat goes too, if the cell has slack and is then whole. */
     @Nullable
     Plan mend(CellState state, Fitness fitness) {
         var checkup = new Checkup(state, fitness);
-        if (checkup.need() == null) {
+        Chore need = checkup.need();
+        if (need == null) {
             return null;
         }
         // The dead come first, so they get the replacements if there are too few.
         List<Integer> mustGo = checkup.nodes(Condition.DOWN);
-        if (checkup.nodes(Condition.HELD).isEmpty()) {
+        int dead = mustGo.size();
+        if (checkup.nodes(Condition.HELD).isEmpty() && !need.endangered()) {
             checkup.answering().stream().filter(node -> !fitness.isUsable(node)).forEach(mustGo::add);
         }
         List<Integer> nodes = fitness.placement()
@@ -35,7 +37,7 @@ final class Planner {
                         secondary(state),
                         state.membership().nodes(),
                         mustGo);
-        return Plan.of(state, nodes, checkup.nodes(Condition.STALE));
+        return Plan.of(state, nodes, checkup.nodes(Condition.STALE), mustGo.size() == dead);
     }
 
     /** Takes a cell that needs no mending to where a new one would be placed. */
@@ -51,7 +53,7 @@ final class Planner {
         Site primary = primary(state);
         Site secondary = secondary(state);
         List<Integer> members = state.membership().nodes();
-        Plan plan = Plan.of(state, fitness.placement().place(state.cell(), primary, secondary), List.of());
+        Plan plan = Plan.of(state, fitness.placement().place(state.cell(), primary, secondary), List.of(), false);
         List<Integer> held = checkup.nodes(Condition.HELD);
         if (plan.asked().isEmpty() || held.stream().anyMatch(node -> isIn(node, primary) || isIn(node, secondary))) {
             return null;

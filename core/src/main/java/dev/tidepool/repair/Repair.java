@@ -40,16 +40,16 @@ public final class Repair {
         RosterView view = parts.roster().view();
         outlook = new Outlook(parts.roster(), parts.health(), parts.store(), scheduler);
         agenda = new Agenda(scheduler, settings);
-        budget = new Budget(scheduler);
+        budget = new Budget(scheduler, this::seats, () -> agenda.count(Chore::urgent));
         var planner = new Planner(view);
         var steps = new Steps(parts.rpc(), parts.driver(), replicas, budget);
         triage = new Triage(replicas.node(), scheduler, outlook, planner, agenda);
         stocktake = new Stocktake(replicas.node(), parts.store(), scheduler, outlook, budget, triage);
-        mender = new Mender(outlook, planner, steps, agenda, parts.catalog());
+        mender = new Mender(outlook, planner, steps, agenda, parts.catalog(), new Handover(parts, outlook, budget));
         janitor = new Janitor(replicas, steps, mender, agenda, parts.catalog().client());
         strays = new Strays(parts);
         scrub = new Scrub(parts, steps, mender, outlook, agenda);
-        catchUp = new CatchUp(parts, outlook, budget);
+        catchUp = new CatchUp(parts, outlook, () -> budget.storm() || agenda.count(Chore::endangered) > 0);
         worker = new Worker(scheduler, agenda, budget, view::repairStopped, this::start);
 
         replicas.listen(stocktake);
@@ -88,6 +88,10 @@ public final class Repair {
                 counts.awaitedNodes());
     }
 
+    private long seats() {
+        return stocktake.counts().seats();
+    }
+
     private void nodesChanged(Fitness before, Fitness after) {
         triage.standBack();
         stocktake.request(false);
@@ -107,9 +111,9 @@ public final class Repair {
             return;
         }
         boolean free = stocktake.upToDate()
-                && !budget.storm()
+                && !budget.waitsOutStorm()
                 && !parts.roster().view().repairStopped()
-                && agenda.count(chore -> chore.compareTo(Chore.MEND_ONE) <= 0) == 0;
+                && agenda.count(chore -> chore.urgent() && !chore.failsOften()) == 0;
         if (free && triage.stepInAfter(STEP_IN_NS)) {
             stocktake.request(false);
         }
@@ -129,13 +133,13 @@ public final class Repair {
         }
         boolean seated = replica.seat(parts.replicas().node()) != null;
         return switch (chore) {
-            case MEND_NO_SLACK, MEND_TWO, MEND_ONE, MEND_AGAIN, MEND_IN_DOUBT, DRAIN ->
+            case MEND_NO_SLACK, MEND_NO_SLACK_AGAIN, MEND_TWO, MEND_ONE, MEND_AGAIN, MEND_IN_DOUBT, DRAIN ->
                 seated && mender.mend(state, done);
             case FOLLOW, REBALANCE -> seated && !state.deleted() && mender.move(state, done);
             case RENEW -> seated && mender.renew(state, done);
             case FOLLOW_UP -> janitor.followUp(replica, state, done);
             case RETIRE -> janitor.retire(state, done);
-            case HAND_OVER -> mender.handOver(state, done);
+
             case SCRUB -> scrub.visit(state, done);
         };
     }

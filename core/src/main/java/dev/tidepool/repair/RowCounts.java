@@ -1,6 +1,5 @@
 package dev.tidepool.repair;
 
-import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.member.Replica;
 import dev.tidepool.repair.Fitness.Condition;
@@ -17,7 +16,10 @@ final class RowCounts {
     private final int self;
     private final long[] cellsByHealthyMembers = new long[Seat.PER_CELL + 1];
     private final Map<Integer, Long> stuckCellsByAwaitedNode = new TreeMap<>();
-    private long seats;
+
+    /** Of all the cells that this node has a seat in, whoever counts them. */
+    private final long[] seatsByHealthyMembers = new long[Seat.PER_CELL + 1];
+
     private long inNeed;
 
     RowCounts(int self, Fitness fitness) {
@@ -27,14 +29,16 @@ final class RowCounts {
 
     /** Counts a row in with a weight of 1, or out again with -1. */
     void count(Replica replica, int weight) {
-        CellState state = replica.state();
-        if (state == null || state.deleted() || replica.seat(self) == null) {
-            return;
+        Glance glance = Glance.at(replica, self);
+        if (glance != null) {
+            count(new Checkup(glance, fitness), weight);
         }
-        var checkup = new Checkup(state, fitness);
-        seats += weight;
+    }
+
+    void count(Checkup checkup, int weight) {
+        seatsByHealthyMembers[checkup.healthy()] += weight;
         inNeed += checkup.need() == null ? 0 : weight;
-        if (checkup.turnOf(self) == 0) {
+        if (checkup.isCountedBy(self)) {
             cellsByHealthyMembers[checkup.healthy()] += weight;
             if (checkup.mayBeStuck()) {
                 checkup.nodes(Condition.DOWN, Condition.HELD)
@@ -44,7 +48,14 @@ final class RowCounts {
     }
 
     long seats() {
-        return seats;
+        return Arrays.stream(seatsByHealthyMembers).sum();
+    }
+
+    /** Whether a cell could be without slack by newer beliefs. Finding out for sure takes a pass. */
+    boolean mayBeEndangeredBy(Fitness newer) {
+        long mostHealthy = Math.min(Seat.PER_CELL, Seat.MAJORITY + newer.worsenedSince(fitness));
+        return Arrays.stream(seatsByHealthyMembers, 0, (int) mostHealthy + 1).sum() > 0
+                || fitness.equals(Fitness.UNKNOWN);
     }
 
     /** The cells that need a swap, whoever's turn it is. */

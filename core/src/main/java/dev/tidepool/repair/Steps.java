@@ -17,11 +17,11 @@ import dev.tidepool.env.Scheduler;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -56,36 +56,41 @@ final class Steps {
 
     /** Gives a state past the known generation, whether this plan or a rival's decided it; or null. */
     void swap(CellState known, Plan plan, Consumer<@Nullable CellState> done) {
-        var granted = new HashMap<Integer, Optional<Seat>>();
-        Runnable commit = () -> {
-            if (granted.containsValue(Optional.empty())) {
+        long startNs = rpc.scheduler().nowNs();
+        gatherSeats(known, plan.asked(), granted -> {
+            Membership next = plan.with(granted, known.membership());
+            if (next == null) {
                 read(
                         known,
                         newest -> done.accept(
                                 newest != null && newest.generation() > known.generation() ? newest : null));
                 return;
             }
-            var seats = new ArrayList<Seat>();
-            for (int node : plan.nodes()) {
-                seats.add(granted.getOrDefault(
-                                node, Optional.ofNullable(known.membership().seatOf(node)))
-                        .orElseThrow());
-            }
-            drive(known, new Action.Reseat(new Membership(known.generation() + 1, seats)), done);
-        };
-        if (plan.asked().isEmpty()) {
-            commit.run();
+            drive(known, new Action.Reseat(next), after -> {
+                if (after != null && granted.size() == plan.asked().size()) {
+                    budget.swapTook(rpc.scheduler().nowNs() - startNs);
+                }
+                done.accept(after);
+            });
+        });
+    }
+
+    /** Gives the seats of the nodes that granted one in time. */
+    private void gatherSeats(CellState known, List<Integer> nodes, Consumer<Map<Integer, Seat>> done) {
+        var granted = new HashMap<Integer, Seat>();
+        var awaited = new HashSet<>(nodes);
+        if (nodes.isEmpty()) {
+            done.accept(granted);
         }
         var offer = new Offer(List.of(), List.of(known));
-        for (int node : plan.asked()) {
+        for (int node : nodes) {
             rpc.ask(List.of(node), Consensus.OFFER, Priority.BACKGROUND, offer, ASK_NS, reply -> {
-                granted.put(
-                        node,
-                        reply == null || reply.seats().size() != 1
-                                ? Optional.empty()
-                                : reply.seats().get(0));
-                if (granted.size() == plan.asked().size()) {
-                    commit.run();
+                if (reply != null && reply.seats().size() == 1) {
+                    reply.seats().get(0).ifPresent(seat -> granted.put(node, seat));
+                }
+                awaited.remove(node);
+                if (awaited.isEmpty()) {
+                    done.accept(granted);
                 }
             });
         }

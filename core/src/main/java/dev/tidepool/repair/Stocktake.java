@@ -16,12 +16,15 @@ import org.jspecify.annotations.Nullable;
  * the nodes. Between passes each change to a row adjusts the counts.
  */
 final class Stocktake implements Replicas.Listener {
-    /** About 0.2 ms of the loop, so a failover never waits long behind it. */
+    /** About 0.1 ms of the loop, so a failover never waits long behind it. */
     private static final int SLICE_ROWS = 256;
 
     private static final long SLICE_PAUSE_NS = Scheduler.MS;
-    private static final long STORM_SLICE_PAUSE_NS = 10 * Scheduler.MS;
-    private static final long SURGE_PAUSE_NS = 200 * Scheduler.MS;
+
+    /** In a storm, and in a pass that also works out where each cell belongs. */
+    private static final long SLOW_SLICE_PAUSE_NS = 10 * Scheduler.MS;
+
+    private static final long WAITING_PAUSE_NS = 200 * Scheduler.MS;
 
     private final Store store;
     private final Scheduler scheduler;
@@ -59,8 +62,10 @@ final class Stocktake implements Replicas.Listener {
         passWanted = true;
         movesWanted |= lookForMoves;
         if (pass == null) {
-            pass = new Pass(new RowCounts(self, outlook.now()), movesWanted);
-            passWanted = movesWanted = false;
+            // A pass that follows a change among the nodes must be quick, so moves are left to one after it.
+            boolean moves = movesWanted && upToDate();
+            pass = new Pass(new RowCounts(self, outlook.now()), moves);
+            passWanted = movesWanted = movesWanted && !moves;
             scheduler.after(SLICE_PAUSE_NS, pass::slice);
         }
     }
@@ -91,7 +96,7 @@ final class Stocktake implements Replicas.Listener {
     /** Counts each row as it was when the pass began, and each change since on top, so the order does not matter. */
     private final class Pass {
         private final RowCounts next;
-        private final boolean lookForMoves;
+        private boolean lookForMoves;
         private final Map<Long, Replica> atStart = new HashMap<>();
         private long cursor;
 
@@ -109,23 +114,40 @@ final class Stocktake implements Replicas.Listener {
         }
 
         void slice() {
-            if (budget.surge()) {
-                scheduler.after(SURGE_PAUSE_NS, this::slice);
+            if (budget.waitsOutStorm() && !counts.mayBeEndangeredBy(outlook.now())) {
+                scheduler.after(WAITING_PAUSE_NS, this::slice);
                 return;
             }
-            cursor = store.scan(Table.REPLICAS, cursor, SLICE_ROWS, (cell, row) -> {
-                Replica replica = Replica.decode(row);
-                next.count(atStart.getOrDefault(cell, replica), 1);
-                triage.found(cell, replica, lookForMoves);
-            });
+            if (lookForMoves && !next.fitness.equals(outlook.now())) {
+                lookForMoves = false; // The next pass may find cells in need, and must not wait for this one.
+                movesWanted = true;
+            }
+            cursor = store.scan(Table.REPLICAS, cursor, SLICE_ROWS, this::visit);
             if (cursor != 0) {
-                scheduler.after(budget.storm() ? STORM_SLICE_PAUSE_NS : SLICE_PAUSE_NS, this::slice);
+                boolean slow = budget.storm() || lookForMoves;
+                scheduler.after(slow ? SLOW_SLICE_PAUSE_NS : SLICE_PAUSE_NS, this::slice);
                 return;
             }
             counts = next;
             pass = null;
             if (passWanted) {
                 request(false);
+            }
+        }
+
+        private void visit(long cell, byte[] row) {
+            Glance glance = Glance.at(row, self);
+            Checkup checkup = glance == null ? null : new Checkup(glance, outlook.now());
+            Replica earlier = atStart.isEmpty() ? null : atStart.get(cell);
+            if (earlier != null) {
+                next.count(earlier, 1);
+            } else if (glance != null && checkup != null) {
+                next.count(next.fitness.equals(outlook.now()) ? checkup : new Checkup(glance, next.fitness), 1);
+            }
+            if (checkup == null) {
+                triage.foundOdd(cell, Replica.decode(row));
+            } else if (!triage.takesOn(cell, checkup) && lookForMoves && checkup.turnOf(self) == 0) {
+                triage.considerMoving(Objects.requireNonNull(Replica.decode(row).state()));
             }
         }
 

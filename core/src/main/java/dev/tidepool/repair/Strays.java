@@ -50,9 +50,9 @@ final class Strays {
         if (conclusive && nodes.hasNext()) {
             Compare.pull(
                     parts.rpc(),
-                    parts.replicas(),
                     nodes.next(),
                     cells,
+                    state -> parts.replicas().catchUp(state.cell(), state),
                     all -> askNext(cells, nodes, silent + (all ? 0 : 1)));
             return;
         }

@@ -27,25 +27,32 @@ final class Triage {
         this.agenda = agenda;
     }
 
-    /** A row met in a pass over the table. */
-    void found(long cell, Replica replica, boolean lookForMoves) {
+    /** Puts the cell on the agenda, if it needs a swap and it is this node's turn. */
+    boolean takesOn(long cell, Checkup checkup) {
+        Chore need = checkup.need();
+        if (need == null || checkup.turnOf(self) > lastTurn) {
+            return false;
+        }
+        agenda.add(need, cell);
+        return true;
+    }
+
+    void considerMoving(CellState state) {
+        if (planner.move(state, outlook.now()) != null) {
+            agenda.add(Chore.REBALANCE, state.cell());
+        }
+    }
+
+    /** A row met in a pass that has no state, no seat, or a cell that is deleted. */
+    void foundOdd(long cell, Replica replica) {
         CellState state = replica.state();
         if (state == null || state.deleted()) {
             agenda.add(Chore.RETIRE, cell);
         }
-        if (state == null) {
-            return;
-        }
-        if (replica.seat(self) == null) {
+        if (state != null && replica.seat(self) == null) {
             agenda.add(replica.hasOpenOffer() ? Chore.FOLLOW_UP : Chore.RETIRE, cell);
-            return;
-        }
-        var checkup = new Checkup(state, outlook.now());
-        Chore need = checkup.need();
-        if (need != null && checkup.turnOf(self) <= lastTurn) {
-            agenda.add(need, cell);
-        } else if (lookForMoves && checkup.turnOf(self) == 0 && planner.move(state, outlook.now()) != null) {
-            agenda.add(Chore.REBALANCE, cell);
+        } else if (state != null) {
+            takesOn(cell, new Checkup(state, outlook.now()));
         }
     }
 
@@ -79,7 +86,7 @@ final class Triage {
         }
         if (need != null && checkup.turnOf(self) <= lastTurn) {
             // Not at once: if this node's beliefs lag, the same swap would otherwise repeat at full speed.
-            agenda.add(need.urgent() ? Chore.MEND_AGAIN : need, cell);
+            agenda.add(need.again(), cell);
         } else if (old != null && checkup.turnOf(self) == 0) {
             agenda.add(Chore.FOLLOW, cell);
         }

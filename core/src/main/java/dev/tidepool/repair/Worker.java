@@ -15,6 +15,8 @@ final class Worker {
     /** Bounds a tick's time on the loop when the cells turn out to need nothing. */
     private static final int MAX_LOOKS_PER_TICK = 128;
 
+    private static final long STORM_TICK_NS = 50 * Scheduler.MS;
+
     private final Scheduler scheduler;
     private final Agenda agenda;
     private final Budget budget;
@@ -75,7 +77,8 @@ final class Worker {
                 start(chore, agenda.take(chore));
             }
             if (agenda.dueInNs(chore) != Long.MAX_VALUE) {
-                wakeIn(agenda.dueInNs(chore));
+                boolean held = !budget.inSeason(chore);
+                wakeIn(Math.max(held ? STORM_TICK_NS : 0, agenda.dueInNs(chore)));
             }
         }
     }
@@ -91,13 +94,13 @@ final class Worker {
     private void start(Chore chore, long cell) {
         if (open.contains(cell)) {
             if (chore.urgent() || chore == Chore.SCRUB || nextInLine.putIfAbsent(cell, chore) != null) {
-                agenda.add(chore.urgent() ? Chore.MEND_AGAIN : chore, cell);
+                agenda.add(chore.again(), cell);
             }
             return;
         }
         Runnable done = () -> {
             open.remove(cell);
-            budget.end();
+            budget.end(chore);
             Chore next = nextInLine.remove(cell);
             if (next != null) {
                 scheduler.soon(() -> startIfAllowed(next, cell));

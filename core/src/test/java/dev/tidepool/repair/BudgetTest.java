@@ -5,44 +5,54 @@ import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.testing.SimScheduler;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class BudgetTest {
     private final SimScheduler clock = new SimScheduler();
-    private final Budget budget = new Budget(clock);
+    private long seats = 5_000;
+    private long backlog = 500;
+    private final Budget budget = new Budget(clock, () -> seats, () -> backlog);
 
     @Test
-    void aSurgeStopsAllWorkForTwelveSecondsAndThenLeavesMendingAShareOfATrickle() {
+    void aSmallRepairTricklesThroughAStormFromItsStart() {
+        budget.shareWith(10);
+        startedInASecond(Chore.MEND_ONE, budget::sawFailover);
+        assertThat(startedInASecond(Chore.MEND_ONE, budget::sawFailover)).isBetween(110, 130);
+        assertThat(startedInASecond(Chore.FOLLOW, budget::sawFailover)).isZero();
+    }
+
+    @Test
+    void aLargeRepairWaitsOutAStormForTwelveSecondsAndThenTrickles() {
+        seats = 100_000;
         budget.shareWith(10);
         startedInASecond(Chore.MEND_ONE, budget::sawFailover);
         for (int second = 1; second < 12; second++) {
             assertThat(startedInASecond(Chore.MEND_ONE, budget::sawFailover)).isZero();
         }
         startedInASecond(Chore.MEND_ONE, budget::sawFailover);
-        assertThat(startedInASecond(Chore.MEND_ONE, budget::sawFailover)).isBetween(90, 110);
-        assertThat(startedInASecond(Chore.FOLLOW, budget::sawFailover)).isZero();
-        clock.runFor(2 * SECOND);
-        assertThat(startedInASecond(Chore.MEND_ONE, () -> {})).isBetween(1_900, 2_100);
+        assertThat(startedInASecond(Chore.MEND_ONE, budget::sawFailover)).isBetween(110, 130);
     }
 
     @Test
-    void aStormShortOfASurgeLeavesMendingItsTrickleFromTheStart() {
+    void cellsWithNoSlackNeverWait() {
+        seats = 100_000;
         budget.shareWith(10);
-        Runnable nineInTen = () -> {
-            if (clock.nowNs() / MS % 10 != 0) {
-                budget.sawFailover();
-            }
-        };
-        startedInASecond(Chore.MEND_ONE, nineInTen);
-        assertThat(startedInASecond(Chore.MEND_ONE, nineInTen)).isBetween(90, 110);
-        assertThat(startedInASecond(Chore.FOLLOW, nineInTen)).isZero();
+        startedInASecond(Chore.MEND_NO_SLACK, budget::sawFailover);
+        assertThat(startedInASecond(Chore.MEND_NO_SLACK, budget::sawFailover)).isBetween(450, 510);
+        assertThat(startedInASecond(Chore.MEND_NO_SLACK_AGAIN, budget::sawFailover))
+                .isBetween(450, 510);
     }
 
     @Test
-    void inALargerClusterANodeNeedsFewerFailoversToSeeASurge() {
-        budget.shareWith(132);
+    void afterAStormRepairGathersSpeedUpToTheNodesShare() {
+        budget.shareWith(100);
         startedInASecond(Chore.MEND_ONE, this::failoverEveryTenMs);
         assertThat(startedInASecond(Chore.MEND_ONE, this::failoverEveryTenMs)).isZero();
+        clock.runFor(SECOND);
+        assertThat(startedInASecond(Chore.MEND_ONE, () -> {})).isBetween(20, 50);
+        clock.runFor(3 * SECOND);
+        assertThat(startedInASecond(Chore.MEND_ONE, () -> {})).isBetween(230, 250);
     }
 
     @Test
@@ -59,6 +69,52 @@ class BudgetTest {
         assertThat(startedInASecond(Chore.MEND_ONE, () -> {})).isBetween(1_900, 2_100);
     }
 
+    @Test
+    void slowSwapsNarrowTheWindowLeastForCellsWithNoSlack() {
+        swapsTake(10 * MS);
+        assertThat(mostUnderWay(Chore.MEND_ONE)).isEqualTo(256);
+        swapsTake(200 * MS);
+        assertThat(mostUnderWay(Chore.MEND_ONE)).isEqualTo(8);
+        assertThat(mostUnderWay(Chore.MEND_TWO)).isEqualTo(24);
+        assertThat(mostUnderWay(Chore.MEND_NO_SLACK)).isEqualTo(96);
+
+        for (int second = 0; second < 25; second++) {
+            clock.runFor(SECOND);
+            swapsTake(200 * MS);
+        }
+        assertThat(mostUnderWay(Chore.MEND_ONE))
+                .as("once that speed is the usual")
+                .isEqualTo(256);
+    }
+
+    @Test
+    void triesThatHangBlockNoOtherCell() {
+        for (Chore hanging : List.of(Chore.MEND_IN_DOUBT, Chore.MEND_NO_SLACK_AGAIN)) {
+            for (; budget.allows(hanging); clock.runFor(SECOND)) {
+                budget.begin(hanging);
+            }
+        }
+        assertThat(mostUnderWay(Chore.MEND_ONE)).isEqualTo(8);
+    }
+
+    private void swapsTake(long tookNs) {
+        for (int swap = 0; swap < 1_000; swap++) {
+            budget.swapTook(tookNs);
+        }
+    }
+
+    private int mostUnderWay(Chore chore) {
+        int underWay = 0;
+        for (; budget.allows(chore); clock.runFor(MS)) {
+            budget.begin(chore);
+            underWay++;
+        }
+        for (int i = 0; i < underWay; i++) {
+            budget.end(chore);
+        }
+        return underWay;
+    }
+
     private void failoverEveryTenMs() {
         if (clock.nowNs() / MS % 10 == 0) {
             budget.sawFailover();
@@ -71,7 +127,7 @@ class BudgetTest {
             everyMs.run();
             for (; budget.allows(chore); started++) {
                 budget.begin(chore);
-                budget.end();
+                budget.end(chore);
             }
             clock.runFor(MS);
         }

@@ -1,0 +1,59 @@
+package dev.tidepool.repair;
+
+import dev.tidepool.env.Scheduler;
+
+/**
+ * How many swaps a node may have under way: as many as do not make them slow. A swap's time shows every queue that it
+ * shares with clients, in the nodes, their disks and their machines' cores, long before any node refuses work.
+ */
+final class SwapWindow {
+    /** Keeps the rate up with syncs of 30 ms. */
+    private static final int MOST = 256;
+
+    /** The less slack a cell has, the less its repair yields. */
+    private static final int LEAST = 8;
+
+    private static final int LEAST_IF_TWO_ARE_MISSING = 24;
+    private static final int LEAST_IF_ENDANGERED = 96;
+
+    /** A swap is slow if it took this much more than twice the fastest. That is about 10 ms at each step. */
+    private static final long QUEUEING_NS = 30 * Scheduler.MS;
+
+    /** The fastest swap is remembered for one to two times this, so that a slower disk soon counts as normal. */
+    private static final long PERIOD_NS = 10 * Scheduler.SECOND;
+
+    private static final double SHRINKAGE = 0.5;
+
+    private final Scheduler scheduler;
+    private double size = LEAST;
+    private long periodFromNs;
+    private long fastestNs = Long.MAX_VALUE;
+    private long fastestBeforeNs = Long.MAX_VALUE;
+
+    SwapWindow(Scheduler scheduler) {
+        this.scheduler = scheduler;
+        periodFromNs = scheduler.nowNs();
+    }
+
+    int sizeFor(Chore chore) {
+        int least = chore.endangered()
+                ? LEAST_IF_ENDANGERED
+                : chore == Chore.MEND_TWO || chore == Chore.MEND_AGAIN ? LEAST_IF_TWO_ARE_MISSING : LEAST;
+        return Math.max(least, (int) size);
+    }
+
+    /** Only swaps that all answered count. One that met a cut says nothing about load. */
+    void swapTook(long tookNs) {
+        long ageNs = scheduler.nowNs() - periodFromNs;
+        if (ageNs >= PERIOD_NS) {
+            boolean idled = ageNs >= 2 * PERIOD_NS;
+            size = idled ? LEAST : size;
+            fastestBeforeNs = idled ? Long.MAX_VALUE : fastestNs;
+            fastestNs = Long.MAX_VALUE;
+            periodFromNs = scheduler.nowNs();
+        }
+        fastestNs = Math.min(fastestNs, tookNs);
+        boolean slow = tookNs > 2 * Math.min(fastestNs, fastestBeforeNs) + QUEUEING_NS;
+        size = Math.max(LEAST, Math.min(MOST, slow ? size - SHRINKAGE : size + 1));
+    }
+}

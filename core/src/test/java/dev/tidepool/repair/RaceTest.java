@@ -1,0 +1,96 @@
+package dev.tidepool.repair;
+
+import static dev.tidepool.env.Scheduler.MS;
+import static dev.tidepool.env.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidepool.roster.NodeRole;
+import dev.tidepool.roster.RosterChange;
+import dev.tidepool.rpc.Priority;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Repair when faults overlap, come one after another, or come with a storm. */
+class RaceTest {
+    @Test
+    void aMemberThatCannotBeReachedDoesNotStopTheOthersFromBeingRenewed() {
+        var pool = new Pool(1, 7, 7, 1, 50);
+        stopRepair(pool, true);
+        reboot(pool, List.of(pool.id(1), pool.id(2), pool.id(3)));
+        pool.clock.runFor(3 * SECOND);
+        // The other two rebooted nodes still reach it, so it is not found silent.
+        List<Integer> drivers = List.of(pool.id(0), pool.id(4), pool.id(5), pool.id(6));
+        pool.network.cut(drivers::contains, node -> node == pool.id(3));
+        stopRepair(pool, false);
+        pool.within(3 * SECOND, () -> pool.census().cellsWithAtMost(5) == 0);
+    }
+
+    @Test
+    void aNodeThatDiesInAStormIsReplacedWithinTenSeconds() {
+        var pool = new Pool(3, 12, 6, 1, 8_600);
+        storm(pool);
+        pool.kill(pool.id(5));
+        pool.becomesWholeWithin(10 * SECOND);
+    }
+
+    @Test
+    void seatsAreRenewedDuringAStorm() {
+        var pool = new Pool(4, 12, 6, 1, 8_000);
+        storm(pool);
+        reboot(pool, List.copyOf(pool.running.keySet()));
+        pool.becomesWholeWithin(3 * SECOND);
+    }
+
+    @Test
+    void deathsOneAfterAnotherInASmallZoneAreNoOutage() {
+        var pool = new Pool(5, 18, 9, 3, 200);
+        for (int inZone = 0; inZone < 5; inZone++) {
+            pool.kill(pool.id(3 * inZone));
+            pool.clock.runFor(3 * SECOND);
+        }
+        pool.becomesWholeWithin(7 * SECOND);
+    }
+
+    @Test
+    void aCellIsNoLargerAfterManyRepairs() {
+        var pool = new Pool(6, 7, 7, 1, 1);
+        long cell = pool.routes.get(0).cell();
+        int bytes = pool.newest(cell).encode().length;
+        for (int repair = 0; repair < 20; repair++) {
+            reboot(pool, List.of(pool.id(repair % 7)));
+            pool.becomesWholeWithin(5 * SECOND);
+        }
+        assertThat(pool.newest(cell).generation()).isGreaterThanOrEqualTo(20);
+        assertThat(pool.newest(cell).encode()).hasSize(bytes);
+    }
+
+    @Test
+    void aNodeThatMissedTheSwapsThatItLeftInIsTold() {
+        var pool = new Pool(7, 12, 6, 1, 600);
+        int leaving = pool.id(5);
+        pool.network.cut(node -> pool.idsIn(0).contains(node), node -> node == leaving);
+        pool.change(new RosterChange().setRole("n5", NodeRole.DRAINING));
+        pool.clock.runFor(5 * SECOND);
+        assertThat(pool.at(leaving).node().repair().census().seats()).isPositive();
+
+        pool.network.heal();
+        pool.within(4 * SECOND, () -> pool.at(leaving).node().repair().census().seats() == 0);
+        pool.becomesWholeWithin(0);
+    }
+
+    private static void reboot(Pool pool, List<Integer> nodes) {
+        nodes.forEach(pool::losePower);
+        nodes.forEach(pool::start);
+    }
+
+    private static void stopRepair(Pool pool, boolean stop) {
+        pool.change(new RosterChange().stopRepair(stop));
+        pool.clock.runFor(SECOND / 2);
+    }
+
+    /** Every node gets 1,000 failover requests a second from now on. */
+    private static void storm(Pool pool) {
+        pool.client.tell(List.copyOf(pool.running.keySet()), Compare.METHOD, Priority.FAILOVER, new Compare(List.of()));
+        pool.clock.after(MS, () -> storm(pool));
+    }
+}

@@ -12,6 +12,7 @@ public enum Case {
     ATTACH("storm-attach", false),
     PAUSED("storm-paused", false),
     COLD("storm-cold", false),
+    HOT("storm-hot", false),
     ZONE("zone-death", false),
     RATE("storm", false),
     FOOTPRINT("", false);

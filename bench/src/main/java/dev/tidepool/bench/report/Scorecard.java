@@ -59,6 +59,13 @@ public final class Scorecard {
         detail(measured, "sent_over_1ms_late", (double) promotes.stream()
                 .filter(row -> row.startUs() - row.dueUs() > 1000)
                 .count());
+        if (measured == Case.HOT) {
+            var reads = new Waits(history.stream()
+                    .filter(row -> row.op() == Op.READ || row.op() == Op.GET)
+                    .toList());
+            headline(measured, "read_p99_ms", millis(reads, 99));
+            headline(measured, "reads_unanswered", (double) (reads.count() - reads.count(Outcome.OK)));
+        }
         if (measured == Case.STORM || measured == Case.FROZEN) {
             results.addTimeline(
                     Timeline.of(measured == Case.FROZEN ? system + " with its leader frozen" : system, promotes));

@@ -17,6 +17,7 @@ record Scenario(String name, String summary, Consumer<Script> author) {
             storm("storm-attach", "the storm with an attach after each promote", Twist.ATTACHES),
             storm("storm-paused", "the storm with one more node paused", Twist.PAUSED_NODE),
             storm("storm-cold", "the storm with no traffic before it", Twist.COLD),
+            storm("storm-hot", "the storm while the whole fleet reads eight of its volumes", Twist.HOT_READERS),
             storm("zone-death", "the storm with a whole zone cut off", Twist.WHOLE_ZONE),
             trial("steady-writes", "only puts, to random volumes, at --load-rate", Trial::steadyWrites),
             trial("hot-readers", "the whole fleet reads eight volumes", Trial::hotReaders),

@@ -19,12 +19,16 @@ final class Storm {
 
     private static final int SETTLE_MS = 1000;
 
+    /** All of the load rate would be a flood, which other workloads test. */
+    private static final int HOT_SHARE_OF_LOAD = 10;
+
     enum Twist {
         AT_ONCE,
         BURSTS,
         ATTACHES,
         PAUSED_NODE,
         COLD,
+        HOT_READERS,
         WHOLE_ZONE
     }
 
@@ -61,12 +65,19 @@ final class Storm {
             episodes.pause(outage, "node:" + neighbourOf(victim.getKey()).name());
         }
         var failovers = new Failovers(script);
-        failovers.ofSurvivors(script.someOf(victim.getValue(), count), promotes, twists.contains(Twist.BURSTS));
+        List<Integer> failing = script.someOf(victim.getValue(), count);
+        failovers.ofSurvivors(failing, promotes, twists.contains(Twist.BURSTS));
         if (twists.contains(Twist.ATTACHES)) {
             failovers.thenAttach();
         }
         failovers.deposedPrimariesReturn(aftermath);
         traffic.background(new Span(twists.contains(Twist.COLD) ? promotes.fromMs() : 0, aftermath.toMs()));
+        if (twists.contains(Twist.HOT_READERS)) {
+            traffic.hotReaders(
+                    promotes,
+                    script.settings.loadRate() / HOT_SHARE_OF_LOAD,
+                    failing.stream().mapToInt(Integer::intValue));
+        }
     }
 
     /** Of the racks or zones that have nodes. */

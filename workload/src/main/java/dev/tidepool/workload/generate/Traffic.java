@@ -2,21 +2,24 @@ package dev.tidepool.workload.generate;
 
 import dev.tidepool.workload.format.Op;
 import dev.tidepool.workload.format.Operation;
+import dev.tidepool.workload.format.Server;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntSupplier;
+import java.util.stream.IntStream;
 
 /** Streams of operations other than failovers. Each is sent by a live copy of its volume, and writes a new value. */
 final class Traffic {
     /** In twentieths: 40% check, 20% read, 20% get, 15% put and 5% cas. */
     static final List<Op> MIXED = mix(Map.of(Op.CHECK, 8, Op.READ, 4, Op.GET, 4, Op.PUT, 3, Op.CAS, 1));
 
-    static final List<Op> MOSTLY_READS = mix(Map.of(Op.CHECK, 33, Op.READ, 33, Op.GET, 33, Op.PUT, 1));
+    private static final List<Op> MOSTLY_READS = mix(Map.of(Op.CHECK, 33, Op.READ, 33, Op.GET, 33, Op.PUT, 1));
     static final List<Op> WRITES = List.of(Op.PUT);
 
+    private static final int HOT_VOLUMES = 8;
     private static final int KEYS_PER_VOLUME = 4;
     /** Keeps the audit of a long run to a few seconds. */
     private static final int MAX_AUDITED_KEYS = 10_000;
@@ -58,6 +61,20 @@ final class Traffic {
         for (double atMs : span.arrivals(perSecond, script.random)) {
             int volume = volumes.getAsInt();
             send(atMs, script.anyOf(mix), volume, script.liveCopyAt(atMs, volume));
+        }
+    }
+
+    /** Every live server reads the first few of these volumes, whose live copies check and now and then write. */
+    void hotReaders(Span span, int perSecond, IntStream volumes) {
+        List<Integer> hot = volumes.limit(HOT_VOLUMES).boxed().toList();
+        List<String> readers = script.fleet.servers().stream()
+                .map(Server::name)
+                .filter(script::isLive)
+                .toList();
+        for (double atMs : span.arrivals(perSecond, script.random)) {
+            int volume = script.anyOf(hot);
+            Op op = script.anyOf(MOSTLY_READS);
+            send(atMs, op, volume, op.usesEpoch() ? script.liveCopyAt(atMs, volume) : script.anyOf(readers));
         }
     }
 

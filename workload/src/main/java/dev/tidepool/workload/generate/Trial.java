@@ -24,8 +24,6 @@ final class Trial {
     /** A cell's seven members, and one node to spare. */
     private static final int MIN_UNDRAINED_NODES = 8;
 
-    private static final int HOT_VOLUMES = 8;
-
     private final Script script;
     private final Traffic traffic;
     private final Failovers failovers;
@@ -149,17 +147,7 @@ final class Trial {
 
     /** Any server reads a few volumes, whose primaries write now and then. */
     void hotReaders() {
-        for (double atMs : trouble.arrivals(script.settings.loadRate(), script.random)) {
-            int volume = script.random.nextInt(Math.min(HOT_VOLUMES, script.volumes.size()));
-            Op op = script.anyOf(Traffic.MOSTLY_READS);
-            traffic.send(
-                    atMs,
-                    op,
-                    volume,
-                    op.usesEpoch()
-                            ? script.volumes.primary(volume)
-                            : script.anyOf(script.fleet.servers()).name());
-        }
+        traffic.hotReaders(trouble, script.settings.loadRate(), IntStream.range(0, script.volumes.size()));
         finishWithFailovers(trouble);
     }
 

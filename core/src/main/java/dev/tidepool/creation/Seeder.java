@@ -30,7 +30,7 @@ final class Seeder {
     Seeder(Rpc rpc, Priority priority, IntConsumer onSilent) {
         offers = new Courier<>(
                 rpc,
-                new Courier.Service<>(
+                new Courier.Service<Long, Optional<Seat>, Offer, Offer.Granted>(
                         Consensus.OFFER,
                         priority,
                         MAX_OFFERS,
@@ -40,7 +40,7 @@ final class Seeder {
                 onSilent);
         installs = new Courier<>(
                 rpc,
-                new Courier.Service<>(
+                new Courier.Service<CellState, Install.Holding, Install, Install.Report>(
                         Consensus.INSTALL,
                         priority,
                         MAX_INSTALLS,

@@ -1,15 +1,22 @@
 package dev.tidepool.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidepool.cell.VolumeRecord;
+import dev.tidepool.cli.admin.NewEra;
+import dev.tidepool.cli.admin.Operator;
+import dev.tidepool.cli.admin.Rescue;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.client.Reply;
 import dev.tidepool.client.TidepoolClient;
+import dev.tidepool.transport.ClusterFile;
 import dev.tidepool.wire.Bytes;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -46,6 +53,11 @@ class RecoveryTest {
             assertThat(restoredOnce).isGreaterThan(1L << 50);
         }
         try (var fresh = new Yard(folder.resolve("new"))) {
+            try (var operator = new Operator(ClusterFile.read(fresh.file))) {
+                assertThatThrownBy(() -> NewEra.begin(operator, Instant.now().plusSeconds(3_600)))
+                        .as("clocks that are behind the backup")
+                        .hasMessageContaining("the backup was made at");
+            }
             Path plan = folder.resolve("plan.csv");
             fresh.ok("restore", backup, "--plan", plan);
             Files.writeString(plan, Files.readString(plan).replace("\nv1,s1,", "\nv1,s2,"));
@@ -95,7 +107,7 @@ class RecoveryTest {
             Yard.await("the removal", () -> yard.run("recover catalog").exitCode() == Exit.UNHEALTHY);
             yard.ok("seeds");
             yard.run("recover volumes --trust-records").exitsWith(Exit.NOT_APPLIED);
-            assertThat(yard.ok("recover catalog --accept-loss")).startsWith("64 catalog shards");
+            aSlowRecoveryShutsOutASecondAndStopsWhenItIsTakenOver(yard);
             assertThat(yard.run("backup --timeout 1", folder.resolve("partial")).exitsWith(Exit.UNHEALTHY))
                     .contains("not in the backup: v7\n");
             Path plan = folder.resolve("plan.csv");
@@ -128,6 +140,25 @@ class RecoveryTest {
             }
             assertThat(yard.ok("backup", folder.resolve("after"))).startsWith("saved 399 volumes");
         }
+    }
+
+    /** If the slow one went on, it would replace the other's shards, and forget a volume that is in use. */
+    private static void aSlowRecoveryShutsOutASecondAndStopsWhenItIsTakenOver(Yard yard) throws IOException {
+        try (var operator = new Operator(ClusterFile.read(yard.file));
+                var slow = new Rescue(operator)) {
+            slow.takeTurn(false);
+            LongConsumer afterItsFirstShard = rebuilt -> {
+                Run second = yard.run("recover catalog --accept-loss");
+                second.exitsWith(Exit.NOT_APPLIED);
+                assertThat(second.err()).contains("another recovery has not finished", "--take-over");
+                assertThat(yard.ok("recover catalog --accept-loss --take-over")).matches("(?s)6[34] catalog shards.*");
+                yard.ok("create fresh s1 s2");
+            };
+            assertThatThrownBy(() -> slow.rebuild(slow.lostShards(), afterItsFirstShard))
+                    .hasMessageContaining("stopped midway");
+        }
+        yard.run("create fresh s1 s2").exitsWith(Exit.REFUSED);
+        yard.ok("delete fresh");
     }
 
     private static VolumeRecord recordOf(Yard yard, String volume) throws IOException {

@@ -15,6 +15,7 @@ import dev.tidepool.member.Replicas;
 import dev.tidepool.member.Seating;
 import dev.tidepool.member.Voter;
 import dev.tidepool.recovery.RemnantService;
+import dev.tidepool.recovery.Turnstile;
 import dev.tidepool.repair.Parts;
 import dev.tidepool.repair.Repair;
 import dev.tidepool.repair.RepairSettings;
@@ -74,6 +75,7 @@ public final class Node {
         repair = new Repair(parts, config.repair());
         inspection = new InspectService(parts, repair, volumes);
         new RemnantService(store, replicas, roster.view()).serve(dispatcher);
+        new Turnstile().serve(dispatcher);
         // Its cells may have been recovered without it, and must not answer beside their successors.
         replicas.abstainWhile(() -> roster.view().role(replicas.node()) == NodeRole.REMOVED);
         roster.start();

@@ -6,46 +6,23 @@ import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Consensus;
 import dev.tidepool.consensus.Install;
-import dev.tidepool.env.Scheduler;
-import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Method;
-import dev.tidepool.rpc.Priority;
-import dev.tidepool.rpc.Rpc;
-import dev.tidepool.wire.Writable;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 
-/**
- * Searches the nodes for what is left of cells, and seals it. Every node of the roster must answer, because a cell may
- * have moved to any of them: silence never shows that a cell is lost, only an operator's removal of its nodes does.
- */
+/** Searches all nodes for what is left of cells, and seals it. */
 public final class Salvage {
-    private static final long PATIENCE_NS = 10 * Scheduler.SECOND;
-    private static final int NODES_AT_ONCE = 16;
     private static final int CELLS_PER_SEARCH = 1_024;
     private static final int SEALS_AT_ONCE = 32;
 
-    private final Rpc rpc;
-    private final RosterView roster;
-    private final Set<Integer> silent = new TreeSet<>();
+    private final RollCall nodes;
 
-    public Salvage(Rpc rpc, RosterView roster) {
-        this.rpc = rpc;
-        this.roster = roster;
-    }
-
-    /** The nodes that have failed to answer. Unless there are none, no result of this object may be acted on. */
-    public List<String> silentNodes() {
-        return silent.stream()
-                .map(id -> Objects.requireNonNull(roster.node(id)).name())
-                .sorted()
-                .toList();
+    public Salvage(RollCall nodes) {
+        this.nodes = nodes;
     }
 
     /** Gives a wreck for each of the cells, lost or not. */
@@ -69,8 +46,8 @@ public final class Salvage {
     /** Gives a wreck for each catalog shard, in order. */
     public void examineShards(Consumer<List<Wreck>> done) {
         var shards = new ArrayList<Page.Volume>();
-        for (int shard = 0; shard < Shards.count(roster); shard++) {
-            shards.add(new Page.Volume(Shards.cellName(shard), Objects.requireNonNull(roster.shard(shard))));
+        for (int shard = 0; shard < Shards.count(nodes.roster); shard++) {
+            shards.add(new Page.Volume(Shards.cellName(shard), Objects.requireNonNull(nodes.roster.shard(shard))));
         }
         examine(shards, done);
     }
@@ -97,8 +74,8 @@ public final class Salvage {
         BoundedWork.over(
                 wreck.holders(),
                 Seat.PER_CELL,
-                (node, next) -> ask(node, Consensus.INSTALL, install, report -> next.run(), next),
-                () -> rpc.scheduler().soon(done));
+                (node, next) -> nodes.ask(node, Consensus.INSTALL, install, report -> next.run(), next),
+                () -> nodes.rpc.scheduler().soon(done));
     }
 
     private void searchAll(
@@ -107,8 +84,7 @@ public final class Salvage {
             Consumer<Remnant> found,
             Runnable done) {
         var first = new RemnantService.Search(wanted, 0);
-        BoundedWork.over(
-                roster.nodeIds(), NODES_AT_ONCE, (node, next) -> search(node, method, first, found, next), done);
+        nodes.overAllNodes((node, next) -> search(node, method, first, found, next), done);
     }
 
     private void search(
@@ -125,22 +101,6 @@ public final class Salvage {
                 search(node, method, new RemnantService.Search(search.wanted(), finds.cursor()), found, done);
             }
         };
-        ask(node, method, search, goOn, done);
-    }
-
-    private <Q extends Writable, R extends Writable> void ask(
-            int node, Method<Q, R> method, Q request, Consumer<R> answered, Runnable unanswered) {
-        if (silent.contains(node)) {
-            rpc.scheduler().soon(unanswered);
-            return;
-        }
-        rpc.ask(List.of(node), method, Priority.BACKGROUND, request, PATIENCE_NS, reply -> {
-            if (reply == null) {
-                silent.add(node);
-                unanswered.run();
-            } else {
-                answered.accept(reply);
-            }
-        });
+        nodes.ask(node, method, search, goOn, done);
     }
 }

@@ -21,8 +21,10 @@ import dev.tidepool.repair.Pool;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterView;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 class SalvageTest {
@@ -35,9 +37,9 @@ class SalvageTest {
     @Test
     void silenceProvesNothing() {
         majority.forEach(pool::kill);
-        Salvage salvage = salvage();
-        examine(salvage);
-        assertThat(salvage.silentNodes()).hasSize(Seat.MAJORITY);
+        RollCall nodes = rollCall();
+        examine(new Salvage(nodes));
+        assertThat(nodes.silentNodes()).hasSize(Seat.MAJORITY);
     }
 
     @Test
@@ -115,6 +117,38 @@ class SalvageTest {
                 .isTrue();
     }
 
+    @Test
+    void aTurnOutlastsAnyPauseAndARestartUntilItIsLeftOrTakenOver() {
+        var slow = new Turn(rollCall(), "the slow one");
+        assertThat(take(slow, false)).isEmpty();
+        pool.kill(survivor);
+        pool.start(survivor);
+        pool.clock.runFor(600 * SECOND);
+
+        var next = new Turn(rollCall(), "the next");
+        assertThat(take(next, false).orElseThrow()).endsWith("the slow one");
+        assertThat(take(next, true)).isEmpty();
+        assertThat(pool.await(slow::confirm).orElseThrow()).endsWith("the next");
+        leave(slow);
+        assertThat(pool.await(next::confirm)).isEmpty();
+        leave(next);
+        assertThat(pool.await(slow::confirm)).isPresent();
+        assertThat(take(new Turn(rollCall(), "the last"), false)).isEmpty();
+    }
+
+    @Test
+    void ofTwoThatStartAtOnceAtMostOneHasTheTurn() {
+        pool.network.loss(0.05);
+        for (int race = 0; race < 200; race++) {
+            List<Turn> rivals = List.of(new Turn(rollCall(), "a"), new Turn(rollCall(), "b"));
+            var objections = new ArrayList<Optional<String>>();
+            rivals.forEach(turn -> turn.take(false, objections::add));
+            pool.clock.runUntil(() -> objections.size() == 2, 60 * SECOND);
+            assertThat(objections).hasSize(2).anyMatch(Optional::isPresent);
+            rivals.forEach(this::leave);
+        }
+    }
+
     private void loseMajority() {
         majority.forEach(pool::kill);
         var change = new RosterChange();
@@ -125,9 +159,21 @@ class SalvageTest {
         pool.clock.runFor(SECOND);
     }
 
+    private Optional<String> take(Turn turn, boolean takeOver) {
+        return pool.await(done -> turn.take(takeOver, done));
+    }
+
+    private void leave(Turn turn) {
+        pool.await(done -> turn.leave(() -> done.accept(true)));
+    }
+
     private Salvage salvage() {
+        return new Salvage(rollCall());
+    }
+
+    private RollCall rollCall() {
         Node node = pool.at(members.get(Seat.PER_CELL - 1)).node();
-        return new Salvage(node.rpc(), node.roster().view());
+        return new RollCall(node.rpc(), node.roster().view());
     }
 
     private Wreck examine(Salvage salvage) {

@@ -7,29 +7,53 @@ import dev.tidepool.cell.Seat;
 import dev.tidepool.cli.console.CommandFailure;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.creation.Refounder;
+import dev.tidepool.recovery.RollCall;
 import dev.tidepool.recovery.Salvage;
 import dev.tidepool.recovery.ShardRebuild;
+import dev.tidepool.recovery.Turn;
 import dev.tidepool.recovery.Wreck;
 import dev.tidepool.roster.RosterChange;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The steps of a recovery. Each fails unless every node of the roster takes part in it. */
-public final class Rescue {
+public final class Rescue implements AutoCloseable {
     private final Operator operator;
+    private final RollCall nodes;
     private final Salvage salvage;
+    private @Nullable Turn turn;
 
+    /** It can only look until it has {@link #takeTurn taken the turn}. */
     public Rescue(Operator operator) {
         this.operator = operator;
         operator.fetchRoster();
-        salvage = operator.equip(Salvage::new);
+        nodes = operator.equip(RollCall::new);
+        salvage = new Salvage(nodes);
+    }
+
+    /** Shuts other recoveries out until this one is closed. Only what is found afterwards may be acted on. */
+    public void takeTurn(boolean takeOver) {
+        String description = "process " + ProcessHandle.current().pid() + " of " + System.getProperty("user.name")
+                + ", started " + Instant.now().truncatedTo(ChronoUnit.SECONDS);
+        Turn wanted = operator.fromRoster(roster -> new Turn(nodes, description));
+        turn = wanted;
+        this.<Optional<String>>unanimous(done -> wanted.take(takeOver, done)).ifPresent(objection -> {
+            throw new CommandFailure(
+                    Exit.NOT_APPLIED, objection + ". Wait for it, or if you know that it has ended, give --take-over");
+        });
+        // The last run may have rebuilt shards since the roster was fetched.
+        operator.fetchRoster();
     }
 
     public List<Wreck> examine(List<Page.Volume> volumes) {
@@ -58,13 +82,14 @@ public final class Rescue {
     }
 
     public void seal(List<Wreck> wrecks) {
+        requireTurn();
         this.<Boolean>unanimous(done -> salvage.seal(wrecks, () -> done.accept(true)));
     }
 
     /** Gives each of the shards a new cell, with the entries that the nodes' replicas call for. */
     public void rebuild(NavigableMap<Integer, Wreck> lost, LongConsumer progress) {
         requireRoom();
-        Reviver.raiseFirstEpoch(operator);
+        NewEra era = NewEra.begin(operator, Instant.EPOCH);
         int shards = operator.fromRoster(Shards::count);
         List<Wreck> volumes = unanimous(done -> salvage.volumesOf(List.copyOf(lost.keySet()), done));
         Map<Integer, List<Wreck>> byShard =
@@ -74,8 +99,9 @@ public final class Rescue {
         lost.forEach((shard, wreck) -> {
             var rebuild = new ShardRebuild(wreck, byShard.getOrDefault(shard, List.of()));
             seal(rebuild.toSeal());
-            // By the clock, so that a cell left by an interrupted run can never overtake this one.
-            long generation = Math.max(rebuild.sealedGeneration() + 1, Reviver.nowMicros());
+            requireTurn();
+            // With the time at which this run began, so that a cell left by an earlier run can never overtake this one.
+            long generation = rebuild.sealedGeneration() + era.nowUs();
             Optional<Location> made = operator.await(done -> refounder.remake(
                     shard, generation, rebuild.keys(), location -> done.accept(Optional.ofNullable(location))));
             change.setShard(
@@ -87,9 +113,24 @@ public final class Rescue {
         operator.change(change);
     }
 
+    @Override
+    public void close() {
+        Turn held = turn;
+        if (held != null) {
+            operator.<Boolean>await(done -> held.leave(() -> done.accept(true)));
+        }
+    }
+
+    private void requireTurn() {
+        Turn held = Objects.requireNonNull(turn, "a recovery that only looks was about to change something");
+        unanimous(held::confirm).ifPresent(objection -> {
+            throw new CommandFailure(Exit.UNKNOWN, "this recovery has stopped midway, because " + objection);
+        });
+    }
+
     private <T> T unanimous(Consumer<Consumer<T>> step) {
         T result = operator.await(step);
-        List<String> silent = operator.fromRoster(roster -> salvage.silentNodes());
+        List<String> silent = operator.fromRoster(roster -> nodes.silentNodes());
         if (!silent.isEmpty()) {
             throw new CommandFailure(
                     Exit.UNKNOWN,

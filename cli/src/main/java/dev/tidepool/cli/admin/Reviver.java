@@ -7,9 +7,7 @@ import dev.tidepool.creation.NewVolume;
 import dev.tidepool.driver.Route;
 import dev.tidepool.recovery.Image;
 import dev.tidepool.roster.RosterChange;
-import dev.tidepool.roster.RosterView;
 import dev.tidepool.topology.Site;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -17,17 +15,13 @@ import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Makes volumes anew from their images, in an epoch that no earlier cell can have granted: the time, in microseconds
- * since 1970. A volume's epoch rises far more slowly than that, also since an earlier restore.
- */
+/** Makes volumes anew from their images, in a {@link NewEra}. */
 public final class Reviver {
     /** Enough to keep the nodes' messages full, at no more than 32 MiB of keys. */
     private static final int BATCH = 4_096;
 
     private final Operator operator;
-    private final long nowMicros = nowMicros();
-    private final long epoch;
+    private final NewEra era;
     private final Creator creator;
     private final List<NewVolume> batch = new ArrayList<>();
     private final Map<String, String> problems = new TreeMap<>();
@@ -44,27 +38,10 @@ public final class Reviver {
     /** Who holds a volume from now on. */
     public record Copies(String primary, @Nullable String secondary) {}
 
-    /** Also makes every later volume start at this epoch or above, as the last epochs of lost names are unknown. */
-    public Reviver(Operator operator) {
+    public Reviver(Operator operator, NewEra era) {
         this.operator = operator;
-        epoch = raiseFirstEpoch(operator);
+        this.era = era;
         creator = operator.equip(Creator::new);
-    }
-
-    static long nowMicros() {
-        Instant now = Instant.now();
-        return now.getEpochSecond() * 1_000_000 + now.getNano() / 1_000;
-    }
-
-    static long raiseFirstEpoch(Operator operator) {
-        long epoch = above(operator.setting(RosterView.FIRST_EPOCH, 1), nowMicros());
-        operator.change(new RosterChange().raiseFirstEpoch(epoch));
-        return epoch;
-    }
-
-    /** An epoch that is ahead of the clock shows that the clock is wrong, or was, so nothing bounds the lost ones. */
-    private static long above(long known, long clock) {
-        return known < clock ? clock : known + clock;
     }
 
     /** Adds the servers that the cluster lacks. Those that it knows stay where they are. */
@@ -81,8 +58,8 @@ public final class Reviver {
 
     /** {@code replaces} is the sealed cell that has the name, or 0 to revive the volume only if the name is free. */
     public void add(Image image, Copies copies, long replaces) {
-        var heritage = new Heritage(image.keys(), nowMicros, replaces);
-        long first = above(image.record().epoch(), epoch);
+        var heritage = new Heritage(image.keys(), era.nowUs(), replaces);
+        long first = era.epochAfter(image.record().epoch());
         batch.add(new NewVolume(image.name(), copies.primary(), copies.secondary(), first, heritage));
         if (batch.size() >= (replaces == 0 ? BATCH : Heritage.MAX_REPLACEMENTS)) {
             flush();
@@ -91,7 +68,7 @@ public final class Reviver {
 
     public Tally finish() {
         flush();
-        return new Tally(revived, existed, epoch, problems);
+        return new Tally(revived, existed, era.firstEpoch(), problems);
     }
 
     private void flush() {

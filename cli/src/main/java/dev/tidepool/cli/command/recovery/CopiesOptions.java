@@ -16,7 +16,7 @@ import picocli.CommandLine.Option;
 /** The operator's word on who holds the volumes that come back. Without it, a command only looks. */
 final class CopiesOptions {
     static final String HELP =
-            "The last known record may name a copy that was dropped since, and lacks writes. So nothing changes until you say who holds each volume, with --copies or --trust-records. Volumes come back in a far higher epoch: the time in microseconds, so this machine's clock must be right.";
+            "The last known record may name a copy that was dropped since, and lacks writes. So nothing changes until you say who holds each volume, with --copies or --trust-records. Volumes come back in a far higher epoch: the time in microseconds, as most nodes have it.";
 
     @Option(
             names = "--plan",

@@ -3,6 +3,7 @@ package dev.tidepool.cli.command.recovery;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.cli.admin.BackupFile;
 import dev.tidepool.cli.admin.Harvester;
+import dev.tidepool.cli.admin.NewEra;
 import dev.tidepool.cli.admin.Operator;
 import dev.tidepool.cli.admin.Rescue;
 import dev.tidepool.cli.admin.Reviver;
@@ -17,6 +18,7 @@ import dev.tidepool.workload.format.BadInputException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -37,7 +39,7 @@ import picocli.CommandLine.Parameters;
         description = {
             "First `remove --lost` the nodes that are gone; every other node must answer. A cell with 4 surviving members is never touched. The survivors of the others stop voting, and a new cell takes over the newest state that any of them has. What only the lost members had confirmed is lost.",
             "",
-            "Recover the catalog before the volumes, and run one recovery at a time. It is safe to run again. Exits with 5 while something stays lost.",
+            "Recover the catalog before the volumes. Only one recovery can run at a time; after one that was killed, give --take-over. Exits with 5 while something stays lost.",
             "",
             CopiesOptions.HELP
         })
@@ -66,6 +68,9 @@ public final class RecoverCommand implements Callable<Integer> {
     @Option(names = "--accept-loss", description = "For the catalog: rebuild the lost shards from the nodes' replicas.")
     private boolean acceptLoss;
 
+    @Option(names = "--take-over", description = "Give your word that the recovery which holds the cluster has ended.")
+    private boolean takeOver;
+
     enum Part {
         CATALOG,
         VOLUMES
@@ -78,8 +83,11 @@ public final class RecoverCommand implements Callable<Integer> {
             throw new BadInputException(
                     "the catalog takes --accept-loss, and volumes take --copies, --trust-records and --backup");
         }
-        try (Operator operator = cluster.operator()) {
-            var rescue = new Rescue(operator);
+        try (Operator operator = cluster.operator();
+                var rescue = new Rescue(operator)) {
+            if (named || acceptLoss) {
+                rescue.takeTurn(takeOver);
+            }
             NavigableMap<Integer, Wreck> lostShards = rescue.lostShards();
             if (part == Part.CATALOG) {
                 return recoverCatalog(rescue, lostShards);
@@ -162,7 +170,7 @@ public final class RecoverCommand implements Callable<Integer> {
                 .toList();
         Function<Image, Wreck> wreckOf = image -> Objects.requireNonNull(lost.get(image.name()));
         rescue.requireRoom();
-        var reviver = new Reviver(operator);
+        var reviver = new Reviver(operator, NewEra.begin(operator, Instant.EPOCH));
         rescue.seal(chosen.stream().map(wreckOf).toList());
         try (Progress progress = console.progress("volumes recovered", chosen.size())) {
             for (int i = 0; i < chosen.size(); i++) {

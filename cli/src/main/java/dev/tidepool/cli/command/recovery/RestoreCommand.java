@@ -1,6 +1,7 @@
 package dev.tidepool.cli.command.recovery;
 
 import dev.tidepool.cli.admin.BackupFile;
+import dev.tidepool.cli.admin.NewEra;
 import dev.tidepool.cli.admin.Operator;
 import dev.tidepool.cli.admin.Reviver;
 import dev.tidepool.cli.command.ClusterOption;
@@ -57,7 +58,7 @@ public final class RestoreCommand implements Callable<Integer> {
         try (Operator operator = cluster.operator();
                 Progress progress =
                         console.progress("volumes restored", cover.summary().volumes())) {
-            var reviver = new Reviver(operator);
+            var reviver = new Reviver(operator, NewEra.begin(operator, begun));
             reviver.introduce(cover.heading().servers());
             var seen = new AtomicLong();
             BackupFile.read(file, image -> {

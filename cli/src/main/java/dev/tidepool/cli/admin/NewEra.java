@@ -1,0 +1,56 @@
+package dev.tidepool.cli.admin;
+
+import dev.tidepool.cli.console.CommandFailure;
+import dev.tidepool.cli.console.Exit;
+import dev.tidepool.inspect.TimeOfDay;
+import dev.tidepool.recovery.AgreedTime;
+import dev.tidepool.roster.RosterChange;
+import dev.tidepool.roster.RosterView;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+
+/**
+ * Where epochs start after a loss, above any that a lost cell can have granted: at the nodes' time, in microseconds since
+ * 1970. A volume's epoch rises far more slowly than that, also since an earlier restore.
+ */
+public record NewEra(long nowUs, long firstEpoch) {
+    /**
+     * Also makes every later volume start in this era, as the last epochs of lost names are unknown.
+     *
+     * @param past a time that is known to have passed: that of the backup, if there is one
+     */
+    public static NewEra begin(Operator operator, Instant past) {
+        List<Long> clocksUs =
+                operator
+                        .askAll(operator.members().nodes(), TimeOfDay.METHOD, Operator.SURVEY_PATIENCE)
+                        .values()
+                        .stream()
+                        .map(TimeOfDay::sinceEpochUs)
+                        .toList();
+        long nowUs = AgreedTime.of(clocksUs)
+                .orElseThrow(() -> new CommandFailure(
+                        Exit.NOT_APPLIED,
+                        "new epochs come from the nodes' clocks, and of the " + clocksUs.size()
+                                + " that answer, too few agree to within " + AgreedTime.TOLERANCE_SECONDS + " s"));
+        Instant now = Instant.EPOCH.plus(nowUs, ChronoUnit.MICROS);
+        if (now.plusSeconds(AgreedTime.TOLERANCE_SECONDS).isBefore(past)) {
+            throw new CommandFailure(
+                    Exit.NOT_APPLIED,
+                    "new epochs come from the nodes' clocks, which say " + now + ", but the backup was made at "
+                            + past);
+        }
+        var era = new NewEra(nowUs, above(operator.setting(RosterView.FIRST_EPOCH, 1), nowUs));
+        operator.change(new RosterChange().raiseFirstEpoch(era.firstEpoch));
+        return era;
+    }
+
+    long epochAfter(long lastKnown) {
+        return above(lastKnown, firstEpoch);
+    }
+
+    /** An epoch that is ahead of the clock shows that the clock is wrong, or was, so nothing bounds the lost ones. */
+    private static long above(long known, long clock) {
+        return known < clock ? clock : known + clock;
+    }
+}

@@ -1,0 +1,60 @@
+package dev.tidepool.recovery;
+
+import dev.tidepool.env.Scheduler;
+import dev.tidepool.roster.RosterView;
+import dev.tidepool.rpc.Method;
+import dev.tidepool.rpc.Priority;
+import dev.tidepool.rpc.Rpc;
+import dev.tidepool.wire.Writable;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/**
+ * Puts a recovery's questions to the nodes, and remembers which failed to answer. Every node of the roster must, because
+ * a cell may have moved to any of them: silence never shows that a cell is lost, only an operator's removal of its nodes.
+ */
+public final class RollCall {
+    private static final long PATIENCE_NS = 10 * Scheduler.SECOND;
+    private static final int NODES_AT_ONCE = 16;
+
+    final Rpc rpc;
+    final RosterView roster;
+    private final Set<Integer> silent = new TreeSet<>();
+
+    public RollCall(Rpc rpc, RosterView roster) {
+        this.rpc = rpc;
+        this.roster = roster;
+    }
+
+    /** The nodes that have failed to answer. Unless there are none, no result may be acted on. */
+    public List<String> silentNodes() {
+        return silent.stream()
+                .map(id -> Objects.requireNonNull(roster.node(id)).name())
+                .sorted()
+                .toList();
+    }
+
+    void overAllNodes(BiConsumer<Integer, Runnable> work, Runnable done) {
+        BoundedWork.over(roster.nodeIds(), NODES_AT_ONCE, work, done);
+    }
+
+    <Q extends Writable, R extends Writable> void ask(
+            int node, Method<Q, R> method, Q request, Consumer<R> answered, Runnable unanswered) {
+        if (silent.contains(node)) {
+            rpc.scheduler().soon(unanswered);
+            return;
+        }
+        rpc.ask(List.of(node), method, Priority.BACKGROUND, request, PATIENCE_NS, reply -> {
+            if (reply == null) {
+                silent.add(node);
+                unanswered.run();
+            } else {
+                answered.accept(reply);
+            }
+        });
+    }
+}

@@ -1,0 +1,65 @@
+package dev.tidepool.recovery;
+
+import dev.tidepool.rpc.Dispatcher;
+import dev.tidepool.rpc.Method;
+import dev.tidepool.wire.WireReader;
+import dev.tidepool.wire.WireWriter;
+import dev.tidepool.wire.Writable;
+import java.util.List;
+
+/**
+ * A node's memory of which recovery has the {@link Turn}. It never expires, since a paused run looks like a dead one. It
+ * is not saved: a restart frees this node, but a rival needs all of them.
+ */
+public final class Turnstile {
+    static final Method<Push, Holder> METHOD = new Method<>(93, "recovery.turn", Push::read, Holder::read);
+
+    private Holder holder = Holder.NOBODY;
+
+    enum Verb {
+        LOOK,
+        TAKE,
+        TAKE_OVER,
+        LEAVE;
+
+        static final List<Verb> ALL = List.of(values());
+    }
+
+    /** One run, with a random id, and a description by which an operator can find it. */
+    record Holder(long id, String description) implements Writable {
+        static final Holder NOBODY = new Holder(0, "");
+
+        static Holder read(WireReader in) {
+            return new Holder(in.int64(), in.text());
+        }
+
+        @Override
+        public void write(WireWriter out) {
+            out.int64(id).text(description);
+        }
+    }
+
+    /** The answer is the holder after it. */
+    record Push(Verb verb, Holder by) implements Writable {
+        static Push read(WireReader in) {
+            return new Push(in.oneOf(Verb.ALL), Holder.read(in));
+        }
+
+        @Override
+        public void write(WireWriter out) {
+            out.varint(Verb.ALL.indexOf(verb)).value(by);
+        }
+    }
+
+    public void serve(Dispatcher dispatcher) {
+        dispatcher.serve(METHOD, (push, responder) -> {
+            holder = switch (push.verb()) {
+                case LOOK -> holder;
+                case TAKE -> holder.equals(Holder.NOBODY) ? push.by() : holder;
+                case TAKE_OVER -> push.by();
+                case LEAVE -> holder.equals(push.by()) ? Holder.NOBODY : holder;
+            };
+            responder.answer(holder);
+        });
+    }
+}

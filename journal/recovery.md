@@ -33,7 +33,7 @@ closes it for every client that takes the new file.
 
 "Last known plus a billion" gives the same epoch when one backup is restored twice. A counter of restores dies with the
 cluster. The time in microseconds needs no memory, outruns any volume, and stays below 2⁵³ for JSON readers. Its price
-is trust in one clock. Tombstones and later volumes are lost with a backup too, so the same number becomes the least first
+is trust in a clock: at first the operator's, and now the median of the nodes'. Tombstones and later volumes are lost with a backup too, so the same number becomes the least first
 epoch of every new volume.
 
 ## Which copy
@@ -51,3 +51,23 @@ Even then the saved secondary is left out.
   with 64 shards took 236 s. Confirming them together, with fresh seeds, it took 74 s (one run each, on a loaded machine).
 - We expected a dropped copy's promote through its old route to be refused. It ends as unknown, rightly: it was sent to
   a cell that can no longer say. The repeat is refused, with the new record.
+
+## Two recoveries at once
+
+The first release only told operators not to. Was that needed? For volumes it is not: a claim is a compare-and-set in the
+shard, so one of two replacements loses. A new shard, though, is chosen by nothing but its generation. On 11 processes we held
+one `recover catalog` after its first shard, ran a second to its end, created a volume, and let the first go on. It
+replaced the second's shards from what it had seen before. The volume was then "no such volume", could be created again
+in the same epoch, and both copies' promotes were granted, in epoch 1799161017055321. One try was enough.
+
+| option | why not |
+| --- | --- |
+| A lock in a cell | The cells are what is lost |
+| A roster setting | The last writer wins, so both could think that they hold it |
+| A lease on every node | A run that is paused past its lease is the case above. No other answer rests on a timer |
+| **A turn from every node, which never expires** | Chosen; the others were not built. A recovery needs every node anyway |
+
+The price is `--take-over` after a killed run. If that word is wrong, the old run stops at its next step, and a shard that
+it was just making has the lower generation. What is left is a volume created in that one shard while the new run is
+replacing it. Taking the turn also pulls the roster from every node: by reasoning, a second run that read one stale copy
+would have taken rebuilt shards for lost, with no overlap at all. The experiment is now part of `RecoveryTest`.

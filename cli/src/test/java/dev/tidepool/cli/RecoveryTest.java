@@ -143,7 +143,8 @@ class RecoveryTest {
     }
 
     /** If the slow one went on, it would replace the other's shards, and forget a volume that is in use. */
-    private static void aSlowRecoveryShutsOutASecondAndStopsWhenItIsTakenOver(Yard yard) throws IOException {
+    private static void aSlowRecoveryShutsOutASecondAndStopsWhenItIsTakenOver(Yard yard)
+            throws IOException, InterruptedException {
         try (var operator = new Operator(ClusterFile.read(yard.file));
                 var slow = new Rescue(operator)) {
             slow.takeTurn(false);
@@ -151,7 +152,7 @@ class RecoveryTest {
                 Run second = yard.run("recover catalog --accept-loss");
                 second.exitsWith(Exit.NOT_APPLIED);
                 assertThat(second.err()).contains("another recovery has not finished", "--take-over");
-                assertThat(yard.ok("recover catalog --accept-loss --take-over")).matches("(?s)6[34] catalog shards.*");
+                assertThat(yard.ok("recover catalog --accept-loss --take-over")).startsWith("63 catalog shards");
                 yard.ok("create fresh s1 s2");
             };
             assertThatThrownBy(() -> slow.rebuild(slow.lostShards(), afterItsFirstShard))

@@ -10,8 +10,10 @@ import dev.tidepool.workload.format.Outcome;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -48,6 +50,30 @@ class ReplayTest {
         Run.of("verify", folder, folder.resolve("h.csv")).exitsWith(Exit.OK);
         assertThat(folder.resolve("scratch")).isEmptyDirectory();
         return History.read(folder.resolve("h.csv"));
+    }
+
+    @Test
+    void theHistoryIsWrittenBeforeTheCleanUp() throws IOException {
+        var seen = new ArrayList<String>();
+        var notes = new PrintWriter(Writer.nullWriter()) {
+            @Override
+            public void println(String note) {
+                if (note.endsWith("stopping the nodes")) {
+                    assertThat(History.read(folder.resolve("h.csv"))).hasSize(1);
+                    assertThat(folder.resolve("scratch")).isNotEmptyDirectory();
+                    seen.add(note);
+                }
+            }
+        };
+        Path workload = write(7, "0,read,v,west,,,,\n");
+        Tidepool.run(
+                notes,
+                notes,
+                "replay",
+                workload.toString(),
+                "--history=" + folder.resolve("h.csv"),
+                "--scratch=" + folder.resolve("scratch"));
+        assertThat(seen).hasSize(1);
     }
 
     @Test

@@ -99,7 +99,7 @@ public final class BulkCreation {
                 creators.add(new Operator(cluster));
             }
             Set<String> servers = serversNamed();
-            creators.forEach(creator -> creator.requireServers(servers));
+            creators.forEach(creator -> new VolumeMaker(creator).requireServers(servers));
             for (int pass = 0; pass < MAX_PASSES && settled.get() < volumes.size(); pass++) {
                 int[] left = IntStream.range(0, volumes.size())
                         .filter(volume -> !isSettled(endings.get(volume)))
@@ -142,7 +142,7 @@ public final class BulkCreation {
             }
         };
         var all = CompletableFuture.allOf(IntStream.range(0, creators.size())
-                .mapToObj(part -> creators.get(part)
+                .mapToObj(part -> new VolumeMaker(creators.get(part))
                         .createAll(
                                 orders,
                                 share.divided(part, creators.size()),

@@ -52,7 +52,7 @@ public final class Harvester {
             for (int ended = 0; ended < shards; ended++) {
                 while (open.size() < SHARDS_AT_ONCE && ended + open.size() < shards) {
                     int shard = ended + open.size();
-                    open.add(operator.start(done -> sweep.read(shard, done)));
+                    open.add(operator.connection.start(done -> sweep.read(shard, done)));
                 }
                 Sweep.Harvest harvest = open.remove().join();
                 harvest.images().forEach(images);

@@ -7,12 +7,14 @@ import dev.tidepool.cell.Seat;
 import dev.tidepool.cli.console.CommandFailure;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.creation.Refounder;
+import dev.tidepool.gossip.Pull;
 import dev.tidepool.recovery.RollCall;
 import dev.tidepool.recovery.Salvage;
 import dev.tidepool.recovery.ShardRebuild;
 import dev.tidepool.recovery.Turn;
 import dev.tidepool.recovery.Wreck;
 import dev.tidepool.roster.RosterChange;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
@@ -29,6 +31,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The steps of a recovery. Each fails unless every node of the roster takes part in it. */
 public final class Rescue implements AutoCloseable {
+    private static final Duration ROSTER_PATIENCE = Duration.ofSeconds(30);
+
     private final Operator operator;
     private final RollCall nodes;
     private final Salvage salvage;
@@ -43,7 +47,7 @@ public final class Rescue implements AutoCloseable {
     }
 
     /** Shuts other recoveries out until this one is closed. Only what is found afterwards may be acted on. */
-    public void takeTurn(boolean takeOver) {
+    public void takeTurn(boolean takeOver) throws InterruptedException {
         String description = "process " + ProcessHandle.current().pid() + " of " + System.getProperty("user.name")
                 + ", started " + Instant.now().truncatedTo(ChronoUnit.SECONDS);
         Turn wanted = operator.fromRoster(roster -> new Turn(nodes, description));
@@ -52,8 +56,13 @@ public final class Rescue implements AutoCloseable {
             throw new CommandFailure(
                     Exit.NOT_APPLIED, objection + ". Wait for it, or if you know that it has ended, give --take-over");
         });
-        // The last run may have rebuilt shards since the roster was fetched.
-        operator.fetchRoster();
+        // A shard that the last run rebuilt would look lost in the roster of a node that has not heard of it yet.
+        operator.connection.awaitEach(
+                operator.members().nodes(),
+                result -> result != Pull.Result.NO_ANSWER,
+                "give their roster",
+                ROSTER_PATIENCE,
+                given -> {});
     }
 
     public List<Wreck> examine(List<Page.Volume> volumes) {
@@ -102,7 +111,7 @@ public final class Rescue implements AutoCloseable {
             requireTurn();
             // With the time at which this run began, so that a cell left by an earlier run can never overtake this one.
             long generation = rebuild.sealedGeneration() + era.nowUs();
-            Optional<Location> made = operator.await(done -> refounder.remake(
+            Optional<Location> made = operator.connection.await(done -> refounder.remake(
                     shard, generation, rebuild.keys(), location -> done.accept(Optional.ofNullable(location))));
             change.setShard(
                     shard,
@@ -117,7 +126,7 @@ public final class Rescue implements AutoCloseable {
     public void close() {
         Turn held = turn;
         if (held != null) {
-            operator.<Boolean>await(done -> held.leave(() -> done.accept(true)));
+            operator.connection.<Boolean>await(done -> held.leave(() -> done.accept(true)));
         }
     }
 
@@ -129,7 +138,7 @@ public final class Rescue implements AutoCloseable {
     }
 
     private <T> T unanimous(Consumer<Consumer<T>> step) {
-        T result = operator.await(step);
+        T result = operator.connection.await(step);
         List<String> silent = operator.fromRoster(roster -> nodes.silentNodes());
         if (!silent.isEmpty()) {
             throw new CommandFailure(

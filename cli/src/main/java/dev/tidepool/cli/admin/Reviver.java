@@ -72,7 +72,7 @@ public final class Reviver {
     }
 
     private void flush() {
-        operator.<Boolean>await(
+        operator.connection.<Boolean>await(
                 done -> creator.createAll(batch, Creator.Share.ALL, this::ended, () -> done.accept(true)));
         batch.clear();
     }

@@ -1,5 +1,6 @@
 package dev.tidepool.cli.command;
 
+import dev.tidepool.cli.admin.Founding;
 import dev.tidepool.cli.admin.Operator;
 import dev.tidepool.cli.admin.Topology;
 import dev.tidepool.cli.console.Console;
@@ -61,11 +62,12 @@ public final class InitCommand implements Callable<Integer> {
             console.note("waiting for " + nodes.size() + " nodes to run");
             try (Operator operator = cluster.operator();
                     Progress progress = console.progress("nodes running", nodes.size())) {
-                operator.awaitRunning(
-                        nodes.stream().map(Topology::infoOf).toList(),
-                        Duration.ofSeconds(timeoutSeconds),
-                        progress::reach);
-                operator.found(nodes, servers);
+                new Founding(operator)
+                        .awaitRunning(
+                                nodes.stream().map(Topology::infoOf).toList(),
+                                Duration.ofSeconds(timeoutSeconds),
+                                progress::reach);
+                new Founding(operator).found(nodes, servers);
             }
         }
         console.result(

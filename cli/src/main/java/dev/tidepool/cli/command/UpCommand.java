@@ -1,5 +1,6 @@
 package dev.tidepool.cli.command;
 
+import dev.tidepool.cli.admin.Founding;
 import dev.tidepool.cli.admin.Operator;
 import dev.tidepool.cli.admin.Topology;
 import dev.tidepool.cli.console.Console;
@@ -101,10 +102,13 @@ public final class UpCommand implements Callable<Integer> {
         int started =
                 local.start(nodes, new NodeJvm(NodeJvm.forReplicas(replicas).heapMiB(), !noRehearsal), !noApi);
         try (Operator operator = cluster.operator()) {
-            operator.awaitRunning(
-                    nodes.stream().map(Topology::infoOf).toList(), START_TIMEOUT, running -> local.requireNoCrash());
+            new Founding(operator)
+                    .awaitRunning(
+                            nodes.stream().map(Topology::infoOf).toList(),
+                            START_TIMEOUT,
+                            running -> local.requireNoCrash());
             if (isNew) {
-                operator.found(nodes, servers);
+                new Founding(operator).found(nodes, servers);
             }
         }
         console.result(

@@ -1,6 +1,7 @@
 package dev.tidepool.cli.local;
 
 import dev.tidepool.catalog.Shards;
+import dev.tidepool.cli.admin.Founding;
 import dev.tidepool.cli.admin.Operator;
 import dev.tidepool.cli.admin.Topology;
 import dev.tidepool.cli.console.CommandFailure;
@@ -80,8 +81,9 @@ public final class TestCluster implements AutoCloseable {
             for (TestNode node : cluster.nodes) {
                 node.start();
             }
-            cluster.operator.awaitRunning(cluster.topology, START_TIMEOUT, running -> cluster.requireNoCrash());
-            cluster.operator.found(placed, fleet.servers());
+            new Founding(cluster.operator)
+                    .awaitRunning(cluster.topology, START_TIMEOUT, running -> cluster.requireNoCrash());
+            new Founding(cluster.operator).found(placed, fleet.servers());
             return cluster;
         } catch (IOException | InterruptedException | RuntimeException e) {
             cluster.close();

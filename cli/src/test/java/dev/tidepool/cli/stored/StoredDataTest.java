@@ -9,6 +9,7 @@ import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.cli.admin.BackupFile;
 import dev.tidepool.cli.admin.Operator;
 import dev.tidepool.cli.admin.Topology;
+import dev.tidepool.cli.admin.VolumeMaker;
 import dev.tidepool.client.Reply;
 import dev.tidepool.client.TidepoolClient;
 import dev.tidepool.consensus.Vote;
@@ -93,7 +94,9 @@ class StoredDataTest {
                 var repeat = new CompletableFuture<Reply>();
                 client.submit("plain", WriteSample.KEYED, repeat::complete);
                 ok(repeat.join());
-                assertThat(operator.create(new NewVolume("deleted", "s1", "s2")).status())
+                assertThat(new VolumeMaker(operator)
+                                .create(new NewVolume("deleted", "s1", "s2"))
+                                .status())
                         .isEqualTo(Creation.Status.CREATED);
                 assertThat(ok(client.blocking().read("deleted")).record().epoch())
                         .isEqualTo(3);

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.cli.Tidepool;
+import dev.tidepool.cli.admin.Founding;
 import dev.tidepool.cli.admin.Operator;
 import dev.tidepool.cli.admin.Topology;
+import dev.tidepool.cli.admin.VolumeMaker;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.cli.local.Folders;
 import dev.tidepool.client.Reply;
@@ -70,7 +72,7 @@ public final class WriteSample {
                 var client = TidepoolClient.builder()
                         .locationsFile(folder.resolve(Shelf.LOCATIONS))
                         .open(file)) {
-            operator.found(nodes, List.of(new Server("s1", "z", "r1"), new Server("s2", "z", "r2")));
+            new Founding(operator).found(nodes, List.of(new Server("s1", "z", "r1"), new Server("s2", "z", "r2")));
             operator.change(new RosterChange().stopRepair(true).holdRepair(900));
             fill(operator, client);
             var out = new PrintWriter(System.err, true, StandardCharsets.UTF_8);
@@ -83,7 +85,8 @@ public final class WriteSample {
             assertThat(exitCode).isEqualTo(Exit.OK);
             leaveVoteOpen(
                     shelf,
-                    Objects.requireNonNull(operator.create(new NewVolume("pending", "s1", "s2"))
+                    Objects.requireNonNull(new VolumeMaker(operator)
+                            .create(new NewVolume("pending", "s1", "s2"))
                             .route()));
         }
         try (FileSystem zip = FileSystems.newFileSystem(Path.of(arguments[0]), Map.of("create", "true"))) {
@@ -104,7 +107,7 @@ public final class WriteSample {
 
     private static void fill(Operator operator, TidepoolClient client) throws IOException {
         for (String name : List.of("plain", "failed-over", "deleted")) {
-            operator.create(new NewVolume(name, "s1", "s2"));
+            new VolumeMaker(operator).create(new NewVolume(name, "s1", "s2"));
         }
         var keyed = new CompletableFuture<Reply>();
         client.submit("plain", KEYED, keyed::complete);

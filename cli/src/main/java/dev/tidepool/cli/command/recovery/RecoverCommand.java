@@ -77,7 +77,7 @@ public final class RecoverCommand implements Callable<Integer> {
     }
 
     @Override
-    public Integer call() throws IOException {
+    public Integer call() throws IOException, InterruptedException {
         boolean named = copies.decide();
         if (part == Part.CATALOG ? named || backup != null : acceptLoss) {
             throw new BadInputException(

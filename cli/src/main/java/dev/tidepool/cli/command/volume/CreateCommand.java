@@ -2,6 +2,7 @@ package dev.tidepool.cli.command.volume;
 
 import dev.tidepool.cli.admin.BulkCreation;
 import dev.tidepool.cli.admin.Operator;
+import dev.tidepool.cli.admin.VolumeMaker;
 import dev.tidepool.cli.command.ClusterOption;
 import dev.tidepool.cli.console.Console;
 import dev.tidepool.cli.console.Exit;
@@ -68,7 +69,7 @@ public final class CreateCommand implements Callable<Integer> {
             throw new BadInputException("give either VOLUME PRIMARY [SECONDARY], or --csv FILE");
         }
         try (Operator operator = cluster.operator()) {
-            return answerOf(operator.create(new NewVolume(volume, primary, secondary)))
+            return answerOf(new VolumeMaker(operator).create(new NewVolume(volume, primary, secondary)))
                     .print(console);
         }
     }

@@ -1,0 +1,109 @@
+package dev.tidepool.cli.admin;
+
+import dev.tidepool.cli.console.CommandFailure;
+import dev.tidepool.cli.console.Exit;
+import dev.tidepool.gossip.Pull;
+import dev.tidepool.roster.RosterEditor;
+import dev.tidepool.rpc.Rpc;
+import dev.tidepool.topology.NodeInfo;
+import dev.tidepool.transport.AddressBook;
+import dev.tidepool.transport.ClusterFile;
+import dev.tidepool.transport.EventLoop;
+import dev.tidepool.transport.Party;
+import dev.tidepool.transport.Transport;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** A command's event loop and socket, and the ways to wait for them from another thread. */
+final class Connection implements AutoCloseable {
+    private static final long POLL_MS = 100;
+
+    final ClusterFile cluster;
+    final Rpc rpc;
+    final RosterEditor editor;
+    private final CompletableFuture<Void> stopped = new CompletableFuture<>();
+    private final EventLoop loop;
+    private final AddressBook addresses;
+
+    Connection(ClusterFile cluster) throws IOException {
+        this.cluster = cluster;
+        loop = EventLoop.start("operator", stopped::completeExceptionally);
+        addresses = AddressBook.of(cluster);
+        Party party = Transport.open(loop, new InetSocketAddress(0), cluster, addresses)
+                .client(null);
+        rpc = loop.call(() -> new Rpc(party, loop, new SplittableRandom(new SecureRandom().nextLong())));
+        editor = loop.call(() -> new RosterEditor(rpc, cluster.seedIds(), this::meet));
+    }
+
+    <T> T call(Supplier<T> task) {
+        return loop.call(task);
+    }
+
+    void meet(NodeInfo node) {
+        addresses.put(node.id(), node.address());
+    }
+
+    /** Pulls the roster from each node until the result is good enough. {@code what} says what the others fail to do. */
+    void awaitEach(
+            List<NodeInfo> nodes, Predicate<Pull.Result> enough, String what, Duration timeout, IntConsumer reached)
+            throws InterruptedException {
+        long deadlineNs = System.nanoTime() + timeout.toNanos();
+        List<NodeInfo> left = nodes;
+        while (true) {
+            List<Pull.Result> results = askEach(left, editor.reader()::fetchFrom);
+            left = IntStream.range(0, left.size())
+                    .filter(i -> !enough.test(results.get(i)))
+                    .mapToObj(left::get)
+                    .toList();
+            reached.accept(nodes.size() - left.size());
+            if (left.isEmpty()) {
+                return;
+            }
+            if (System.nanoTime() - deadlineNs > 0) {
+                throw new CommandFailure(
+                        Exit.NOT_APPLIED,
+                        "after " + timeout.toSeconds() + " s, these nodes do not " + what + ": "
+                                + left.stream().map(NodeInfo::name).collect(Collectors.joining(", ")));
+            }
+            Thread.sleep(POLL_MS);
+        }
+    }
+
+    <T> List<T> askEach(List<NodeInfo> nodes, BiConsumer<Integer, Consumer<T>> question) {
+        nodes.forEach(this::meet);
+        List<CompletableFuture<T>> answers = nodes.stream()
+                .map(node -> this.<T>start(done -> question.accept(node.id(), done)))
+                .toList();
+        return answers.stream().map(CompletableFuture::join).toList();
+    }
+
+    <T> T await(Consumer<Consumer<T>> work) {
+        return start(work).join();
+    }
+
+    /** Runs work that calls back once on the loop. The result fails if the loop stops first. */
+    <T> CompletableFuture<T> start(Consumer<Consumer<T>> work) {
+        var result = new CompletableFuture<T>();
+        loop.execute(() -> work.accept(result::complete));
+        return CompletableFuture.anyOf(result, stopped).thenApply(first -> result.join());
+    }
+
+    @Override
+    public void close() {
+        loop.close();
+        addresses.close();
+        stopped.cancel(false);
+    }
+}

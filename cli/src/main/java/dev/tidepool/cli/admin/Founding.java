@@ -1,0 +1,52 @@
+package dev.tidepool.cli.admin;
+
+import dev.tidepool.cli.console.CommandFailure;
+import dev.tidepool.cli.console.Exit;
+import dev.tidepool.creation.Founder;
+import dev.tidepool.gossip.Pull;
+import dev.tidepool.topology.NodeInfo;
+import dev.tidepool.topology.Site;
+import dev.tidepool.workload.format.Node;
+import dev.tidepool.workload.format.Server;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.IntConsumer;
+import java.util.stream.Collectors;
+
+/** Waits for nodes to start, and makes a cluster of them. */
+public final class Founding {
+    /** A try fails if one node stalls for a second, which among hundreds that have just started is usual. */
+    private static final int MAX_TRIES = 6;
+
+    private final Connection connection;
+
+    public Founding(Operator operator) {
+        connection = operator.connection;
+    }
+
+    /** Waits until each node answers, founded or not. {@code running} hears how many do, and may throw to give up. */
+    public void awaitRunning(List<NodeInfo> nodes, Duration timeout, IntConsumer running) throws InterruptedException {
+        connection.awaitEach(nodes, result -> result != Pull.Result.NO_ANSWER, "answer", timeout, running);
+    }
+
+    /** Returns when the catalog exists and every node has a roster. Founding again changes nothing. */
+    public void found(List<Node> nodes, List<Server> servers) throws InterruptedException {
+        List<NodeInfo> infos = nodes.stream().map(Topology::infoOf).toList();
+        Map<String, Site> sites = servers.stream().collect(Collectors.toMap(Server::name, Topology::siteOf));
+        Founder founder =
+                connection.call(() -> new Founder(connection.rpc, connection.cluster.seedIds(), connection::meet));
+        Optional<String> problem;
+        int tries = 0;
+        do {
+            problem = connection.await(done -> founder.found(
+                    infos, sites, connection.cluster.catalogShards(), why -> done.accept(Optional.ofNullable(why))));
+        } while (problem.isPresent() && ++tries < MAX_TRIES);
+        if (problem.isPresent()) {
+            throw new CommandFailure(Exit.UNKNOWN, "founding is not finished: " + problem.get());
+        }
+        connection.awaitEach(
+                infos, result -> result == Pull.Result.LEVEL, "have the roster", Duration.ofMinutes(5), ready -> {});
+    }
+}

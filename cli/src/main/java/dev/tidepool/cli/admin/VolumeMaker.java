@@ -1,0 +1,60 @@
+package dev.tidepool.cli.admin;
+
+import dev.tidepool.creation.Creation;
+import dev.tidepool.creation.Creator;
+import dev.tidepool.creation.NewVolume;
+import dev.tidepool.gossip.Pull;
+import dev.tidepool.roster.RosterReader;
+import dev.tidepool.workload.format.BadInputException;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** Creates volumes, once the roster has their storage servers. */
+public final class VolumeMaker {
+    private final Operator operator;
+    private final Connection connection;
+    private final RosterReader reader;
+
+    public VolumeMaker(Operator operator) {
+        this.operator = operator;
+        connection = operator.connection;
+        reader = connection.editor.reader();
+    }
+
+    public Creation create(NewVolume volume) {
+        requireServers(Stream.of(volume.primary(), volume.secondary())
+                .filter(Objects::nonNull)
+                .toList());
+        return connection.await(done -> new Creator(connection.rpc, reader.view()).create(volume, done));
+    }
+
+    /** Fetches a roster that has these storage servers, or says which one the cluster lacks. */
+    void requireServers(Collection<String> names) {
+        Supplier<Optional<String>> missing = () -> names.stream()
+                .filter(name -> reader.view().server(name) == null)
+                .findFirst();
+        operator.fetchRoster();
+        if (connection.call(missing).isPresent()) {
+            // It may have been added a moment ago. Changes go to the seeds first.
+            connection.cluster.seedIds().stream()
+                    .map(seed -> connection.<Pull.Result>start(done -> reader.fetchFrom(seed, done)))
+                    .toList()
+                    .forEach(CompletableFuture::join);
+        }
+        connection.call(missing).ifPresent(name -> {
+            throw new BadInputException(
+                    "there is no storage server named '" + name + "'; `tidepool add-servers` adds it");
+        });
+    }
+
+    /** Does not block. The listener runs on the loop. */
+    CompletableFuture<Boolean> createAll(List<NewVolume> volumes, Creator.Share share, Creator.Listener listener) {
+        return connection.start(done -> new Creator(connection.rpc, reader.view())
+                .createAll(volumes, share, listener, () -> done.accept(true)));
+    }
+}

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.Executor;
@@ -45,8 +46,6 @@ public final class DiskStore implements AutoCloseable {
             IntSupplier extraSyncMs) {
         var opened = new ArrayList<AutoCloseable>();
         try {
-            var disk = new FileDisk(dataDir, loop, extraSyncMs);
-            opened.add(disk);
             if (markDir.toAbsolutePath()
                     .normalize()
                     .startsWith(dataDir.toAbsolutePath().normalize())) {
@@ -59,11 +58,16 @@ public final class DiskStore implements AutoCloseable {
                     node,
                     UUID.fromString(Files.readString(BOOT_ID).strip()));
             opened.add(mark);
-            refuseWrongFolder(dataDir, mark.dataFolder());
+            Mounts mounts = Mounts.ofThisMachine();
+            if (Files.notExists(dataDir.resolve(LogStore.IDENTITY_FILE))) {
+                refuseFalseEmptiness(dataDir, mark.lastHome(), mounts);
+            }
+            var disk = new FileDisk(dataDir, loop, extraSyncMs);
+            opened.add(disk);
             var random = new SplittableRandom(new SecureRandom().nextLong());
             var host = new LogStore.Host(disk, mark, scheduler, random, LogStore.DEFAULT_SEGMENT_BYTES);
             LogStore store = LogStore.open(host, cluster, node);
-            mark.noteDataFolder(dataDir);
+            mark.noteHome(new SharedMemoryMark.Home(dataDir.toRealPath(), mounts.holding(dataDir)));
             return new DiskStore(store, disk, mark);
         } catch (IOException failure) {
             throw closing(opened, FileDisk.explain("open the store in " + dataDir, failure));
@@ -96,14 +100,19 @@ public final class DiskStore implements AutoCloseable {
         }
     }
 
-    /** A start on an empty folder takes over the mark, which makes the real folder void. A typo must not do that. */
-    private static void refuseWrongFolder(Path dataDir, String lastUsed) {
-        if (!lastUsed.isEmpty()
-                && Files.exists(Path.of(lastUsed, LogStore.IDENTITY_FILE))
-                && Files.notExists(dataDir.resolve(LogStore.IDENTITY_FILE))) {
-            throw new DiskException(dataDir + " is empty, but this node's data is in " + lastUsed
-                    + ": start it there, or remove that folder to give its data up");
+    /** A start on an empty folder makes the real one void. A typo or a missing mount must not do that. */
+    private static void refuseFalseEmptiness(Path dataDir, Optional<SharedMemoryMark.Home> last, Mounts mounts)
+            throws IOException {
+        if (last.isPresent() && Files.exists(last.get().folder().resolve(LogStore.IDENTITY_FILE))) {
+            throw new DiskException(dataDir + " is empty, but this node's data is in "
+                    + last.get().folder() + ": start it there, or remove that folder to give its data up");
         }
+        mounts.missingAbove(dataDir, last.map(SharedMemoryMark.Home::mountPoint))
+                .ifPresent(point -> {
+                    throw new DiskException(
+                            dataDir + " is empty, and nothing is mounted on " + point
+                                    + ", which /etc/fstab or this node's last run had: mount its disk or a new one, or name another folder");
+                });
     }
 
     private static DiskException closing(List<AutoCloseable> opened, DiskException failure) {

@@ -10,6 +10,7 @@ import java.nio.MappedByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -23,12 +24,16 @@ final class SharedMemoryMark implements Mark, AutoCloseable {
     private static final int FILE_BYTES = CHOICE_OFFSET + 1;
 
     private static final int MAX_PATH_BYTES = 4_096;
+    private static final String SEPARATOR = "\n";
 
     private final LockedFile file;
     private final MappedByteBuffer memory;
     private final UUID boot;
     private final long cluster;
     private final int node;
+
+    /** A data folder, and the mount point of its disk. */
+    record Home(Path folder, Path mountPoint) {}
 
     SharedMemoryMark(Path folder, long cluster, int node, UUID boot) throws IOException {
         this.boot = boot;
@@ -88,18 +93,21 @@ final class SharedMemoryMark implements Mark, AutoCloseable {
         VarHandle.storeStoreFence();
     }
 
-    /** The data folder that the mark was last used with, which is noted after the slots; empty if there was none. */
-    String dataFolder() throws IOException {
-        FileChannel channel = file.channel();
-        var path = ByteBuffer.allocate(MAX_PATH_BYTES);
-        channel.read(path, FILE_BYTES);
-        return StandardCharsets.UTF_8.decode(path.flip()).toString();
+    /** Where the mark was last used. It is noted after the slots, one path to a line. */
+    Optional<Home> lastHome() throws IOException {
+        var note = ByteBuffer.allocate(2 * MAX_PATH_BYTES);
+        file.channel().read(note, FILE_BYTES);
+        String[] paths = StandardCharsets.UTF_8.decode(note.flip()).toString().split(SEPARATOR, -1);
+        // Version 0.1.0 noted no mount point.
+        return paths[0].isEmpty()
+                ? Optional.empty()
+                : Optional.of(new Home(Path.of(paths[0]), Path.of(paths.length > 1 ? paths[paths.length - 1] : "/")));
     }
 
-    void noteDataFolder(Path folder) throws IOException {
+    void noteHome(Home home) throws IOException {
         file.channel()
                 .truncate(FILE_BYTES)
-                .write(StandardCharsets.UTF_8.encode(folder.toRealPath().toString()), FILE_BYTES);
+                .write(StandardCharsets.UTF_8.encode(home.folder() + SEPARATOR + home.mountPoint()), FILE_BYTES);
     }
 
     private int chosen() {

@@ -15,6 +15,8 @@ import dev.tidepool.store.Standing;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -97,6 +99,38 @@ class DiskStoreTest {
         try (var node = new Node("data", 1)) {
             assertThat(node.store.verdict()).isEqualTo(DiskVerdict.WHOLE);
         }
+    }
+
+    @Test
+    void anEmptyFolderIsRefusedWhileTheDiskThatItWasOnIsNotMounted() throws Exception {
+        Path point = Files.createDirectory(root.resolve("disk")).toRealPath();
+        UUID anyBoot = UUID.randomUUID();
+        try (var mark = new SharedMemoryMark(root, 7, 1, anyBoot)) {
+            mark.noteHome(new SharedMemoryMark.Home(point.resolve("data"), point));
+        }
+        assertThatThrownBy(() -> new Node("disk/data", 1)).hasMessageContaining("nothing is mounted on " + point);
+        assertThat(point).isEmptyDirectory();
+        try (var node = new Node("another-disk", 1)) {
+            assertThat(node.store.verdict()).isEqualTo(DiskVerdict.EMPTY);
+        }
+    }
+
+    @Test
+    void afterARebootOnlyTheFileSystemTableKnowsOfTheDisk() throws Exception {
+        Path point = Files.createDirectory(root.resolve("my disk")).toRealPath();
+        Path link = Files.createSymbolicLink(root.resolve("link"), point);
+        List<Path> declared = Mounts.pointsIn(Files.writeString(
+                root.resolve("fstab"),
+                "#/dev/old " + root + " ext4\n\nUUID=1 / ext4\n/dev/a none swap\n /dev/b\t"
+                        + point.toString().replace(" ", "\\040") + "/ xfs nofail 0 2\n"));
+
+        var unmounted = new Mounts(List.of(Path.of("/")), declared);
+        assertThat(unmounted.missingAbove(link.resolve("tidepool/n1"), Optional.empty()))
+                .hasValue(point);
+        assertThat(unmounted.missingAbove(root.resolve("my diskette"), Optional.empty()))
+                .isEmpty();
+        assertThat(new Mounts(declared, declared).missingAbove(link.resolve("n1"), Optional.empty()))
+                .isEmpty();
     }
 
     @Test

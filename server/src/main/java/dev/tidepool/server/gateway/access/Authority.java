@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
 import javax.security.auth.x500.X500Principal;
+import org.bouncycastle.asn1.DEROctetString;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
@@ -107,8 +108,9 @@ public record Authority(PrivateKey key, X509Certificate certificate) {
     public SslContextBuilder serverFor(String host) throws IOException {
         try {
             KeyPair pair = newKeyPair();
-            var name = NetUtil.createByteArrayFromIpAddressString(host) != null
-                    ? new GeneralName(GeneralName.iPAddress, host)
+            byte[] address = NetUtil.createByteArrayFromIpAddressString(host);
+            var name = address != null
+                    ? new GeneralName(GeneralName.iPAddress, new DEROctetString(address))
                     : new GeneralName(GeneralName.dNSName, IDN.toASCII(host));
             X509v3CertificateBuilder draft = draft(
                             certificate.getSubjectX500Principal(),
@@ -123,7 +125,7 @@ public record Authority(PrivateKey key, X509Certificate certificate) {
                             false,
                             new JcaX509ExtensionUtils().createAuthorityKeyIdentifier(certificate.getPublicKey()));
             return SslContextBuilder.forServer(pair.getPrivate(), sign(draft, key));
-        } catch (GeneralSecurityException | OperatorCreationException e) {
+        } catch (GeneralSecurityException | OperatorCreationException | IllegalArgumentException e) {
             throw new IOException("cannot issue a certificate for " + host + ": " + e.getMessage(), e);
         }
     }

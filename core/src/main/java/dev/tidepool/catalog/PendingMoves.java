@@ -6,6 +6,7 @@ import dev.tidepool.cell.CatalogEntry;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.Priority;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -18,14 +19,15 @@ final class PendingMoves {
     /** A write puts the whole shard on 7 disks. At 25 KB a shard, this costs the average node 3.5 MB/s at most. */
     private static final long WRITE_EVERY_NS = 50 * Scheduler.MS;
 
-    /** How long the first move of a burst waits for company. */
-    private static final long GATHER_NS = 200 * Scheduler.MS;
+    /** How long a shard's first move waits for company. A location that is this late costs a client one redirect. */
+    static final long GATHER_NS = Scheduler.SECOND;
 
     private static final int MAX_MOVES = 100_000;
 
     private final Scheduler scheduler;
     private final LocalShards shards;
     private final Map<Integer, Map<String, Amendment.Move>> byShard = new LinkedHashMap<>();
+    private final Map<Integer, Long> gatheringSinceNs = new HashMap<>();
     private int moves;
     private boolean writeDue;
 
@@ -39,6 +41,7 @@ final class PendingMoves {
             return;
         }
         Map<String, Amendment.Move> waiting = byShard.computeIfAbsent(shard, unused -> new LinkedHashMap<>());
+        gatheringSinceNs.putIfAbsent(shard, scheduler.nowNs());
         Amendment.Move held = waiting.get(move.name());
         if (held == null && waiting.size() < Amend.MAX_AMENDMENTS) {
             waiting.put(move.name(), move);
@@ -65,6 +68,12 @@ final class PendingMoves {
             return;
         }
         int number = byShard.keySet().iterator().next();
+        long earlyNs = GATHER_NS - (scheduler.nowNs() - Objects.requireNonNull(gatheringSinceNs.get(number)));
+        if (earlyNs > 0) {
+            scheduler.after(earlyNs, this::writeOldest);
+            return;
+        }
+        gatheringSinceNs.remove(number);
         var batch = new ArrayList<Amendment>(
                 Objects.requireNonNull(byShard.remove(number)).values());
         moves -= batch.size();

@@ -22,9 +22,9 @@ final class Publisher {
     private static final long GATHER_NS = 50 * Scheduler.MS;
 
     /** Enough for an idle member to write. It doubles, up to {@link #MAX_DOUBLINGS} times, while the member is not. */
-    private static final long FIRST_CHECK_NS = 400 * Scheduler.MS;
+    private static final long FIRST_CHECK_NS = PendingMoves.GATHER_NS + 200 * Scheduler.MS;
 
-    private static final int MAX_DOUBLINGS = 3;
+    private static final int MAX_DOUBLINGS = 1;
     private static final long GIVE_UP_NS = 120 * Scheduler.SECOND;
 
     private final Scheduler scheduler;

@@ -1,6 +1,8 @@
 package dev.tidepool.repair;
 
 import dev.tidepool.env.Scheduler;
+import java.util.EnumMap;
+import java.util.Map;
 import java.util.function.LongSupplier;
 
 /** How much work on cells a node may start: less when it slows others down, and little during a storm. */
@@ -16,13 +18,13 @@ final class Budget {
 
     private static final double LEAST_SHARE_PER_SECOND = 200;
 
-    /** Shared by all nodes during a storm. Cells with no slack get several times as much. */
-    private static final double STORM_PER_SECOND = 1_200;
+    /** The most during a storm, shared by all nodes. Cells with no slack get twice as much. */
+    private static final double STORM_PER_SECOND = 2_000;
 
-    private static final int STORM_FACTOR_IF_ENDANGERED = 4;
+    private static final int STORM_FACTOR_IF_ENDANGERED = 2;
 
-    /** A repair that the storm's rate cannot finish in this time gains next to nothing from it. */
-    private static final int STORM_SECONDS = 10;
+    /** In a storm a repair is spread over this time, which with that to find a node dead is just within the aim. */
+    private static final int STORM_SECONDS = 6;
 
     private static final long MAX_WAIT_NS = 12 * Scheduler.SECOND;
 
@@ -34,6 +36,7 @@ final class Budget {
 
     private static final int DRAIN_COST = 2;
 
+    private static final int MAX_GENTLE_OPEN = 32;
     private static final long MAX_BURST_NS = 10 * Scheduler.MS;
     private static final long HALVE_EVERY_NS = 100 * Scheduler.MS;
     private static final long RECOVER_NS = 2 * Scheduler.SECOND;
@@ -43,12 +46,13 @@ final class Budget {
     private final LongSupplier backlog;
     private final Storm storm;
     private final SwapWindow window;
+    private final Map<Chore.Lane, Integer> open = new EnumMap<>(Chore.Lane.class);
     private int sharers = 1;
-    private int open;
-    private int openThatFailOften;
+
     private long spentUntilNs;
     private double shareAfterHint = 1;
     private long hintedNs;
+    private long largestBacklog;
 
     /**
      * @param seats this node's, which is about as many as a dead one had
@@ -76,12 +80,12 @@ final class Budget {
         return storm.raging();
     }
 
-    /** Whether cells that have slack wait for the storm to pass. The aim for so large a repair leaves time for that. */
+    /** Whether cells that have slack wait for the storm to pass. So large a repair would gain little, and has more time. */
     boolean waitsOutStorm() {
         return storm.raging()
                 && storm.ageNs() < MAX_WAIT_NS
                 && (seats.getAsLong() > STORM_SECONDS * STORM_PER_SECOND
-                        || backlog.getAsLong() > STORM_SECONDS * stormRate());
+                        || backlog.getAsLong() > STORM_SECONDS * mostInStorm());
     }
 
     /** A node refused some of this work as too much. */
@@ -97,12 +101,7 @@ final class Budget {
     }
 
     boolean allows(Chore chore) {
-        int most = window.sizeFor(chore);
-        // Chores that often time out have a window of their own, so that they block no others.
-        boolean room = !chore.failsOften()
-                ? open < most
-                : chore.urgent() ? openThatFailOften < most : openThatFailOften < most / 2 && open < most;
-        return room && spentUntilNs - scheduler.nowNs() <= 0 && inSeason(chore);
+        return hasRoomFor(chore) && spentUntilNs - scheduler.nowNs() <= 0 && inSeason(chore);
     }
 
     /** Whether no storm holds the chore back. */
@@ -111,35 +110,40 @@ final class Budget {
     }
 
     void begin(Chore chore) {
-        count(chore, 1);
+        open.merge(chore.lane(), 1, Integer::sum);
+        long waiting = backlog.getAsLong();
+        largestBacklog = Math.max(largestBacklog, waiting);
         int cost = chore.urgent() ? 1 : chore == Chore.DRAIN ? DRAIN_COST : GENTLE_COST;
         double rate = Math.max(MIN_PER_SECOND, shareLeftByHints() * rateFor(chore));
         long nowNs = scheduler.nowNs();
         spentUntilNs = nowNs + Math.max(spentUntilNs - nowNs, -MAX_BURST_NS) + (long) (cost * Scheduler.SECOND / rate);
+        largestBacklog = waiting == 0 ? 0 : largestBacklog;
     }
 
     void end(Chore chore) {
-        count(chore, -1);
+        open.merge(chore.lane(), -1, Integer::sum);
     }
 
-    private void count(Chore chore, int change) {
-        if (chore.failsOften()) {
-            openThatFailOften += change;
-        } else {
-            open += change;
-        }
+    private boolean hasRoomFor(Chore chore) {
+        int underWay = open.getOrDefault(chore.lane(), 0);
+        return switch (chore.lane()) {
+            case MENDING, RETRYING -> underWay < window.sizeFor(chore);
+            case MOVING -> underWay + open.getOrDefault(Chore.Lane.MENDING, 0) < window.sizeFor(chore) / 2;
+            case DOUBTING, TIDYING -> underWay < MAX_GENTLE_OPEN;
+        };
     }
 
     private double rateFor(Chore chore) {
         if (chore.endangered()) {
-            return storm() ? STORM_FACTOR_IF_ENDANGERED * stormRate() : MAX_PER_SECOND_IF_ENDANGERED;
+            return storm() ? STORM_FACTOR_IF_ENDANGERED * mostInStorm() : MAX_PER_SECOND_IF_ENDANGERED;
         }
         double full = Math.min(MAX_PER_SECOND, Math.max(LEAST_SHARE_PER_SECOND, CLUSTER_PER_SECOND / sharers));
-        return Math.max(stormRate(), full * Math.min(1, (double) storm.calmForNs() / RAMP_NS));
+        double needed = Math.min(mostInStorm(), (double) largestBacklog / STORM_SECONDS);
+        return Math.max(needed, full * Math.min(1, (double) storm.calmForNs() / RAMP_NS));
     }
 
-    private double stormRate() {
-        return Math.max(MIN_PER_SECOND, STORM_PER_SECOND / sharers);
+    private double mostInStorm() {
+        return Math.max(2 * MIN_PER_SECOND, STORM_PER_SECOND / sharers);
     }
 
     private double shareLeftByHints() {

@@ -30,6 +30,15 @@ enum Chore {
 
     static final List<Chore> ALL = List.of(values());
 
+    /** Each has its own limit on the chores under way, so that those that end in timeouts block no others. */
+    enum Lane {
+        MENDING,
+        RETRYING,
+        MOVING,
+        DOUBTING,
+        TIDYING
+    }
+
     /** Whether it gives a cell back its slack. */
     boolean urgent() {
         return compareTo(MEND_ONE) <= 0;
@@ -40,9 +49,14 @@ enum Chore {
         return compareTo(MEND_NO_SLACK_AGAIN) <= 0;
     }
 
-    /** Whether it is likely to end in a timeout. */
-    boolean failsOften() {
-        return this == MEND_NO_SLACK_AGAIN || this == MEND_AGAIN || compareTo(DRAIN) > 0;
+    Lane lane() {
+        return switch (this) {
+            case MEND_NO_SLACK, MEND_TWO, MEND_ONE -> Lane.MENDING;
+            case MEND_NO_SLACK_AGAIN, MEND_AGAIN -> Lane.RETRYING;
+            case DRAIN, RENEW, FOLLOW, REBALANCE -> Lane.MOVING;
+            case MEND_IN_DOUBT -> Lane.DOUBTING;
+            case FOLLOW_UP, RETIRE, SCRUB -> Lane.TIDYING;
+        };
     }
 
     /** The chore for the next try. It waits a moment, and then keeps its rank over cells with more slack. */

@@ -30,13 +30,21 @@ final class Mender {
         return swapped;
     }
 
-    boolean mend(CellState state, Runnable done) {
-        return swap(state, planner.mend(state, outlook.now()), done, () -> {
-            Chore need = new Checkup(state, outlook.now()).need();
-            // A drain that began again at once would keep every other chore from a cell that can never be drained.
-            boolean unhurried = need == Chore.MEND_IN_DOUBT || need == Chore.DRAIN;
-            agenda.add(unhurried ? Chore.MEND_IN_DOUBT : need == null ? Chore.MEND_AGAIN : need.again(), state.cell());
-        });
+    /** A swap that is likely to end in a timeout changes lanes first, so that it holds up none that would succeed. */
+    boolean mend(Chore chore, CellState state, Runnable done) {
+        Chore need = new Checkup(state, outlook.now()).need();
+        Plan plan = planner.mend(state, outlook.now());
+        if (need == null || plan == null) {
+            return false;
+        }
+        boolean doubtful = need == Chore.MEND_IN_DOUBT && chore != need;
+        if (doubtful || (need.urgent() && chore.lane() == Chore.Lane.MENDING && steps.wouldWait(plan))) {
+            agenda.add(need.again(), state.cell());
+            return false;
+        }
+        // A drain that began again at once would keep every other chore from a cell that can never be drained.
+        return swap(
+                state, plan, done, () -> agenda.add(need.urgent() ? need.again() : Chore.MEND_IN_DOUBT, state.cell()));
     }
 
     boolean move(CellState state, Runnable done) {

@@ -15,6 +15,8 @@ public final class Repair {
 
     private static final long STEP_IN_CHECK_NS = Scheduler.SECOND / 2;
 
+    private static final long SETTLED_CHECK_NS = Scheduler.SECOND / 4;
+
     private final Parts parts;
     private final RepairSettings settings;
     private final Scheduler scheduler;
@@ -76,6 +78,15 @@ public final class Repair {
         return stocktake.counts().inNeed();
     }
 
+    /** Runs the task once none of this node's cells waits for a swap, or after {@code mostNs} at the latest. */
+    public void whenSettled(long mostNs, Runnable task) {
+        if (mostNs <= 0 || (stocktake.upToDate() && cellsInNeed() == 0)) {
+            task.run();
+        } else {
+            scheduler.after(SETTLED_CHECK_NS, () -> whenSettled(mostNs - SETTLED_CHECK_NS, task));
+        }
+    }
+
     public Census census() {
         RowCounts counts = stocktake.counts();
         return new Census(
@@ -113,7 +124,7 @@ public final class Repair {
         boolean free = stocktake.upToDate()
                 && !budget.waitsOutStorm()
                 && !parts.roster().view().repairStopped()
-                && agenda.count(chore -> chore.urgent() && !chore.failsOften()) == 0;
+                && agenda.count(chore -> chore.lane() == Chore.Lane.MENDING) == 0;
         if (free && triage.stepInAfter(STEP_IN_NS)) {
             stocktake.request(false);
         }
@@ -134,7 +145,7 @@ public final class Repair {
         boolean seated = replica.seat(parts.replicas().node()) != null;
         return switch (chore) {
             case MEND_NO_SLACK, MEND_NO_SLACK_AGAIN, MEND_TWO, MEND_ONE, MEND_AGAIN, MEND_IN_DOUBT, DRAIN ->
-                seated && mender.mend(state, done);
+                seated && mender.mend(chore, state, done);
             case FOLLOW, REBALANCE -> seated && !state.deleted() && mender.move(state, done);
             case RENEW -> seated && mender.renew(state, done);
             case FOLLOW_UP -> janitor.followUp(replica, state, done);

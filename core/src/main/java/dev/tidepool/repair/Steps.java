@@ -32,6 +32,10 @@ final class Steps {
 
     private static final long DRIVE_NS = 2 * Scheduler.SECOND;
 
+    /** A node that has let an offer time out is not counted on for this long, unless it answers one. */
+    private static final long DOUBT_NS = 3 * Scheduler.SECOND;
+
+    private final Map<Integer, Long> unheardAtNs = new HashMap<>();
     private final Rpc rpc;
     private final Driver driver;
     private final Replicas replicas;
@@ -75,6 +79,15 @@ final class Steps {
         });
     }
 
+    /** Whether the plan asks a node that is taken to be up, and lately did not answer this one. */
+    boolean wouldWait(Plan plan) {
+        if (unheardAtNs.isEmpty()) {
+            return false;
+        }
+        unheardAtNs.values().removeIf(atNs -> rpc.scheduler().nowNs() - atNs >= DOUBT_NS);
+        return plan.asked().stream().anyMatch(unheardAtNs::containsKey);
+    }
+
     /** Gives the seats of the nodes that granted one in time. */
     private void gatherSeats(CellState known, List<Integer> nodes, Consumer<Map<Integer, Seat>> done) {
         var granted = new HashMap<Integer, Seat>();
@@ -88,6 +101,8 @@ final class Steps {
                 if (reply != null && reply.seats().size() == 1) {
                     reply.seats().get(0).ifPresent(seat -> granted.put(node, seat));
                 }
+                unheardAtNs.compute(
+                        node, (id, earlierNs) -> reply == null ? rpc.scheduler().nowNs() : null);
                 awaited.remove(node);
                 if (awaited.isEmpty()) {
                     done.accept(granted);

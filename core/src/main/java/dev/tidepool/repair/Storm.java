@@ -4,8 +4,9 @@ import dev.tidepool.env.Scheduler;
 
 /** Whether the cluster is in a storm of failovers, judged by this node's share of them. */
 final class Storm {
-    /** Failover requests in one window over all nodes: about 1,000 promotes a second. */
-    private static final int REQUESTS = 2_000;
+    /** Failover requests in one window over all nodes: about 400 promotes a second. The nodes outside a dead
+     * rack's zone get far less than their share, and must still see its storm. */
+    private static final int REQUESTS = 1_000;
 
     /** In a large cluster, so that one promote is not taken for a storm. */
     private static final int MIN_SHARE = 5;

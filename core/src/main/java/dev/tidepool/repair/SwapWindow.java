@@ -36,6 +36,7 @@ final class SwapWindow {
     }
 
     int sizeFor(Chore chore) {
+
         int least = chore.endangered()
                 ? LEAST_IF_ENDANGERED
                 : chore == Chore.MEND_TWO || chore == Chore.MEND_AGAIN ? LEAST_IF_TWO_ARE_MISSING : LEAST;

@@ -15,23 +15,24 @@ class BudgetTest {
     private final Budget budget = new Budget(clock, () -> seats, () -> backlog);
 
     @Test
-    void aSmallRepairTricklesThroughAStormFromItsStart() {
+    void aSmallRepairIsSpreadOverSixSecondsOfAStorm() {
         budget.shareWith(10);
         startedInASecond(Chore.MEND_ONE, budget::sawFailover);
-        assertThat(startedInASecond(Chore.MEND_ONE, budget::sawFailover)).isBetween(110, 130);
+        assertThat(startedInASecond(Chore.MEND_ONE, budget::sawFailover)).isBetween(78, 88);
         assertThat(startedInASecond(Chore.FOLLOW, budget::sawFailover)).isZero();
     }
 
     @Test
     void aLargeRepairWaitsOutAStormForTwelveSecondsAndThenTrickles() {
         seats = 100_000;
+        backlog = 10_000;
         budget.shareWith(10);
         startedInASecond(Chore.MEND_ONE, budget::sawFailover);
         for (int second = 1; second < 12; second++) {
             assertThat(startedInASecond(Chore.MEND_ONE, budget::sawFailover)).isZero();
         }
         startedInASecond(Chore.MEND_ONE, budget::sawFailover);
-        assertThat(startedInASecond(Chore.MEND_ONE, budget::sawFailover)).isBetween(110, 130);
+        assertThat(startedInASecond(Chore.MEND_ONE, budget::sawFailover)).isBetween(190, 210);
     }
 
     @Test
@@ -39,9 +40,9 @@ class BudgetTest {
         seats = 100_000;
         budget.shareWith(10);
         startedInASecond(Chore.MEND_NO_SLACK, budget::sawFailover);
-        assertThat(startedInASecond(Chore.MEND_NO_SLACK, budget::sawFailover)).isBetween(450, 510);
+        assertThat(startedInASecond(Chore.MEND_NO_SLACK, budget::sawFailover)).isBetween(380, 420);
         assertThat(startedInASecond(Chore.MEND_NO_SLACK_AGAIN, budget::sawFailover))
-                .isBetween(450, 510);
+                .isBetween(380, 420);
     }
 
     @Test
@@ -50,7 +51,7 @@ class BudgetTest {
         startedInASecond(Chore.MEND_ONE, this::failoverEveryTenMs);
         assertThat(startedInASecond(Chore.MEND_ONE, this::failoverEveryTenMs)).isZero();
         clock.runFor(SECOND);
-        assertThat(startedInASecond(Chore.MEND_ONE, () -> {})).isBetween(20, 50);
+        assertThat(startedInASecond(Chore.MEND_ONE, () -> {})).isBetween(20, 60);
         clock.runFor(3 * SECOND);
         assertThat(startedInASecond(Chore.MEND_ONE, () -> {})).isBetween(230, 250);
     }
@@ -75,6 +76,7 @@ class BudgetTest {
         assertThat(mostUnderWay(Chore.MEND_ONE)).isEqualTo(256);
         swapsTake(200 * MS);
         assertThat(mostUnderWay(Chore.MEND_ONE)).isEqualTo(8);
+        assertThat(mostUnderWay(Chore.DRAIN)).isEqualTo(4);
         assertThat(mostUnderWay(Chore.MEND_TWO)).isEqualTo(24);
         assertThat(mostUnderWay(Chore.MEND_NO_SLACK)).isEqualTo(96);
 
@@ -95,6 +97,7 @@ class BudgetTest {
             }
         }
         assertThat(mostUnderWay(Chore.MEND_ONE)).isEqualTo(8);
+        assertThat(budget.allows(Chore.SCRUB)).isTrue();
     }
 
     private void swapsTake(long tookNs) {
@@ -105,7 +108,7 @@ class BudgetTest {
 
     private int mostUnderWay(Chore chore) {
         int underWay = 0;
-        for (; budget.allows(chore); clock.runFor(MS)) {
+        for (; budget.allows(chore); clock.runFor(5 * MS)) {
             budget.begin(chore);
             underWay++;
         }

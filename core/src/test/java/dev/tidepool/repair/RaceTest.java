@@ -26,6 +26,17 @@ class RaceTest {
     }
 
     @Test
+    void cellsThatWaitForAMissingNodeDoNotHoldUpTheRenewalOfOthers() {
+        var pool = new Pool(2, 12, 6, 1, 12_000);
+        int missing = pool.id(5);
+        long without = pool.cells() - pool.at(missing).node().repair().census().seats();
+        reboot(pool, List.copyOf(pool.running.keySet()));
+        pool.clock.runFor(45 * MS);
+        pool.kill(missing);
+        pool.within(5 * SECOND, () -> pool.census().swapped() >= without);
+    }
+
+    @Test
     void aNodeThatDiesInAStormIsReplacedWithinTenSeconds() {
         var pool = new Pool(3, 12, 6, 1, 8_600);
         storm(pool);

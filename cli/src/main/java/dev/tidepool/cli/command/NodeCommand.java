@@ -4,6 +4,7 @@ import dev.tidepool.cli.admin.Topology;
 import dev.tidepool.cli.console.BadInput;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.client.rehearsal.Rehearsal;
+import dev.tidepool.env.Scheduler;
 import dev.tidepool.server.NodeProcess;
 import dev.tidepool.server.disk.DiskStore;
 import dev.tidepool.server.gateway.Gateway;
@@ -31,6 +32,8 @@ import picocli.CommandLine.Option;
                 "It logs to standard error, and stops on SIGTERM. With an empty folder it joins the cluster of the cluster file; it never founds one.",
         sortOptions = false)
 public final class NodeCommand implements Callable<Integer> {
+    private static final long MAX_REHEARSAL_DELAY_NS = 30 * Scheduler.SECOND;
+
     @Option(
             names = "--name",
             required = true,
@@ -87,7 +90,11 @@ public final class NodeCommand implements Callable<Integer> {
         try (var node = NodeProcess.start(new NodeProcess.Config(
                         cluster.path(), Topology.infoOf(row), listenOn, data, marks, faultBoard));
                 Gateway ignored = serving == null ? null : serve(node, serving)) {
-            var unused = rehearse();
+            // After a reboot its seats are suspect, and renewing them comes before warming up.
+            node.loop()
+                    .execute(() -> node.node().repair().whenSettled(MAX_REHEARSAL_DELAY_NS, () -> {
+                        var unused = rehearse();
+                    }));
             node.runUntilShutdown();
         }
         return Exit.OK;

@@ -28,6 +28,11 @@ public interface Action extends Writable {
         return ANY_EPOCH;
     }
 
+    /** No less than its encoding takes. The common actions work it out without encoding themselves. */
+    default int sizeBytes() {
+        return encode().length;
+    }
+
     static Action read(WireReader in) {
         int code = in.int8();
         return switch (code) {
@@ -63,6 +68,11 @@ public interface Action extends Writable {
         @Override
         public long lastEpoch() {
             return epoch;
+        }
+
+        @Override
+        public int sizeBytes() {
+            return Transaction.FRAMING_BYTES + Transaction.MAX_BYTES_PER_CHAR * server.length();
         }
 
         @Override

@@ -22,6 +22,11 @@ public record Transaction(List<Condition> conditions, List<Bytes> reads, List<Wr
     /** For conditions, reads and writes, each. */
     public static final int MAX_PARTS = 64;
 
+    /** Covers the code, lengths and numbers of an action or of one of its parts. */
+    static final int FRAMING_BYTES = 16;
+
+    static final int MAX_BYTES_PER_CHAR = 3;
+
     /** Sets a key, or deletes it if the value is empty. */
     public record Write(Bytes key, Bytes value) implements Writable {
         @Override
@@ -99,6 +104,25 @@ public record Transaction(List<Condition> conditions, List<Bytes> reads, List<Wr
             values.add(before.keys().get(key));
         }
         return new Effect(after, new Result(verdict, after.record(), values));
+    }
+
+    @Override
+    public int sizeBytes() {
+        long bytes = FRAMING_BYTES * (1L + conditions.size() + reads.size() + writes.size());
+        for (Condition condition : conditions) {
+            if (condition instanceof Condition.Holds holds) {
+                bytes += (long) holds.key().size() + holds.value().size();
+            } else if (condition instanceof Condition.PrimaryIs primary) {
+                bytes += (long) MAX_BYTES_PER_CHAR * primary.server().length();
+            }
+        }
+        for (Bytes key : reads) {
+            bytes += key.size();
+        }
+        for (Write write : writes) {
+            bytes += (long) write.key().size() + write.value().size();
+        }
+        return (int) Math.min(bytes, Integer.MAX_VALUE);
     }
 
     @Override

@@ -22,9 +22,10 @@ public record Request(
         this(action, priority, timeoutNs, null);
     }
 
-    /** The size of the action. Throws {@link IllegalArgumentException} if that is too large. */
+    /** The size of the action, or a little more. Throws {@link IllegalArgumentException} if that is too large. */
     public int checkedSizeBytes() {
-        int sizeBytes = action.encode().length;
+        int roughBytes = action.sizeBytes();
+        int sizeBytes = roughBytes <= MAX_ACTION_BYTES ? roughBytes : action.encode().length;
         if (sizeBytes > MAX_ACTION_BYTES) {
             throw new IllegalArgumentException(
                     "the request is " + sizeBytes + " bytes, and the limit is " + MAX_ACTION_BYTES);

@@ -105,6 +105,23 @@ class ReplayTest {
     }
 
     @Test
+    void failoversNeedNoRosterCatalogOrDiscovery() throws IOException {
+        List<HistoryRow> rows = play("""
+                0,stop-control,all,,,,,
+                0,cut,rack:r1,,,,,all
+                0,cut,all,,,,,rack:r1
+                1000,read,x,other,,,,
+                1000,promote,v,west,1,,,
+                1000,promote,x,west,1,,,
+                8000,start-control,all,,,,,
+                """);
+
+        assertThat(rows).extracting(HistoryRow::outcome).containsOnly(Outcome.OK);
+        assertThat(rows.get(0).endUs()).as("a look-up has to wait").isGreaterThan(8_000_000);
+        assertThat(rows.subList(1, 3)).allMatch(promote -> promote.endUs() < 8_000_000);
+    }
+
+    @Test
     void aGrantSurvivesOldDisksEmptyDisksAndPauses() throws IOException {
         List<HistoryRow> rows = play("""
                 0,snapshot,node:n1,,,,,

@@ -8,6 +8,7 @@ import dev.tidepool.repair.RepairSettings;
 import dev.tidepool.server.disk.DiskStore;
 import dev.tidepool.server.disk.FolderOrigin;
 import dev.tidepool.server.faults.FaultBoard;
+import dev.tidepool.server.faults.Headless;
 import dev.tidepool.store.DiskException;
 import dev.tidepool.store.LogStore;
 import dev.tidepool.topology.NodeInfo;
@@ -183,7 +184,7 @@ public final class NodeProcess implements AutoCloseable {
                         () -> board != null && board.discoveryFrozen(),
                         RepairSettings.DEFAULT),
                 loop,
-                party,
+                board == null ? party : new Headless(party, board),
                 disk.store(),
                 new SplittableRandom(new SecureRandom().nextLong()));
         assembled.roster().view().followNodes(peer -> socket.addresses().put(peer.id(), peer.address()));

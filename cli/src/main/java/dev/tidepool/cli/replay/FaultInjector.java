@@ -92,6 +92,8 @@ final class FaultInjector implements AutoCloseable {
             }
             case FREEZE_DISCOVERY -> boardLane.add(() -> board.setDiscoveryFrozen(true));
             case THAW_DISCOVERY -> boardLane.add(() -> board.setDiscoveryFrozen(false));
+            case STOP_CONTROL -> boardLane.add(() -> board.setControlStopped(true));
+            case START_CONTROL -> boardLane.add(() -> board.setControlStopped(false));
             case FORGET -> servers.forget(fault.target().servers());
         };
         begun.add(new Pending(fault, done.thenApply(held -> clock.nowUs())));

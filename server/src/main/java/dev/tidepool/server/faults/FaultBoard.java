@@ -19,15 +19,16 @@ import java.util.concurrent.ThreadLocalRandom;
  * The faults in force, in a file that a test and all its nodes on one machine map into memory. A change therefore
  * holds for everyone at once, even for a node that is paused or yet to be restarted. Any thread may use it.
  *
- * <p>The file is 32-bit words: a version, the number of nodes, the frozen flag, the node ids in order, each node's
+ * <p>The file is 32-bit words: a version, the number of nodes, the frozen and stopped flags, the node ids in order, each node's
  * extra sync time, and then a word for each ordered pair of nodes.
  */
 public final class FaultBoard {
     private static final VarHandle WORDS = MethodHandles.byteBufferViewVarHandle(int[].class, ByteOrder.nativeOrder());
-    private static final int VERSION = 0x54504601;
+    private static final int VERSION = 0x54504602;
     private static final int COUNT_AT = 1;
     private static final int FROZEN_AT = 2;
-    private static final int IDS_AT = 3;
+    private static final int STOPPED_AT = 3;
+    private static final int IDS_AT = 4;
 
     /** A link's word has its drop percentage above its delay. */
     private static final int DELAY_BITS = 24;
@@ -53,6 +54,7 @@ public final class FaultBoard {
                 .asIntBuffer()
                 .put(VERSION)
                 .put(ids.length)
+                .put(0)
                 .put(0)
                 .put(ids);
         return new FaultBoard(memory);
@@ -97,6 +99,15 @@ public final class FaultBoard {
 
     public boolean discoveryFrozen() {
         return word(FROZEN_AT) != 0;
+    }
+
+    /** While it is set, no node hears a request about the roster, health, the catalog or discovery. */
+    public void setControlStopped(boolean stopped) {
+        setWord(STOPPED_AT, stopped ? 1 : 0);
+    }
+
+    public boolean controlStopped() {
+        return word(STOPPED_AT) != 0;
     }
 
     /** A node's filter. Each link is damaged once, by its sender; links to clients are left to the clients' filters. */

@@ -74,7 +74,9 @@ public final class Events {
         Selection target = fleet.select(row.nonEmpty("target"));
         boolean isGlobal = action == FaultAction.HEAL
                 || action == FaultAction.FREEZE_DISCOVERY
-                || action == FaultAction.THAW_DISCOVERY;
+                || action == FaultAction.THAW_DISCOVERY
+                || action == FaultAction.STOP_CONTROL
+                || action == FaultAction.START_CONTROL;
         if (isGlobal && !target.selector().equalsIgnoreCase("all")) {
             throw row.notA("target", "'all' for " + action);
         }

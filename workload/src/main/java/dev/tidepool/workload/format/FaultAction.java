@@ -20,6 +20,8 @@ public enum FaultAction {
     HEAL,
     FREEZE_DISCOVERY,
     THAW_DISCOVERY,
+    STOP_CONTROL,
+    START_CONTROL,
     FORGET;
 
     static final Map<String, FaultAction> BY_WORD = Words.index(FaultAction.class);

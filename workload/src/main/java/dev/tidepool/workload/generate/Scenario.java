@@ -18,6 +18,7 @@ record Scenario(String name, String summary, Consumer<Script> author) {
             storm("storm-paused", "the storm with one more node paused", Twist.PAUSED_NODE),
             storm("storm-cold", "the storm with no traffic before it", Twist.COLD),
             storm("storm-hot", "the storm while the whole fleet reads eight of its volumes", Twist.HOT_READERS),
+            storm("storm-headless", "the storm while roster, catalog and discovery are down", Twist.NO_CONTROL_PLANE),
             storm("zone-death", "the storm with a whole zone cut off", Twist.WHOLE_ZONE),
             trial("steady-writes", "only puts, to random volumes, at --load-rate", Trial::steadyWrites),
             trial("hot-readers", "the whole fleet reads eight volumes", Trial::hotReaders),
@@ -50,6 +51,10 @@ record Scenario(String name, String summary, Consumer<Script> author) {
                     "stale-discovery",
                     "discovery is 30 s stale while half of the nodes are drained",
                     Trial::staleDiscovery),
+            trial(
+                    "stale-crowd",
+                    "most members move behind a frozen discovery, some old hosts die, and every copy asks",
+                    Trial::staleCrowd),
             under(
                     "one-sided-cut",
                     "a rack's nodes hear but are not heard, and then the reverse",

@@ -58,7 +58,10 @@ final class Settings {
     @Option(names = "--warmup-ms", paramLabel = "MS", description = "The time before the first fault (3000, 10000).")
     private @Nullable Integer warmupMs;
 
-    @Option(names = "--duration-ms", paramLabel = "MS", description = "How long chaos lasts (60000).")
+    @Option(
+            names = "--duration-ms",
+            paramLabel = "MS",
+            description = "How long chaos, or the drain of stale-crowd, lasts (60000).")
     private @Nullable Integer durationMs;
 
     @Option(names = "--rate", paramLabel = "N", description = "Background operations a second (200, 2000).")

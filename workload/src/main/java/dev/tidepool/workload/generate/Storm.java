@@ -1,6 +1,7 @@
 package dev.tidepool.workload.generate;
 
 import dev.tidepool.workload.format.BadInputException;
+import dev.tidepool.workload.format.FaultAction;
 import dev.tidepool.workload.format.Node;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -29,6 +30,7 @@ final class Storm {
         PAUSED_NODE,
         COLD,
         HOT_READERS,
+        NO_CONTROL_PLANE,
         WHOLE_ZONE
     }
 
@@ -63,6 +65,9 @@ final class Storm {
         episodes.isolate(outage, victim.getKey());
         if (twists.contains(Twist.PAUSED_NODE)) {
             episodes.pause(outage, "node:" + neighbourOf(victim.getKey()).name());
+        }
+        if (twists.contains(Twist.NO_CONTROL_PLANE)) {
+            episodes.between(new Span(0, aftermath.toMs()), FaultAction.STOP_CONTROL, FaultAction.START_CONTROL, "all");
         }
         var failovers = new Failovers(script);
         List<Integer> failing = script.someOf(victim.getValue(), count);

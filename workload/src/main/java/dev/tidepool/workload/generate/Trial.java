@@ -84,6 +84,34 @@ final class Trial {
         finishWithFailovers(asking);
     }
 
+    /**
+     * Two thirds of the nodes are drained for {@code --duration-ms} behind a frozen discovery, and a quarter of those die.
+     * Then both copies of every volume ask, each for the first time.
+     */
+    void staleCrowd() {
+        List<Node> nodes = script.fleet.nodes();
+        List<Node> drained =
+                script.someOf(nodes, Math.max(1, Math.min(2 * nodes.size() / 3, nodes.size() - MIN_UNDRAINED_NODES)));
+        Span asking = Span.of(trouble.fromMs() + script.settings.durationMs(), trouble.lengthMs());
+        episodes.between(
+                new Span(trouble.fromMs(), asking.toMs() + RECOVERY_MS),
+                FaultAction.FREEZE_DISCOVERY,
+                FaultAction.THAW_DISCOVERY,
+                "all");
+        script.fault(trouble.fromMs(), FaultAction.DRAIN, Episodes.selector(drained));
+        script.fault(
+                Math.max(trouble.fromMs(), asking.fromMs() - 1000),
+                FaultAction.KILL,
+                Episodes.selector(drained.subList(0, Math.max(1, drained.size() / 4))));
+        script.fault(asking.fromMs(), FaultAction.FORGET, episodes.anyRack());
+        for (int volume = 0; volume < script.volumes.size(); volume++) {
+            for (String copy : List.of(script.volumes.primary(volume), script.volumes.secondary(volume))) {
+                traffic.send(asking.at(script.random.nextDouble()), Op.READ, volume, copy);
+            }
+        }
+        finishWithFailovers(asking);
+    }
+
     void racingCopies() {
         failovers.racing(trouble);
         finish(trouble.toMs());

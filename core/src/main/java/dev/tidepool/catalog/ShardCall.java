@@ -53,16 +53,21 @@ final class ShardCall<Q extends Writable, R extends Writable> implements Rpc.Lis
             next.addAll(members);
             next.addAll(contacts.toAsk(question.shardKey(), rpc.random()));
         }
+        long queuedNs = 0;
         while (!next.isEmpty()) {
             int node = next.remove();
             if (quietUntilNs.getOrDefault(node, nowNs) - nowNs <= 0) {
                 contacts.met(node);
                 exchange.send(List.of(node), question.request());
+                queuedNs = question.priority() == Priority.CLIENT
+                        ? rpc.congestion().guessNs(node)
+                        : 0;
                 break;
             }
         }
         long pauseNs =
                 Math.min(question.hedgeNs() << Math.min((repeats - repeatsBeforeRedirect) / 2, 10), LONGEST_PAUSE_NS);
+        pauseNs = Math.max(pauseNs, 2 * queuedNs);
         pauseNs += rpc.random().nextLong(pauseNs / 2);
         long leftNs = deadlineNs - nowNs;
         timer.cancel();

@@ -31,16 +31,23 @@ final class Backlog {
 
     private final Scheduler scheduler;
     private final Route route;
-    private final Runnable onExpiry;
+    private final Owner owner;
     private final List<Operation> waiting = new ArrayList<>(2);
     private Effort spent = Effort.NONE;
     private long lastHintNs;
-    private boolean held;
 
-    Backlog(Scheduler scheduler, Route route, Runnable onExpiry) {
+    /** What a backlog needs when an operation's time runs out. */
+    interface Owner {
+        /** When to try again, if the brake is holding the operations back for overload; or else 0. */
+        long heldHintNs();
+
+        boolean endIfIdle();
+    }
+
+    Backlog(Scheduler scheduler, Route route, Owner owner) {
         this.scheduler = scheduler;
         this.route = route;
-        this.onExpiry = onExpiry;
+        this.owner = owner;
     }
 
     void add(Operation operation) {
@@ -201,17 +208,13 @@ final class Backlog {
         lastHintNs = retryAfterNs;
     }
 
-    /** Notes that the brake holds the operations back, with the hint for any that expire meanwhile; 0 ends that. */
-    void heldFor(long retryAfterNs) {
-        held = retryAfterNs > 0;
-        lastHintNs = held ? retryAfterNs : lastHintNs;
-    }
-
     private void expire(Operation operation) {
         waiting.remove(operation);
-        boolean hinted = held || spent.hints() > operation.effortAtStart.hints();
+        long heldHintNs = owner.heldHintNs();
+        lastHintNs = heldHintNs > 0 ? heldHintNs : lastHintNs;
+        boolean hinted = heldHintNs > 0 || spent.hints() > operation.effortAtStart.hints();
         giveUp(operation, hinted ? Outcome.Reason.OVERLOADED : Outcome.Reason.NO_MAJORITY);
-        onExpiry.run();
+        owner.endIfIdle();
     }
 
     private void answer(Operation operation, Result result, CellState state) {

@@ -6,108 +6,107 @@ import dev.tidepool.rpc.Congestion;
 import dev.tidepool.rpc.Rpc;
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds back a driver's client rounds while most members of their cells have queues. A flood then waits, and is
- * refused, where that costs no packet. The newest round goes first, so a backlog delays nobody once the flood is over.
- * Failovers never come here, and a hot or slow minority of a cell holds nothing back.
+ * Holds back a driver's client rounds while most members of their cells have queues, or have fallen silent. A flood then
+ * waits, and is refused, where that costs no packet. The newest round goes first, so a backlog delays nobody once the
+ * flood is over. Failovers never come here, and a hot or slow minority of a cell holds nothing back.
  */
-final class Brake {
-    /** A backlog that clears within this is a burst, and all of it is served. One that lasts is a flood. */
-    private static final long LONGEST_BURST_NS = 3 * Scheduler.SECOND;
-
-    /** In a flood, a round that has been held this long is refused. */
-    private static final long MAX_HOLD_NS = Scheduler.SECOND;
-
-    /** A driver with no more rounds than this is no cause of the overload, and they wait in order, until their deadlines. */
+public final class Brake {
+    /** This many held rounds wait in order, or a hot volume's, which is always the newest, would starve the others. */
     private static final int FEW = 4;
 
-    private static final long JAMMED_NS = 50 * Scheduler.MS;
+    /** Reports of a queue over this many times what a round has just taken are out of date. */
+    private static final int MAX_GROWTH = 8;
+
     private static final int MAX_HELD = 16_384;
     private static final long REVIEW_EVERY_NS = 100 * Scheduler.MS;
-    private static final long LEAST_HINT_NS = 250 * Scheduler.MS;
 
-    /** A session, as the brake sees it. */
-    interface Round {
-        /** It has a place in the window, and must {@link Brake#leave} it. */
+    /** Work that sends requests, as the brake sees it. */
+    public interface Round {
+        /** The members of its cell. A look-up has none, and fares as the driver's last round would. */
+        List<Integer> members();
+
+        /** Whether it has asked this node for something that needs no sync, and has no reply. */
+        default boolean awaits(int node) {
+            return false;
+        }
+
+        /** It was held, and now has a place in the window. */
         void go();
 
         void refuse(long retryAfterNs);
     }
 
     private final Scheduler scheduler;
-    private final RandomGenerator random;
     private final Congestion congestion;
     private final Window window;
-    private final ArrayDeque<Hold> holds = new ArrayDeque<>(0);
+    private final Flood flood;
+    private final Silence silence = new Silence();
+    private final ArrayDeque<Place> held = new ArrayDeque<>(0);
+    private List<Integer> lastMembers = List.of();
     private Scheduler.@Nullable Timer review;
     private long reviewAtNs;
-    private long floodingSinceNs;
-    private long floodingUntilNs;
 
     Brake(Rpc rpc) {
         this.scheduler = rpc.scheduler();
-        this.random = rpc.random();
         this.congestion = rpc.congestion();
-        this.floodingUntilNs = scheduler.nowNs();
-        this.window = new Window(scheduler.nowNs(), random);
+        this.window = new Window(scheduler.nowNs(), rpc.random());
+        this.flood = new Flood(scheduler.nowNs(), rpc.random());
     }
 
-    /** Whether silence from these members is more likely overload than loss. Asking again is then new work. */
-    boolean isJammed(List<Integer> members) {
-        return congestion.delayNs(members, Seat.MAJORITY) >= JAMMED_NS;
-    }
-
-    private boolean isCrowded(List<Integer> members) {
-        return congestion.isCrowded(members, Seat.MAJORITY);
-    }
-
-    /** Gives a round a place in the window, unless it must be held. */
-    boolean enter(List<Integer> members) {
-        boolean free = !isCrowded(members) || (holds.isEmpty() && window.isOpen(scheduler.nowNs()));
-        if (free) {
-            window.enter();
+    /** The round may start at once, unless the place is held. Either way it must leave the place. */
+    public Place enter(Round round) {
+        long nowNs = scheduler.nowNs();
+        lastMembers = round.members().isEmpty() ? lastMembers : round.members();
+        var place = new Place(round, lastMembers, nowNs);
+        if (mayGo(place, held.isEmpty(), nowNs)) {
+            admit(place, nowNs);
+        } else {
+            held.add(place);
+            planReview();
         }
-        return free;
+        return place;
     }
 
-    void leave(List<Integer> members) {
-        if (holds.isEmpty() && !isCrowded(members)) {
-            window.leaveCalm();
-            return;
+    private boolean isCrowded(Place place) {
+        return congestion.isCrowded(place.members, Seat.MAJORITY);
+    }
+
+    private boolean mayGo(Place place, boolean first, long nowNs) {
+        List<Integer> own = place.round.members();
+        // Once it has waited for a queue it waits for the window, or a lull would let a whole backlog go at once.
+        place.queued |= isCrowded(place);
+        if (!place.queued) {
+            return !silence.covers(own, 0, nowNs);
         }
-        window.leave(congestion.delayNs(members, Seat.MAJORITY), scheduler.nowNs());
-        planReview();
+        return first && window.isOpen(nowNs) && !silence.covers(own, delayNs(place), nowNs);
     }
 
-    /** Lets the round go or refuses it, later, unless the hold is cancelled first. */
-    Scheduler.Timer hold(Round round) {
-        var hold = new Hold(round, scheduler.nowNs());
-        holds.add(hold);
-        planReview();
-        return hold;
+    private long delayNs(Place place) {
+        return congestion.delayNs(place.members, Seat.MAJORITY);
     }
 
-    /** When to try again a round that was not let through. It is jittered. */
-    long hintNs() {
-        long leastNs = LEAST_HINT_NS + window.pauseLeftNs(scheduler.nowNs());
-        return leastNs + random.nextLong(leastNs);
+    private void admit(Place place, long nowNs) {
+        place.stage = Stage.UNDER_WAY;
+        place.sinceNs = nowNs;
+        window.enter();
+        silence.began(place.round, nowNs);
     }
 
     private void planReview() {
-        if (holds.isEmpty()) {
-            return;
-        }
-        long nowNs = scheduler.nowNs();
-        long pauseNs = window.pauseLeftNs(nowNs);
-        long waitNs = window.isOpen(nowNs) ? 0 : pauseNs > 0 ? Math.min(pauseNs, REVIEW_EVERY_NS) : REVIEW_EVERY_NS;
-        if (review == null || nowNs + waitNs < reviewAtNs) {
+        long pauseNs = window.pauseLeftNs(scheduler.nowNs());
+        reviewIn(pauseNs > 0 ? Math.min(pauseNs, REVIEW_EVERY_NS) : REVIEW_EVERY_NS);
+    }
+
+    private void reviewIn(long waitNs) {
+        long atNs = scheduler.nowNs() + waitNs;
+        if (!held.isEmpty() && (review == null || atNs < reviewAtNs)) {
             if (review != null) {
                 review.cancel();
             }
-            reviewAtNs = nowNs + waitNs;
+            reviewAtNs = atNs;
             review = scheduler.after(waitNs, this::review);
         }
     }
@@ -115,44 +114,95 @@ final class Brake {
     private void review() {
         review = null;
         long nowNs = scheduler.nowNs();
-        while (!holds.isEmpty() && window.isOpen(nowNs)) {
-            Round round = (holds.size() > FEW ? holds.removeLast() : holds.removeFirst()).round;
-            if (round != null) {
-                window.enter();
-                round.go();
+        while (!held.isEmpty()) {
+            boolean inOrder = held.size() <= FEW;
+            Place next = inOrder ? held.getFirst() : held.getLast();
+            if (next.isHeld() && !mayGo(next, true, nowNs)) {
+                break;
+            }
+            if ((inOrder ? held.removeFirst() : held.removeLast()).isHeld()) {
+                flood.served();
+                admit(next, nowNs);
+                next.round.go();
             }
         }
-        if (holds.size() > FEW) {
-            if (floodingUntilNs - nowNs <= 0) {
-                floodingSinceNs = nowNs;
-            }
-            floodingUntilNs = nowNs + MAX_HOLD_NS;
+        // Silence alone may be a cut, which operations wait out.
+        if (!held.isEmpty() && (held.getLast().queued || isCrowded(held.getLast()))) {
+            flood.backlogged(nowNs);
         }
-        boolean flooding = floodingUntilNs - nowNs > 0 && nowNs - floodingSinceNs >= LONGEST_BURST_NS;
-        while (holds.size() > MAX_HELD
-                || (flooding && !holds.isEmpty() && nowNs - holds.getFirst().sinceNs >= MAX_HOLD_NS)) {
-            Round round = holds.removeFirst().round;
-            if (round != null) {
-                round.refuse(hintNs());
+        // The last one stays: a driver with one round at a time is no cause of the overload.
+        while (held.size() > MAX_HELD || (held.size() > 1 && flood.refuses(held.getFirst().sinceNs, nowNs))) {
+            Place oldest = held.removeFirst();
+            if (oldest.isHeld()) {
+                oldest.stage = Stage.LEFT;
+                oldest.round.refuse(flood.bookRetryNs(nowNs));
             }
         }
         planReview();
     }
 
-    private static final class Hold implements Scheduler.Timer {
-        final long sinceNs;
+    private enum Stage {
+        HELD,
+        UNDER_WAY,
+        /** Out of the window, and still unanswered. */
+        STALLED,
+        LEFT
+    }
 
-        @Nullable
-        Round round;
+    /** One round's place, in the line and then in the window. */
+    public final class Place {
+        private final Round round;
+        private final List<Integer> members;
+        /** When it was held, or later when it was let go. */
+        private long sinceNs;
 
-        Hold(Round round, long sinceNs) {
+        private boolean queued;
+        private Stage stage = Stage.HELD;
+
+        private Place(Round round, List<Integer> members, long sinceNs) {
             this.round = round;
+            this.members = members;
             this.sinceNs = sinceNs;
         }
 
-        @Override
-        public void cancel() {
-            round = null;
+        public boolean isHeld() {
+            return stage == Stage.HELD;
+        }
+
+        /** For work whose time runs out here: when to try again, or 0 unless it is held because of queues. */
+        public long hintNs() {
+            return isHeld() && (queued || isCrowded(this)) ? flood.bookRetryNs(scheduler.nowNs()) : 0;
+        }
+
+        /** A cell that is cut off must not keep the place from others. Those that share its silence still wait. */
+        public void stall() {
+            if (stage == Stage.UNDER_WAY) {
+                leaveWindow();
+                stage = Stage.STALLED;
+                silence.began(round, sinceNs);
+            }
+        }
+
+        /** A second call does nothing. */
+        public void leave() {
+            if (stage == Stage.UNDER_WAY || stage == Stage.STALLED) {
+                silence.ended(round, isCrowded(this), scheduler.nowNs());
+                leaveWindow();
+            }
+            stage = Stage.LEFT;
+        }
+
+        private void leaveWindow() {
+            if (isCrowded(this) || !held.isEmpty()) {
+                long delayNs = Math.min(delayNs(this), MAX_GROWTH * (scheduler.nowNs() - sinceNs));
+                window.adapt(delayNs, Math.min(1, (double) held.size() / FEW), scheduler.nowNs());
+            } else {
+                window.adaptToCalm();
+            }
+            if (stage == Stage.UNDER_WAY) {
+                window.leave();
+            }
+            reviewIn(window.pauseLeftNs(scheduler.nowNs()));
         }
     }
 }

@@ -9,10 +9,10 @@ import java.util.function.Consumer;
 
 /** Runs requests against cells. Outcomes are delivered on the loop, never from within {@link #submit}. */
 public final class Driver {
-    private final Rpc rpc;
-    private final Announcer announcer;
-    private final Locator locator;
-    private final Shortcuts shortcuts;
+    final Rpc rpc;
+    final Announcer announcer;
+    final Locator locator;
+    final Shortcuts shortcuts;
     private final Brake brake;
     private final Map<Long, Session> sessions = new HashMap<>();
 
@@ -43,13 +43,17 @@ public final class Driver {
         var operation = new Operation(request, rpc.random(), done);
         Session session = sessions.get(route.cell());
         if (session == null) {
-            session =
-                    new Session(rpc, brake, announcer, route, locator, shortcuts, () -> sessions.remove(route.cell()));
+            session = new Session(this, route);
             sessions.put(route.cell(), session);
         } else {
             session.redirect(route.location());
         }
         session.add(operation);
+    }
+
+    /** For the party's other client work, which shares the window with its rounds. */
+    public Brake brake() {
+        return brake;
     }
 
     /** Tells the requests under way where their cell is now. An older location is ignored. */
@@ -58,6 +62,10 @@ public final class Driver {
         if (session != null) {
             session.redirect(location);
         }
+    }
+
+    void ended(long cell) {
+        sessions.remove(cell);
     }
 
     /** Ends the requests under way for a cell that the catalog no longer names. */

@@ -31,14 +31,14 @@ final class Poll<Q extends Writable> implements Rpc.Listener<Status> {
 
     private static final long SILENCE_NS = 250 * Scheduler.MS;
 
+    /** Client work waits as much longer each time, up to this many times as long. It may be behind a crowd. */
+    private static final int MAX_SILENCES = 4;
+
     /** What a poll reports. */
     interface Owner {
         void heard(Status status);
 
         void hinted(long retryAfterNs);
-
-        /** If not, the owner has closed the poll. */
-        boolean mayRepeat();
 
         void repeated();
 
@@ -57,6 +57,7 @@ final class Poll<Q extends Writable> implements Rpc.Listener<Status> {
     private final Map<Integer, Long> quietUntilNs = new HashMap<>();
     private final long startNs;
     private List<Integer> asked = List.of();
+    private List<Integer> spared = List.of();
     private Scheduler.Timer timer = () -> {};
     private long sentNs;
     private int sends;
@@ -79,12 +80,16 @@ final class Poll<Q extends Writable> implements Rpc.Listener<Status> {
         this.startNs = rpc.scheduler().nowNs();
     }
 
-    void start() {
-        askNewcomers();
+    /** A thrifty poll of crowded members asks a bare majority, and the others only if that is not enough. */
+    void start(boolean thrifty) {
+        asked = route.location().nodes();
+        spared = thrifty ? rpc.congestion().spare(asked, Seat.MAJORITY, rpc.random()) : List.of();
+        exchange.send(spared.isEmpty() ? asked : without(asked, spared), question.apply(null));
         awaitReplies();
     }
 
     void close() {
+        spared = List.of();
         timer.cancel();
         exchange.close();
     }
@@ -93,22 +98,24 @@ final class Poll<Q extends Writable> implements Rpc.Listener<Status> {
         return rpc.scheduler().nowNs() - startNs;
     }
 
+    boolean awaits(int node) {
+        return !replies.containsKey(node) && asked.contains(node);
+    }
+
     Tally tally(CellState state) {
         return new Tally(state, replies);
     }
 
-    /** Asks the members that a redirect has brought in. */
+    /** Asks the members that a redirect has brought in, and any that were spared. */
     void askNewcomers() {
-        List<Integer> members = route.location().nodes();
-        List<Integer> before = asked;
-        asked = members;
-        exchange.send(
-                before.isEmpty()
-                        ? members
-                        : members.stream()
-                                .filter(node -> !before.contains(node))
-                                .toList(),
-                question.apply(null));
+        List<Integer> before = without(asked, spared);
+        asked = route.location().nodes();
+        spared = List.of();
+        exchange.send(without(asked, before), question.apply(null));
+    }
+
+    private static List<Integer> without(List<Integer> nodes, List<Integer> others) {
+        return nodes.stream().filter(node -> !others.contains(node)).toList();
     }
 
     /** Asks those that are behind again, with the state, once for each slot. */
@@ -131,12 +138,18 @@ final class Poll<Q extends Writable> implements Rpc.Listener<Status> {
             owner.lost();
         }
         owner.heard(status);
+        if (!spared.isEmpty() && replies.size() >= Seat.MAJORITY) {
+            askNewcomers();
+        }
     }
 
     @Override
     public void busy(int node, long retryAfterNs) {
         quietUntilNs.put(node, rpc.scheduler().nowNs() + retryAfterNs);
         owner.hinted(retryAfterNs);
+        if (!spared.isEmpty()) {
+            askNewcomers();
+        }
     }
 
     private void awaitReplies() {
@@ -149,15 +162,13 @@ final class Poll<Q extends Writable> implements Rpc.Listener<Status> {
 
     private void askAgain() {
         long nowNs = rpc.scheduler().nowNs();
-        long dueNs = Math.max(QUEUE_MARGIN * likelyDelayNs(), replies.size() < FEW_REPLIES ? SILENCE_NS : 0);
+        long dueNs = Math.max(QUEUE_MARGIN * likelyDelayNs(), patienceNs());
         long earlyNs = dueNs - (nowNs - sentNs);
         if (earlyNs > 0) {
             timer = rpc.scheduler().after(Math.min(earlyNs, Pacing.pauseNs(PATIENCE, rpc.random())), this::askAgain);
             return;
         }
-        if (!owner.mayRepeat()) {
-            return;
-        }
+        spared = List.of();
         boolean impatient = sends >= PATIENCE;
         for (int node : asked) {
             boolean wanted = impatient || !replies.containsKey(node) || isBehind(node);
@@ -167,9 +178,14 @@ final class Poll<Q extends Writable> implements Rpc.Listener<Status> {
         }
         awaitReplies();
         owner.repeated();
-        if (strangers > 0 || (impatient && quietUntilNs.isEmpty())) {
+        if (strangers > 0 || (impatient && quietUntilNs.isEmpty() && likelyDelayNs() == 0)) {
             owner.lost();
         }
+    }
+
+    private long patienceNs() {
+        int silences = priority == Priority.CLIENT ? Math.min(sends, MAX_SILENCES) : 1;
+        return replies.size() < FEW_REPLIES ? silences * SILENCE_NS : 0;
     }
 
     /** The longest queue among the members that have yet to reply. A shorter one may be that of a dead node. */

@@ -14,11 +14,12 @@ import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.wire.Writable;
+import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The rounds that one driver runs for one cell, for as long as operations wait. */
-final class Session implements Poll.Owner, Brake.Round {
+final class Session implements Poll.Owner, Backlog.Owner, Brake.Round {
     /** How long a reader lets an open slot finish by itself, before it repeats the writer's accept. */
     private static final long READER_GRACE_NS = 2 * Scheduler.MS;
 
@@ -27,13 +28,9 @@ final class Session implements Poll.Owner, Brake.Round {
 
     private static final long LOCATE_INTERVAL_NS = Scheduler.SECOND / 2;
 
+    private final Driver driver;
     private final Rpc rpc;
-    private final Brake brake;
-    private final Announcer announcer;
     private final Route route;
-    private final Driver.Locator locator;
-    private final Shortcuts shortcuts;
-    private final Runnable onEnd;
     private final Backlog backlog;
     private final Contention contention;
 
@@ -44,10 +41,9 @@ final class Session implements Poll.Owner, Brake.Round {
     /** What to do if the poll, which has a majority's replies but not the ones it needs, gets no better ones. */
     private Scheduler.@Nullable Timer fallback;
 
-    /** Set while the brake holds the next survey back. There is no poll meanwhile. */
-    private Scheduler.@Nullable Timer hold;
+    /** Of an ordinary client's round. While it is held there is no poll. */
+    private Brake.@Nullable Place place;
 
-    private boolean inWindow;
     private int failedHelps;
     private long nextLocateNs;
 
@@ -59,29 +55,18 @@ final class Session implements Poll.Owner, Brake.Round {
     /** The second phase, for the slot after a state. */
     private record Voting(CellState before, Vote vote) implements Phase {}
 
-    Session(
-            Rpc rpc,
-            Brake brake,
-            Announcer announcer,
-            Route route,
-            Driver.Locator locator,
-            Shortcuts shortcuts,
-            Runnable onEnd) {
-        this.rpc = rpc;
-        this.brake = brake;
-        this.announcer = announcer;
+    Session(Driver driver, Route route) {
+        this.driver = driver;
+        this.rpc = driver.rpc;
         this.route = route;
-        this.locator = locator;
-        this.shortcuts = shortcuts;
-        this.onEnd = onEnd;
-        this.backlog = new Backlog(rpc.scheduler(), route, this::endIfIdle);
-        this.contention = new Contention(rpc.random(), shortcuts);
+        this.backlog = new Backlog(rpc.scheduler(), route, this);
+        this.contention = new Contention(rpc.random(), driver.shortcuts);
         this.nextLocateNs = rpc.scheduler().nowNs();
     }
 
     void add(Operation operation) {
         backlog.add(operation);
-        if ((poll == null && hold == null) || operation.request.priority().compareTo(priority) < 0) {
+        if ((poll == null && place == null) || operation.request.priority().compareTo(priority) < 0) {
             survey();
         }
     }
@@ -102,24 +87,37 @@ final class Session implements Poll.Owner, Brake.Round {
             return;
         }
         priority = backlog.priority();
-        leaveWindow();
+        leavePlace();
         // Work that is proposed is never held, as it could then end only in doubt.
-        if (priority != Priority.CLIENT || backlog.any(Operation::isProposed)) {
-            ask();
-        } else if (brake.enter(route.location().nodes())) {
-            go();
-        } else {
+        if (priority == Priority.CLIENT && !backlog.any(Operation::isProposed)) {
             closePoll();
-            backlog.heldFor(brake.hintNs());
-            hold = brake.hold(this);
+            place = driver.brake().enter(this);
+        }
+        if (place == null || !place.isHeld()) {
+            go();
         }
     }
 
-    private void leaveWindow() {
-        if (inWindow) {
-            inWindow = false;
-            brake.leave(route.location().nodes());
+    private void leavePlace() {
+        if (place != null) {
+            place.leave();
+            place = null;
         }
+    }
+
+    @Override
+    public List<Integer> members() {
+        return route.location().nodes();
+    }
+
+    @Override
+    public boolean awaits(int node) {
+        return phase instanceof Survey && poll != null && poll.awaits(node);
+    }
+
+    @Override
+    public long heldHintNs() {
+        return place == null ? 0 : place.hintNs();
     }
 
     @Override
@@ -131,17 +129,11 @@ final class Session implements Poll.Owner, Brake.Round {
 
     @Override
     public void go() {
-        inWindow = true;
-        ask();
-    }
-
-    private void ask() {
-        backlog.heldFor(0);
         long lastEpoch = failedHelps >= MAX_FAILED_HELPS ? Action.ANY_EPOCH : backlog.lastEpochToWrite();
         Ballot ballot = lastEpoch == 0 ? Ballot.NONE : contention.nextBallot(priority == Priority.FAILOVER);
-        String claimant = shortcuts == Shortcuts.TAKEOVERS && failedHelps == 0 ? backlog.claim() : null;
+        String claimant = driver.shortcuts == Shortcuts.TAKEOVERS && failedHelps == 0 ? backlog.claim() : null;
         backlog.beginSurvey();
-        announcer.release(route.cell(), priority);
+        driver.announcer.release(route.cell(), priority);
         begin(
                 new Survey(ballot, lastEpoch),
                 Consensus.QUERY,
@@ -160,7 +152,7 @@ final class Session implements Poll.Owner, Brake.Round {
         closePoll();
         phase = next;
         poll = new Poll<>(rpc, route, method, priority, question, this);
-        poll.start();
+        poll.start(place != null && next instanceof Survey);
     }
 
     @Override
@@ -252,7 +244,7 @@ final class Session implements Poll.Owner, Brake.Round {
 
     private CellState decide(CellState before, Vote chosen) {
         CellState after = chosen.value().applyTo(before);
-        announcer.announce(before, chosen.value(), after, priority);
+        driver.announcer.announce(before, chosen.value(), after, priority);
         learn(after);
         return after;
     }
@@ -281,23 +273,11 @@ final class Session implements Poll.Owner, Brake.Round {
     }
 
     @Override
-    public boolean mayRepeat() {
-        // A cell that is cut off must not keep the place from others.
-        leaveWindow();
-        boolean startOver = priority == Priority.CLIENT
-                && phase instanceof Survey
-                && brake.isJammed(route.location().nodes())
-                && !backlog.any(Operation::isProposed);
-        if (startOver) {
-            backlog.spendAttempt();
-            survey();
-        }
-        return !startOver;
-    }
-
-    @Override
     public void repeated() {
         backlog.spendAttempt();
+        if (place != null) {
+            place.stall();
+        }
     }
 
     @Override
@@ -305,25 +285,22 @@ final class Session implements Poll.Owner, Brake.Round {
         long nowNs = rpc.scheduler().nowNs();
         if (nowNs - nextLocateNs >= 0) {
             nextLocateNs = nowNs + LOCATE_INTERVAL_NS;
-            rpc.scheduler().soon(() -> locator.locate(route, priority));
+            rpc.scheduler().soon(() -> driver.locator.locate(route, priority));
         }
     }
 
-    private boolean endIfIdle() {
+    @Override
+    public boolean endIfIdle() {
         if (backlog.isEmpty()) {
             closePoll();
-            leaveWindow();
-            onEnd.run();
+            leavePlace();
+            driver.ended(route.cell());
         }
         return backlog.isEmpty();
     }
 
     private void closePoll() {
         cancelFallback();
-        if (hold != null) {
-            hold.cancel();
-            hold = null;
-        }
         if (poll != null) {
             poll.close();
             poll = null;

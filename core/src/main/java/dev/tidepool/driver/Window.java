@@ -5,15 +5,21 @@ import java.util.random.RandomGenerator;
 
 /**
  * How many client rounds one driver may have under way at crowded nodes. It follows {@code ONE_AT_A_TIME_NS / delay},
- * and below one it becomes a pause between rounds. So a queue settles where its callers together send what the node can
- * serve, however many they are, and each busy caller gets the same share.
+ * and past that delay each round is followed by a pause. So a queue settles where its callers together send what the
+ * node can serve, and each busy caller gets the same share.
  */
 final class Window {
     /** The queue delay at which each caller has one round under way. */
-    private static final double ONE_AT_A_TIME_NS = 25 * Scheduler.MS;
+    private static final long ONE_AT_A_TIME_NS = 25 * Scheduler.MS;
 
-    /** Makes the longest pause about 0.6 s before jitter, so that the end of a flood is soon noticed. */
-    private static final double SMALLEST = 0.18;
+    /**
+     * The mean pause, in multiples of the delay beyond that. A caller acts on news that is a whole pause old, so a steeper
+     * rule makes a crowd swing between flooding the nodes and leaving them idle.
+     */
+    private static final long PAUSE_PER_DELAY = 2;
+
+    /** Before jitter, which may double it, so that the end of a flood is soon noticed. */
+    private static final long LONGEST_PAUSE_NS = 400 * Scheduler.MS;
 
     private static final double LARGEST = 1024;
 
@@ -21,9 +27,6 @@ final class Window {
     private static final double GROWTH = 0.25;
 
     private static final double SHRINKAGE = 0.5;
-
-    /** Below one, this about doubles the pause. */
-    private static final double BRAKING = 0.7;
 
     private final RandomGenerator random;
     private double size = 1;
@@ -36,7 +39,7 @@ final class Window {
     }
 
     boolean isOpen(long nowNs) {
-        return underWay + 1 <= Math.max(1, size) && pauseLeftNs(nowNs) == 0;
+        return underWay + 1 <= size && pauseLeftNs(nowNs) == 0;
     }
 
     long pauseLeftNs(long nowNs) {
@@ -47,27 +50,29 @@ final class Window {
         underWay++;
     }
 
-    /** Ends a round at calm nodes. A flood then finds the window as wide as its user needed, and no wider. */
-    void leaveCalm() {
-        size = Math.max(1, Math.min(size + GROWTH, underWay));
+    void leave() {
         underWay--;
     }
 
-    /** Ends a round at crowded nodes, whose queue is now this long. */
-    void leave(long delayNs, long nowNs) {
-        double goal = Math.max(SMALLEST, Math.min(LARGEST, ONE_AT_A_TIME_NS / Math.max(1, delayNs)));
-        if (goal < size) {
-            // The rounds that a flood began with all end badly. Only the last of them may close the window below one.
-            size = Math.max(
-                    goal,
-                    underWay > 1 ? (goal < 1 ? Math.min(size, 1) : size - SHRINKAGE) : Math.min(size, 1) * BRAKING);
+    /** A round is ending at calm nodes. A flood then finds the window as wide as its user needed, and no wider. */
+    void adaptToCalm() {
+        size = Math.max(1, Math.min(size + GROWTH, underWay));
+    }
+
+    /**
+     * A round is ending at crowded nodes, whose queue is now this long. The pause is in proportion to how far
+     * the driver is behind, from 0 to 1, so that a bystander is hardly held.
+     */
+    void adapt(long delayNs, double behind, long nowNs) {
+        double goal = Math.min(LARGEST, (double) ONE_AT_A_TIME_NS / Math.max(1, delayNs));
+        if (goal < 1) {
+            size = 1;
+            long meanNs = Math.min(PAUSE_PER_DELAY * (delayNs - ONE_AT_A_TIME_NS), LONGEST_PAUSE_NS);
+            pausedUntilNs = nowNs + (long) (behind * meanNs * random.nextDouble(2));
+        } else if (goal < size) {
+            size = Math.max(goal, size - SHRINKAGE);
         } else if (underWay + 1 > size) {
             size = Math.min(goal, size + GROWTH);
-        }
-        underWay--;
-        if (size < 1) {
-            double pauseNs = ONE_AT_A_TIME_NS / size * (1 / size - 1);
-            pausedUntilNs = nowNs + (long) (pauseNs * random.nextDouble(0.5, 1.5));
         }
     }
 }

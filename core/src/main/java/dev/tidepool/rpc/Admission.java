@@ -10,10 +10,13 @@ import java.util.random.RandomGenerator;
 final class Admission {
     static final long NO_SUBJECT = 0;
 
-    /** The share that is refused grows from none to all between these delays. */
-    private static final long SHED_FROM_NS = 150 * Scheduler.MS;
+    /**
+     * The share that is refused grows from none to all between these delays. They are long, since a refusal costs as much
+     * as an answer, and a caller that waits for either sends nothing else.
+     */
+    private static final long SHED_FROM_NS = Scheduler.SECOND;
 
-    private static final long SHED_ALL_NS = 300 * Scheduler.MS;
+    private static final long SHED_ALL_NS = 2 * Scheduler.SECOND;
 
     /** Below this delay nobody is in anybody's way. */
     private static final long CROWDED_NS = 20 * Scheduler.MS;

@@ -5,6 +5,8 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,17 +17,21 @@ public final class Congestion {
     /** A shorter queue is an ordinary batch, and is reported as none. */
     static final long NOTICEABLE_NS = 10 * Scheduler.MS;
 
-    /** A node counts as crowded for this long after it last had a queue. */
+    /** A node counts as crowded for this long after the last queue that it reported should have gone. */
     private static final long MEMORY_NS = 2 * Scheduler.SECOND;
+
+    private static final double LEAST_WEIGHT = 0.25;
 
     private final Scheduler scheduler;
     private final Map<Long, Report> reports = new HashMap<>();
+    private int lastNode;
 
     Congestion(Scheduler scheduler) {
         this.scheduler = scheduler;
     }
 
     void heard(int node, Priority priority, long delayNs) {
+        lastNode = node;
         Report report = reportOf(node, priority);
         if (report == null && delayNs > 0) {
             report = new Report();
@@ -42,6 +48,12 @@ public final class Congestion {
     public long delayNs(int node, Priority priority) {
         Report report = reportOf(node, priority);
         return report == null ? 0 : report.delayNs;
+    }
+
+    /** How long a client's request may queue at a node. One that has not said is taken to be like the last that did. */
+    public long guessNs(int node) {
+        Report report = reportOf(node, Priority.CLIENT);
+        return report != null ? report.delayNs : reports.isEmpty() ? 0 : delayNs(lastNode, Priority.CLIENT);
     }
 
     /** How long a client's request is likely to queue, if it needs only so many of these nodes. */
@@ -67,9 +79,31 @@ public final class Congestion {
         return calm < Math.min(needed, nodes.size());
     }
 
+    /**
+     * The nodes that a client's request can do without, if it needs only so many: those with the longer queues. A node that
+     * has reported none may be dead, so it is neither counted on nor spared.
+     */
+    public List<Integer> spare(List<Integer> nodes, int needed, RandomGenerator random) {
+        if (!isCrowded(nodes, needed)) {
+            return List.of();
+        }
+        var byDelay = new TreeMap<Double, Integer>();
+        for (int node : nodes) {
+            Report report = reportOf(node, Priority.CLIENT);
+            if (report != null) {
+                // Old news counts for less, or a node once spared would never be tried again.
+                double weight =
+                        Math.max(LEAST_WEIGHT, 1 - (double) (scheduler.nowNs() - report.queuedAtNs) / MEMORY_NS);
+                // Jittered, or all callers would turn to the node that was quickest a moment ago.
+                byDelay.put((NOTICEABLE_NS + weight * report.delayNs) * random.nextDouble(1, 2), node);
+            }
+        }
+        return byDelay.values().stream().skip(needed).toList();
+    }
+
     private @Nullable Report reportOf(int node, Priority priority) {
         Report report = reports.isEmpty() ? null : reports.get(key(node, priority));
-        if (report != null && scheduler.nowNs() - report.queuedAtNs > MEMORY_NS) {
+        if (report != null && scheduler.nowNs() - report.queuedAtNs > MEMORY_NS + report.delayNs) {
             reports.remove(key(node, priority));
             return null;
         }

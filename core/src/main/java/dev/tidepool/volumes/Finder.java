@@ -5,6 +5,7 @@ import dev.tidepool.catalog.CatalogReply;
 import dev.tidepool.catalog.Contacts;
 import dev.tidepool.catalog.Entries;
 import dev.tidepool.cell.Location;
+import dev.tidepool.driver.Brake;
 import dev.tidepool.driver.Effort;
 import dev.tidepool.driver.Route;
 import dev.tidepool.env.Scheduler;
@@ -24,9 +25,11 @@ final class Finder {
     final RouteCache routes;
     private final Scheduler scheduler;
     private final Contacts contacts;
+    private final Brake brake;
     private int lookUps;
 
-    Finder(Rpc rpc, Contacts contacts, RouteCache routes) {
+    Finder(Rpc rpc, Contacts contacts, RouteCache routes, Brake brake) {
+        this.brake = brake;
         this.catalog = new CatalogClient(rpc, contacts);
         this.scheduler = rpc.scheduler();
         this.contacts = contacts;
@@ -39,10 +42,16 @@ final class Finder {
             return;
         }
         lookUps++;
-        catalog.lookUp(List.of(name), fresh, priority, timeoutNs, reply -> {
+        Consumer<CatalogReply<Entries>> counted = reply -> {
             lookUps--;
             done.accept(reply);
-        });
+        };
+        BrakedLookUp.Question question = (leftNs, then) -> catalog.lookUp(List.of(name), fresh, priority, leftNs, then);
+        if (priority == Priority.CLIENT) {
+            new BrakedLookUp(scheduler, brake, question, timeoutNs, counted).start();
+        } else {
+            question.ask(timeoutNs, counted);
+        }
     }
 
     /** The route to this cell, which becomes the cached one. A wrong guess costs a look-up at the next request. */

@@ -57,8 +57,8 @@ public final class Volumes implements Driver.Locator {
     public Volumes(Rpc rpc, Contacts contacts, Shortcuts shortcuts, int cachedRoutes) {
         this.rpc = rpc;
         this.routes = new RouteCache(cachedRoutes);
-        this.finder = new Finder(rpc, contacts, routes);
         this.driver = new Driver(rpc, this, shortcuts);
+        this.finder = new Finder(rpc, contacts, routes, driver.brake());
     }
 
     /**

@@ -17,12 +17,14 @@ public final class OverloadFigures {
     private OverloadFigures() {}
 
     public static void main(String[] args) {
-        for (int clients : List.of(20, 300, 3_000)) {
+        for (int clients : List.of(20, 300, 1_000, 3_000, 10_000)) {
             new OverloadFigures().flood(clients, 2, false);
             new OverloadFigures().flood(clients, 10, false);
         }
         new OverloadFigures().flood(300, 2, true);
         new OverloadFigures().flood(300, 10, true);
+        new OverloadFigures().flood(3_000, 2, true);
+        new OverloadFigures().flood(3_000, 10, true);
         for (int writers : List.of(2, 10, 100, 600)) {
             new OverloadFigures().duel(writers);
         }

@@ -30,7 +30,15 @@ class OverloadTest {
     private int promoted;
 
     @ParameterizedTest
-    @CsvSource({"20, 10, false", "300, 2, false", "300, 10, false", "300, 2, true", "300, 10, true"})
+    @CsvSource({
+        "20, 10, false",
+        "300, 2, false",
+        "300, 10, false",
+        "300, 2, true",
+        "300, 10, true",
+        "3000, 2, false",
+        "3000, 10, false"
+    })
     void aFloodIsRefusedWithHintsWhileTheNodesStayUseful(int clients, int times, boolean writes) {
         var crowd = new Crowd(1, clients);
         int capacity = writes ? Crowd.WRITES_PER_SECOND : Crowd.CAPACITY_PER_SECOND;

@@ -63,7 +63,7 @@ class DispatcherTest {
     void nodesShedTheSameRequests() {
         var nodes = List.of(new Stalled(), new Stalled());
         nodes.forEach(node -> node.hear(BEGIN, Priority.CLIENT, 1, 1));
-        clock.runFor(225 * Scheduler.MS);
+        clock.runFor(1_500 * Scheduler.MS);
         for (int i = 0; i < 200; i++) {
             long exchange = random.nextLong() | 1;
             nodes.forEach(node -> node.hear(BEGIN, Priority.CLIENT, exchange, exchange));

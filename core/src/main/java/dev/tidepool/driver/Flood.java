@@ -1,0 +1,66 @@
+package dev.tidepool.driver;
+
+import dev.tidepool.env.Scheduler;
+import java.util.random.RandomGenerator;
+
+/**
+ * Tells a flood from a burst, and books a time for the retry of each round that is refused. Retries that all came back
+ * within a second or two would keep a flood going long after its cause had ended.
+ */
+final class Flood {
+    /** A backlog that clears within this is a burst, and all of it is served. One that lasts is a flood. */
+    private static final long LONGEST_BURST_NS = 3 * Scheduler.SECOND;
+
+    /** In a flood, a round that has been held this long is refused. */
+    private static final long MAX_HOLD_NS = 700 * Scheduler.MS;
+
+    /** A flood is over when nothing has been held for this long. */
+    private static final long GAP_NS = Scheduler.SECOND;
+
+    /** Retries are booked this many turns apart, so they take a third of what the nodes have been serving. */
+    private static final int TURNS_PER_RETRY = 3;
+
+    private static final long LEAST_HINT_NS = 250 * Scheduler.MS;
+
+    /** Further ahead nothing is booked, and hints are spread over as long again. */
+    private static final long BOOKED_AHEAD_NS = 10 * Scheduler.SECOND;
+
+    private final RandomGenerator random;
+    private long sinceNs;
+    private long untilNs;
+    private long served;
+    private long bookedUntilNs;
+
+    Flood(long nowNs, RandomGenerator random) {
+        this.random = random;
+        sinceNs = untilNs = bookedUntilNs = nowNs;
+    }
+
+    void backlogged(long nowNs) {
+        if (untilNs - nowNs <= 0) {
+            sinceNs = nowNs;
+            served = 0;
+        }
+        untilNs = nowNs + GAP_NS;
+    }
+
+    void served() {
+        served++;
+    }
+
+    boolean refuses(long heldSinceNs, long nowNs) {
+        return untilNs - nowNs > 0 && nowNs - sinceNs >= LONGEST_BURST_NS && nowNs - heldSinceNs >= MAX_HOLD_NS;
+    }
+
+    /** How long until a retry has its turn. It is jittered. */
+    long bookRetryNs(long nowNs) {
+        long startNs = Math.max(LEAST_HINT_NS, bookedUntilNs - nowNs);
+        if (startNs >= BOOKED_AHEAD_NS) {
+            return BOOKED_AHEAD_NS + random.nextLong(BOOKED_AHEAD_NS);
+        }
+        long turnNs = untilNs - nowNs > 0 ? (nowNs - sinceNs) / (served + 1) : 0;
+        long lengthNs = Math.min(TURNS_PER_RETRY * turnNs, BOOKED_AHEAD_NS);
+        bookedUntilNs = nowNs + startNs + lengthNs;
+        return startNs + random.nextLong(Math.max(LEAST_HINT_NS, lengthNs));
+    }
+}

@@ -1,0 +1,48 @@
+package dev.tidepool.driver;
+
+import dev.tidepool.cell.Seat;
+import dev.tidepool.env.Scheduler;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells a driver of a queue before any reply has. When thousands of drivers flood at once, a node needs most of a second
+ * to answer each of them once, and all that they send meanwhile only makes that longer. It watches one round at a time.
+ */
+final class Silence {
+    /** On top of what the last watched round took, so that a long way is not mistaken for a queue. */
+    private static final long PATIENCE_NS = 10 * Scheduler.MS;
+
+    private static final long MAX_USUAL_NS = 100 * Scheduler.MS;
+
+    private Brake.@Nullable Round watched;
+    private long sinceNs;
+    private long usualNs;
+
+    void began(Brake.Round round, long nowNs) {
+        if (watched == null && !round.members().isEmpty()) {
+            watched = round;
+            sinceNs = nowNs;
+        }
+    }
+
+    @SuppressWarnings("ReferenceEquality") // The very same round.
+    void ended(Brake.Round round, boolean crowded, long nowNs) {
+        if (round == watched) {
+            watched = null;
+            usualNs = crowded || nowNs - sinceNs > MAX_USUAL_NS ? 0 : nowNs - sinceNs;
+        }
+    }
+
+    /** Whether a majority of these members is overdue, for the queue that they reported, so that a round of theirs could not end now anyway. */
+    boolean covers(List<Integer> members, long reportedNs, long nowNs) {
+        if (watched == null || nowNs - sinceNs < PATIENCE_NS + usualNs + 2 * reportedNs) {
+            return false;
+        }
+        int silent = 0;
+        for (int i = 0; i < members.size(); i++) {
+            silent += watched.awaits(members.get(i)) ? 1 : 0;
+        }
+        return silent >= Seat.MAJORITY;
+    }
+}

@@ -1,0 +1,71 @@
+package dev.tidepool.volumes;
+
+import dev.tidepool.catalog.CatalogReply;
+import dev.tidepool.catalog.Entries;
+import dev.tidepool.driver.Brake;
+import dev.tidepool.driver.Effort;
+import dev.tidepool.env.Scheduler;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** An ordinary client's look-up, which waits its turn with that client's rounds, so that a flood of them is held too. */
+final class BrakedLookUp implements Brake.Round {
+    /** A shard that is down must not keep the place from other work. */
+    private static final long STALL_NS = Scheduler.SECOND;
+
+    private final Scheduler scheduler;
+    private final Question question;
+    private final Consumer<CatalogReply<Entries>> done;
+    private final long deadlineNs;
+    private final Brake.Place place;
+    private Scheduler.Timer timer = () -> {};
+
+    /** The look-up itself. */
+    interface Question {
+        void ask(long timeoutNs, Consumer<CatalogReply<Entries>> done);
+    }
+
+    BrakedLookUp(
+            Scheduler scheduler, Brake brake, Question question, long timeoutNs, Consumer<CatalogReply<Entries>> done) {
+        this.scheduler = scheduler;
+        this.question = question;
+        this.done = done;
+        this.deadlineNs = scheduler.nowNs() + timeoutNs;
+        this.place = brake.enter(this);
+    }
+
+    void start() {
+        if (place.isHeld()) {
+            timer = scheduler.after(leftNs(), () -> refuse(place.hintNs()));
+        } else {
+            go();
+        }
+    }
+
+    @Override
+    public List<Integer> members() {
+        return List.of();
+    }
+
+    @Override
+    public void go() {
+        timer.cancel();
+        timer = scheduler.after(STALL_NS, place::stall);
+        question.ask(leftNs(), this::finish);
+    }
+
+    @Override
+    public void refuse(long retryAfterNs) {
+        finish(new CatalogReply<>(null, new Effort(0, 0, retryAfterNs > 0 ? 1 : 0), retryAfterNs));
+    }
+
+    private void finish(CatalogReply<Entries> reply) {
+        timer.cancel();
+        place.leave();
+        scheduler.soon(() -> done.accept(reply));
+    }
+
+    private long leftNs() {
+        return Math.max(0, deadlineNs - scheduler.nowNs());
+    }
+}

@@ -96,8 +96,8 @@ final class Budget {
         }
     }
 
-    void swapTook(long tookNs) {
-        window.swapTook(tookNs);
+    SwapWindow window() {
+        return window;
     }
 
     boolean allows(Chore chore) {

@@ -72,7 +72,9 @@ final class Steps {
             }
             drive(known, new Action.Reseat(next), after -> {
                 if (after != null && granted.size() == plan.asked().size()) {
-                    budget.swapTook(rpc.scheduler().nowNs() - startNs);
+                    boolean queues = plan.nodes().stream()
+                            .anyMatch(node -> rpc.congestion().delayNs(node, Priority.BACKGROUND) > 0);
+                    budget.window().swapTook(rpc.scheduler().nowNs() - startNs, queues);
                 }
                 done.accept(after);
             });

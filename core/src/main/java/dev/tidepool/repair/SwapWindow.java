@@ -3,8 +3,8 @@ package dev.tidepool.repair;
 import dev.tidepool.env.Scheduler;
 
 /**
- * How many swaps a node may have under way: as many as do not make them slow. A swap's time shows every queue that it
- * shares with clients, in the nodes, their disks and their machines' cores, long before any node refuses work.
+ * How many swaps a node may have under way: as many as do not make them queue. They share every queue with clients, and
+ * show it long before any node refuses work. Slowness alone is no sign, as a far zone or an uneven disk causes it too.
  */
 final class SwapWindow {
     /** Keeps the rate up with syncs of 30 ms. */
@@ -22,10 +22,15 @@ final class SwapWindow {
     /** The fastest swap is remembered for one to two times this, so that a slower disk soon counts as normal. */
     private static final long PERIOD_NS = 10 * Scheduler.SECOND;
 
+    /** An idle loop runs its timers up to 1 ms late. One that is busy, or short of a core, runs them later. */
+    private static final long BUSY_LOOP_NS = 2 * Scheduler.MS;
+
+    private static final int TICKS_AVERAGED = 16;
     private static final double SHRINKAGE = 0.5;
 
     private final Scheduler scheduler;
     private double size = LEAST;
+    private long loopLateNs;
     private long periodFromNs;
     private long fastestNs = Long.MAX_VALUE;
     private long fastestBeforeNs = Long.MAX_VALUE;
@@ -43,8 +48,12 @@ final class SwapWindow {
         return Math.max(least, (int) size);
     }
 
+    void timerWasLate(long lateNs) {
+        loopLateNs += (lateNs - loopLateNs) / TICKS_AVERAGED;
+    }
+
     /** Only swaps that all answered count. One that met a cut says nothing about load. */
-    void swapTook(long tookNs) {
+    void swapTook(long tookNs, boolean aMemberHasAQueue) {
         long ageNs = scheduler.nowNs() - periodFromNs;
         if (ageNs >= PERIOD_NS) {
             boolean idled = ageNs >= 2 * PERIOD_NS;
@@ -55,6 +64,7 @@ final class SwapWindow {
         }
         fastestNs = Math.min(fastestNs, tookNs);
         boolean slow = tookNs > 2 * Math.min(fastestNs, fastestBeforeNs) + QUEUEING_NS;
-        size = Math.max(LEAST, Math.min(MOST, slow ? size - SHRINKAGE : size + 1));
+        boolean queued = slow && (aMemberHasAQueue || loopLateNs >= BUSY_LOOP_NS);
+        size = Math.max(LEAST, Math.min(MOST, queued ? size - SHRINKAGE : size + 1));
     }
 }

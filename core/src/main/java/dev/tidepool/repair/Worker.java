@@ -68,6 +68,7 @@ final class Worker {
 
     private void tick() {
         timer = null;
+        budget.window().timerWasLate(scheduler.nowNs() - wakeNs);
         if (stopped.getAsBoolean()) {
             return;
         }

@@ -90,6 +90,20 @@ class BudgetTest {
     }
 
     @Test
+    void slowSwapsNarrowNothingUnlessALoopIsBusy() {
+        swapsTake(10 * MS);
+        for (int swap = 0; swap < 1_000; swap++) {
+            budget.window().swapTook(200 * MS, false);
+        }
+        assertThat(mostUnderWay(Chore.MEND_ONE)).isEqualTo(256);
+        for (int swap = 0; swap < 1_000; swap++) {
+            budget.window().timerWasLate(5 * MS);
+            budget.window().swapTook(200 * MS, false);
+        }
+        assertThat(mostUnderWay(Chore.MEND_ONE)).isEqualTo(8);
+    }
+
+    @Test
     void triesThatHangBlockNoOtherCell() {
         for (Chore hanging : List.of(Chore.MEND_IN_DOUBT, Chore.MEND_NO_SLACK_AGAIN)) {
             for (; budget.allows(hanging); clock.runFor(SECOND)) {
@@ -102,7 +116,7 @@ class BudgetTest {
 
     private void swapsTake(long tookNs) {
         for (int swap = 0; swap < 1_000; swap++) {
-            budget.swapTook(tookNs);
+            budget.window().swapTook(tookNs, true);
         }
     }
 

@@ -71,3 +71,14 @@ The price is `--take-over` after a killed run. If that word is wrong, the old ru
 it was just making has the lower generation. What is left is a volume created in that one shard while the new run is
 replacing it. Taking the turn also pulls the roster from every node: by reasoning, a second run that read one stale copy
 would have taken rebuilt shards for lost, with no overlap at all. The experiment is now part of `RecoveryTest`.
+
+## 50,000 volumes
+
+The tests stop at 400 volumes and 64 shards. At 50,000 and 4,096 the catalog was rebuilt in 40 s, but `recover volumes`
+had read only 561 shards after 120 s: it spent a 3 s timeout on every lost cell. It now skips the read if the listed majority
+has been removed, and looks in 6 s. Shortening the timeout was the other way, and was not tried: under load it would send
+healthy cells to be examined.
+
+That raised the question of what the read protects. A search asks the nodes one after another, so a cell that moves meanwhile
+can be missed on its new nodes and then be gone from its old ones. Shards were never read first, so a live one could have been
+rebuilt. `SalvageTest` shows it with a drain. A cell now counts as lost only if two searches in a row say so.

@@ -25,8 +25,24 @@ public final class Salvage {
         this.nodes = nodes;
     }
 
-    /** Gives a wreck for each of the cells, lost or not. */
+    /**
+     * Gives a wreck for each of the cells, lost or not. A cell that moves during a search looks lost if its new nodes are
+     * asked before the move and its old ones after, so those that look lost are searched for again.
+     */
     public void examine(List<Page.Volume> cells, Consumer<List<Wreck>> done) {
+        searchFor(cells, first -> {
+            List<Page.Volume> doubtful =
+                    first.stream().filter(Wreck::isLost).map(Wreck::asListed).toList();
+            var wrecks = new LinkedHashMap<Long, Wreck>();
+            first.forEach(wreck -> wrecks.put(wreck.cell(), wreck));
+            searchFor(doubtful, second -> {
+                second.forEach(wreck -> wrecks.put(wreck.cell(), wreck));
+                done.accept(List.copyOf(wrecks.values()));
+            });
+        });
+    }
+
+    private void searchFor(List<Page.Volume> cells, Consumer<List<Wreck>> done) {
         var wrecks = new LinkedHashMap<Long, Wreck>();
         cells.forEach(cell -> wrecks.put(cell.location().cell(), new Wreck(cell.name(), cell.location())));
         List<Long> ids = List.copyOf(wrecks.keySet());

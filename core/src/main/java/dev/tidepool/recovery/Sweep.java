@@ -2,6 +2,7 @@ package dev.tidepool.recovery;
 
 import dev.tidepool.catalog.Page;
 import dev.tidepool.catalog.ShardMap;
+import dev.tidepool.cell.Location;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
@@ -13,6 +14,7 @@ import dev.tidepool.volumes.Volumes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** Reads every volume of a catalog shard, each linearizably, behind client traffic. */
 public final class Sweep {
@@ -20,6 +22,7 @@ public final class Sweep {
 
     private final Volumes volumes;
     private final long timeoutNs;
+    private final Predicate<Location> worthReading;
 
     /**
      * What one shard gave. A volume that existed throughout is in one of the lists, if the shard was listed.
@@ -28,8 +31,9 @@ public final class Sweep {
      */
     public record Harvest(int shard, boolean listed, List<Image> images, List<Page.Volume> unread) {}
 
-    /** The timeout is for each read. */
-    public Sweep(Rpc rpc, RosterView roster, long timeoutNs) {
+    /** The timeout is for each read. A cell that is not {@code worthReading} counts as unread at once. */
+    public Sweep(Rpc rpc, RosterView roster, long timeoutNs, Predicate<Location> worthReading) {
+        this.worthReading = worthReading;
         this.volumes = new Volumes(rpc, new ShardMap(roster, null));
         this.timeoutNs = timeoutNs;
     }
@@ -46,7 +50,9 @@ public final class Sweep {
                 return;
             }
             List<Page.Volume> listed = page.volumes();
-            BoundedWork.over(listed, READS_AT_ONCE, (volume, next) -> read(volume, soFar, next), () -> {
+            var worthwhile = new ArrayList<Page.Volume>();
+            listed.forEach(volume -> (worthReading.test(volume.location()) ? worthwhile : soFar.unread()).add(volume));
+            BoundedWork.over(worthwhile, READS_AT_ONCE, (volume, next) -> read(volume, soFar, next), () -> {
                 if (page.more()) {
                     readAfter(listed.get(listed.size() - 1).name(), soFar, done);
                 } else {

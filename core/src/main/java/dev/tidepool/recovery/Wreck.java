@@ -1,5 +1,6 @@
 package dev.tidepool.recovery;
 
+import dev.tidepool.catalog.Page;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Location;
 import dev.tidepool.cell.Membership;
@@ -82,6 +83,10 @@ public final class Wreck {
     @Nullable
     CellState likeliest() {
         return newest == null || vote == null ? newest : vote.value().applyTo(newest);
+    }
+
+    Page.Volume asListed() {
+        return new Page.Volume(name, listed);
     }
 
     List<Integer> holders() {

@@ -21,10 +21,13 @@ import dev.tidepool.repair.Pool;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterView;
+import dev.tidepool.rpc.Rpc;
+import dev.tidepool.testing.SimHost;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 class SalvageTest {
@@ -115,6 +118,29 @@ class SalvageTest {
                 .isTrue();
         assertThat(ShardRebuild.choose(naming, List.of(first, heir)).names(heir.cell()))
                 .isTrue();
+    }
+
+    @Test
+    void aCellThatMovesDuringTheSearchIsNotLost() {
+        int searcher = -77;
+        SimHost host = pool.network.start(searcher);
+        RosterView roster = pool.at(survivor).node().roster().view();
+        var salvage = new Salvage(new RollCall(new Rpc(host, host, new SplittableRandom(1)), roster));
+        var wrecks = new ArrayList<Wreck>();
+        pool.network.cut(party -> party == searcher, members::contains);
+        salvage.examine(List.of(new Page.Volume(first.name(), first.location())), wrecks::addAll);
+        pool.clock.runFor(SECOND / 10);
+
+        var drain = new RosterChange();
+        members.forEach(
+                node -> drain.setRole(Objects.requireNonNull(roster.node(node)).name(), NodeRole.DRAINING));
+        pool.change(drain);
+        pool.clock.runFor(7 * SECOND);
+        assertThat(pool.members(0)).doesNotContainAnyElementsOf(members);
+        pool.network.heal();
+        pool.clock.runFor(SECOND);
+
+        assertThat(wrecks).singleElement().matches(wreck -> !wreck.isLost());
     }
 
     @Test

@@ -2,10 +2,14 @@ package dev.tidepool.cli.admin;
 
 import dev.tidepool.catalog.Page;
 import dev.tidepool.catalog.Shards;
+import dev.tidepool.cell.Location;
+import dev.tidepool.cell.Seat;
 import dev.tidepool.cli.console.Console;
 import dev.tidepool.cli.console.Progress;
 import dev.tidepool.recovery.Image;
 import dev.tidepool.recovery.Sweep;
+import dev.tidepool.roster.NodeRole;
+import dev.tidepool.roster.RosterView;
 import dev.tidepool.topology.Site;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -42,8 +46,26 @@ public final class Harvester {
 
     /** {@code images} runs on the calling thread. The timeout is for each read. */
     public Gaps readAll(Duration timeout, Consumer<Image> images) {
+        return read(
+                operator.equip((rpc, roster) -> new Sweep(rpc, roster, timeout.toNanos(), anywhere -> true)), images);
+    }
+
+    /** Finds the cells that may be lost. It spends no timeout on those whose listed majority has been removed. */
+    public Gaps findSilent(Duration timeout) {
+        Sweep sweep = operator.equip(
+                (rpc, roster) -> new Sweep(rpc, roster, timeout.toNanos(), listed -> keepsMajority(listed, roster)));
+        return read(sweep, image -> {});
+    }
+
+    private static boolean keepsMajority(Location listed, RosterView roster) {
+        return listed.nodes().stream()
+                        .filter(node -> roster.role(node) != NodeRole.REMOVED)
+                        .count()
+                >= Seat.MAJORITY;
+    }
+
+    private Gaps read(Sweep sweep, Consumer<Image> images) {
         int shards = operator.fromRoster(Shards::count);
-        Sweep sweep = operator.equip((rpc, roster) -> new Sweep(rpc, roster, timeout.toNanos()));
         var open = new ArrayDeque<CompletableFuture<Sweep.Harvest>>();
         var unread = new ArrayList<Page.Volume>();
         var unlisted = new ArrayList<Integer>();

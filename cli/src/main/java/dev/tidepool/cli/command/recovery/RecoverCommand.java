@@ -119,7 +119,7 @@ public final class RecoverCommand implements Callable<Integer> {
     }
 
     private int recoverVolumes(Operator operator, Rescue rescue, boolean acts) {
-        Harvester.Gaps gaps = new Harvester(operator, console).readAll(READ_TIMEOUT, image -> {});
+        Harvester.Gaps gaps = new Harvester(operator, console).findSilent(READ_TIMEOUT);
         var lost = new TreeMap<String, Wreck>();
         var waiting = new ArrayList<String>();
         for (Wreck wreck : rescue.examine(gaps.unread())) {
@@ -143,7 +143,7 @@ public final class RecoverCommand implements Callable<Integer> {
         var text = new StringBuilder(lost.size() + " volumes have lost their majority\n");
         lost.forEach((name, wreck) -> text.append(describe(wreck, Objects.requireNonNull(images.get(name)))));
         waiting.forEach(name -> text.append(
-                "left alone: " + name + " did not answer, but 4 or more members survive; see `tidepool explain`\n"));
+                "left alone: " + name + " was not read, but 4 or more members survive; see `tidepool explain`\n"));
         gaps.unlistedShards()
                 .forEach(shard -> text.append("not examined: catalog shard " + shard + " did not answer\n"));
         var result = new TreeMap<String, Object>(

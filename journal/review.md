@@ -70,14 +70,50 @@ declarations, constructors and the like, and none was merged. Classes that share
 renamed, and are now `RowCounts`, `Stocktake`, `Endpoint`, `CatalogReply`, `DiskVerdict`, `Addressee`, `BoundedWork` and
 `CensusAnswers`.
 
+## A third reading, after the first release
+
+The second reading had left six caveats standing, and two things had never been tried. This time each was tried where it
+could be, and four of the tries found bugs.
+
+| caveat or gap | what trying it showed | now |
+| --- | --- | --- |
+| "Run one recovery at a time" | Two at once gave one epoch to two primaries ([recovery](recovery.md#two-recoveries-at-once)) | A run needs a turn from every node |
+| Recovery had met only 400 volumes | At 50,000 it spent a timeout on each. A test then showed a moving cell being taken for lost | It skips those reads, and searches twice |
+| TLS had run only on loopback | A node at an IPv6 address exited while issuing its certificate | Mended; `kernel-test/machine` |
+| An address change had failed a test once | 9% of simulated reads went unanswered ([roster](roster.md#a-client-that-did-not-find-four-moved-nodes)) | None of 5,000 |
+| The operator's clock chose a restored epoch | By reasoning: a fast one would also make every keyed write look too old | The median of the nodes' clocks |
+| A loopback node was open to every local user | | It needs a token |
+| Tokens never expired by default | | All expire |
+| An unmounted disk looked wiped | | The node refuses to start |
+
+**Tokens on loopback.** Asking the kernel which user owns the other end would have kept `curl` short, but would have trusted
+any proxy or browser of that user. Needing a token everywhere deleted code: the checks of `Host`, `Origin` and proxies' headers
+existed only to guard the open port. A link with a token in its fragment keeps the status page one click away.
+
+**Expiry.** A default for servers would stop a failover on a day that nobody chose, so a server's token has no default, and
+the command refuses without `--days`. A token that renews itself was not built: a stolen one would do so too.
+
+**The unmounted disk.** Refusing every empty folder would end the promise that a wiped node rejoins unaided. Anything noted
+on the missing disk is missing too, and the mark goes at a reboot, which is just when mounts fail. So there are two witnesses:
+the mark within a boot, and `/etc/fstab` across one.
+
+**Design.** Of 308 pairs of repeated runs, 13 are the same to the letter; those in the product are option declarations,
+interface methods and the like, and one short sampling thread in the replay. What was written twice showed only in reading:
+
+- Writing a private file atomically, for the cluster file and for backups, is now `PrivateFile` alone.
+- Asking whether a folder is in memory is `DiskStore.isInMemory`.
+- `Operator` held an event loop, the roster, founding and creation. The others are now `Connection`, `Founding` and
+  `VolumeMaker`. `Salvage` gave up `RollCall`, and `Reviver` gave up `NewEra`.
+- `drain` was in another package than `remove`. All upkeep commands are now together.
+- A search for names that nothing uses found one, `RosterChange.removeServer`, which is gone.
+
 ## Left open
 
-- A node that is wholly on loopback is open to every user of its machine, unless started with `--api-security STRICT`.
-- A token lasts as long as its key unless given `--days`, and cannot be revoked alone. A default expiry would one day
-  stop a failover.
+- A single token cannot be revoked, and nothing warns before one expires.
 - A `create` without a key is still accepted. Its late retry makes an empty volume in a higher epoch, and loses nothing.
-- A start on an unmounted disk looks like a wipe. The data is set aside and not deleted, and the systemd unit waits for
-  the mount.
+- A disk that is mounted by hand, is not in `/etc/fstab`, and is missing after a reboot still looks wiped.
+- `remove --lost` asks only the nodes that it removes, so it cannot tell that the operator alone is cut off from them.
+- If most nodes' clocks are wrong together, a second restore of one backup could repeat an epoch.
 - A snapshot of a whole disk, restored on the same host across a reboot, is not noticed by `vouch`.
 - A storage server's token can send refused writes to any volume, which pushes out that volume's receipts. That can turn
   others' retries into `forgotten`, never into a wrong answer.

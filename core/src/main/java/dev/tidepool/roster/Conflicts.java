@@ -5,7 +5,6 @@ import dev.tidepool.topology.Site;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +18,7 @@ final class Conflicts {
     private Conflicts() {}
 
     /** Says what is wrong with adding or relabelling these, or returns null. A server with no site is removed. */
-    static @Nullable String find(RosterView view, List<NodeInfo> nodes, Map<String, Optional<Site>> servers) {
+    static @Nullable String find(RosterView view, List<NodeInfo> nodes, Map<String, Site> servers) {
         var conflicts = new Conflicts();
         conflicts.checkNodes(view, nodes);
         view.forEachServer((name, site) -> {
@@ -27,7 +26,7 @@ final class Conflicts {
                 conflicts.checkServer(site);
             }
         });
-        servers.values().forEach(site -> site.ifPresent(conflicts::checkServer));
+        servers.values().forEach(conflicts::checkServer);
         return conflicts.first;
     }
 

@@ -101,7 +101,7 @@ enum Kind {
         }
     }
 
-    /** A removed server stays, without a site, so that an old copy cannot bring it back. */
+    /** The stored form allows for a server without a site, which counts as absent. Nothing writes one. */
     record Server(String name, @Nullable Site site) implements Writable {
         static Server read(WireReader in) {
             return new Server(in.text(), in.optional(Site::read));

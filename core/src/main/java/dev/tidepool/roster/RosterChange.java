@@ -13,7 +13,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +23,7 @@ public final class RosterChange {
 
     private final List<NodeInfo> nodes = new ArrayList<>();
     private final Map<String, NodeRole> roles = new LinkedHashMap<>();
-    private final Map<String, Optional<Site>> servers = new LinkedHashMap<>();
+    private final Map<String, Site> servers = new LinkedHashMap<>();
     private final Map<String, String> settings = new LinkedHashMap<>();
     private final List<Entry> shards = new ArrayList<>();
 
@@ -44,12 +43,7 @@ public final class RosterChange {
 
     /** Also moves a server to another site. */
     public RosterChange addServer(String name, Site site) {
-        servers.put(Names.check("server", name), Optional.of(check(site)));
-        return this;
-    }
-
-    public RosterChange removeServer(String name) {
-        servers.put(Names.check("server", name), Optional.empty());
+        servers.put(Names.check("server", name), check(site));
         return this;
     }
 
@@ -110,7 +104,7 @@ public final class RosterChange {
             put.accept(Kind.NODE.key(node.id()), node);
         }
         roles.forEach((name, role) -> put.accept(Kind.ROLE.key(NodeInfo.idOf(name)), encoding(role)));
-        servers.forEach((name, site) -> put.accept(Kind.SERVER.key(name), new Server(name, site.orElse(null))));
+        servers.forEach((name, site) -> put.accept(Kind.SERVER.key(name), new Server(name, site)));
         settings.forEach((name, value) -> put.accept(Kind.SETTING.key(name), new Setting(name, value)));
         shards.forEach(shard -> entries.merge(shard.key(), shard, (one, other) -> one.beats(other) ? one : other));
         return List.copyOf(entries.values());

@@ -53,13 +53,15 @@ class RosterTest {
     @Test
     void changesReachEveryNode() {
         cluster.founded(100, 8);
-        var change = new RosterChange().stopRepair(true).removeServer("server-3");
+        var change = new RosterChange()
+                .stopRepair(true)
+                .addServer("late", cluster.infos.get(0).site());
         assertThat(cluster.apply(change.setRole("node-5", NodeRole.DRAINING).setRole("node-6", NodeRole.REMOVED)))
                 .isNull();
         cluster.clock.runFor(SECOND);
         for (Member node : cluster.running(info -> !info.name().equals("node-6"))) {
             assertThat(node.view().repairStopped()).isTrue();
-            assertThat(node.view().server("server-3")).isNull();
+            assertThat(node.view().server("late")).isNotNull();
             assertThat(node.view().role(NodeInfo.idOf("node-5"))).isEqualTo(NodeRole.DRAINING);
             assertThat(node.view().nodeIds()).hasSize(35).doesNotContain(NodeInfo.idOf("node-6"));
         }

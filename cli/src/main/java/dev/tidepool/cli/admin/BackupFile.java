@@ -2,26 +2,23 @@ package dev.tidepool.cli.admin;
 
 import dev.tidepool.recovery.Image;
 import dev.tidepool.topology.Site;
+import dev.tidepool.transport.PrivateFile;
 import dev.tidepool.wire.MalformedException;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
 import dev.tidepool.workload.format.BadInputException;
 import java.io.BufferedInputStream;
-import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.EOFException;
-import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -60,38 +57,33 @@ public final class BackupFile {
     /** The file appears under its name, with mode 0600, only once it is whole and synced. */
     public static Summary write(Path file, Heading heading, Function<Consumer<Image>, Summary> source)
             throws IOException {
-        Path folder = Objects.requireNonNull(file.toAbsolutePath().getParent());
-        Path draft = Files.createTempFile(folder, ".tidepool", ".tmp");
-        try (var raw = new FileOutputStream(draft.toFile());
-                var out = new DataOutputStream(new BufferedOutputStream(raw));
-                var entries = FileChannel.open(folder)) {
-            out.writeLong(MAGIC);
-            out.writeInt(VERSION);
-            writeFrame(
-                    out,
-                    frame -> frame.int64(heading.clusterId())
-                            .int64(heading.begun().toEpochMilli())
-                            .list(
-                                    heading.servers().entrySet(),
-                                    (each, server) -> each.text(server.getKey()).value(server.getValue())));
-            Summary summary = source.apply(
-                    image -> writeFrame(out, frame -> frame.int8(VOLUME).value(image)));
-            writeFrame(
-                    out,
-                    frame -> frame.int8(END)
-                            .varint(summary.volumes())
-                            .list(summary.unreadVolumes(), WireWriter::text)
-                            .list(summary.unlistedShards(), WireWriter::int32));
-            out.flush();
-            raw.getFD().sync();
-            Files.move(draft, file);
-            entries.force(true);
-            return summary;
+        try {
+            return PrivateFile.create(file, out -> writeAll(new DataOutputStream(out), heading, source));
         } catch (UncheckedIOException e) {
             throw e.getCause();
-        } finally {
-            Files.deleteIfExists(draft);
         }
+    }
+
+    private static Summary writeAll(DataOutputStream out, Heading heading, Function<Consumer<Image>, Summary> source)
+            throws IOException {
+        out.writeLong(MAGIC);
+        out.writeInt(VERSION);
+        writeFrame(
+                out,
+                frame -> frame.int64(heading.clusterId())
+                        .int64(heading.begun().toEpochMilli())
+                        .list(
+                                heading.servers().entrySet(),
+                                (each, server) -> each.text(server.getKey()).value(server.getValue())));
+        Summary summary = source.apply(
+                image -> writeFrame(out, frame -> frame.int8(VOLUME).value(image)));
+        writeFrame(
+                out,
+                frame -> frame.int8(END)
+                        .varint(summary.volumes())
+                        .list(summary.unreadVolumes(), WireWriter::text)
+                        .list(summary.unlistedShards(), WireWriter::int32));
+        return summary;
     }
 
     /** Damage shows only when it is reached, so read the file once to the end before acting on any of it. */

@@ -62,12 +62,12 @@ public final class InitCommand implements Callable<Integer> {
             console.note("waiting for " + nodes.size() + " nodes to run");
             try (Operator operator = cluster.operator();
                     Progress progress = console.progress("nodes running", nodes.size())) {
-                new Founding(operator)
-                        .awaitRunning(
-                                nodes.stream().map(Topology::infoOf).toList(),
-                                Duration.ofSeconds(timeoutSeconds),
-                                progress::reach);
-                new Founding(operator).found(nodes, servers);
+                var founder = new Founding(operator);
+                founder.awaitRunning(
+                        nodes.stream().map(Topology::infoOf).toList(),
+                        Duration.ofSeconds(timeoutSeconds),
+                        progress::reach);
+                founder.found(nodes, servers);
             }
         }
         console.result(

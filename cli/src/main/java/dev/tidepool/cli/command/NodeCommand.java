@@ -102,11 +102,7 @@ public final class NodeCommand implements Callable<Integer> {
 
     /** A mark on a disk could be restored together with the data, which would then pass as current. */
     private void requireMarksInMemory() throws IOException {
-        Path existing = marks.toAbsolutePath();
-        while (!Files.exists(existing)) {
-            existing = Objects.requireNonNull(existing.getParent());
-        }
-        if (!Files.getFileStore(existing).type().equals("tmpfs")) {
+        if (!DiskStore.isInMemory(marks)) {
             throw new BadInputException(
                     "--marks must be on a tmpfs, such as /dev/shm or /run, and " + marks + " is not");
         }

@@ -102,13 +102,11 @@ public final class UpCommand implements Callable<Integer> {
         int started =
                 local.start(nodes, new NodeJvm(NodeJvm.forReplicas(replicas).heapMiB(), !noRehearsal), !noApi);
         try (Operator operator = cluster.operator()) {
-            new Founding(operator)
-                    .awaitRunning(
-                            nodes.stream().map(Topology::infoOf).toList(),
-                            START_TIMEOUT,
-                            running -> local.requireNoCrash());
+            var founder = new Founding(operator);
+            founder.awaitRunning(
+                    nodes.stream().map(Topology::infoOf).toList(), START_TIMEOUT, running -> local.requireNoCrash());
             if (isNew) {
-                new Founding(operator).found(nodes, servers);
+                founder.found(nodes, servers);
             }
         }
         console.result(

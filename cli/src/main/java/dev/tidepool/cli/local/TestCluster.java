@@ -81,9 +81,9 @@ public final class TestCluster implements AutoCloseable {
             for (TestNode node : cluster.nodes) {
                 node.start();
             }
-            new Founding(cluster.operator)
-                    .awaitRunning(cluster.topology, START_TIMEOUT, running -> cluster.requireNoCrash());
-            new Founding(cluster.operator).found(placed, fleet.servers());
+            var founder = new Founding(cluster.operator);
+            founder.awaitRunning(cluster.topology, START_TIMEOUT, running -> cluster.requireNoCrash());
+            founder.found(placed, fleet.servers());
             return cluster;
         } catch (IOException | InterruptedException | RuntimeException e) {
             cluster.close();

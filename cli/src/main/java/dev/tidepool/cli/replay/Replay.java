@@ -8,10 +8,10 @@ import dev.tidepool.cli.console.Progress;
 import dev.tidepool.cli.local.StatusLink;
 import dev.tidepool.cli.local.TestCluster;
 import dev.tidepool.client.rehearsal.Rehearsal;
+import dev.tidepool.server.disk.DiskStore;
 import dev.tidepool.workload.format.HistoryRow;
 import dev.tidepool.workload.format.Workload;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -37,7 +37,7 @@ public final class Replay {
     /** Plays the workload, with the nodes' data under {@code scratch}. The history, if it is wanted, is written before the clean-up, which can take minutes. */
     public Recording run(Path scratch, @Nullable Path history) throws IOException, InterruptedException {
         long startNs = System.nanoTime();
-        if (Files.getFileStore(Files.createDirectories(scratch)).type().equals("tmpfs")) {
+        if (DiskStore.isInMemory(scratch)) {
             console.note(
                     "warning: " + scratch + " is in memory, so syncs cost nothing; --scratch names another folder");
         }

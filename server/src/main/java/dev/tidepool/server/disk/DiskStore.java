@@ -81,6 +81,11 @@ public final class DiskStore implements AutoCloseable {
         return Path.of("/dev/shm", "tidepool-" + System.getProperty("user.name"));
     }
 
+    /** Whether the folder is on a tmpfs, or would be once it is made. */
+    public static boolean isInMemory(Path folder) throws IOException {
+        return Files.getFileStore(Mounts.existingPartOf(folder)).type().equals("tmpfs");
+    }
+
     /** Deleting this file while the node is down has the effect of a reboot. */
     public static Path markPath(Path markDir, long cluster, int node) {
         return markDir.resolve(SharedMemoryMark.fileName(cluster, node));

@@ -63,11 +63,15 @@ record Mounts(List<Path> mounted, List<Path> declared) {
 
     /** Follows the links in as much of the path as exists. */
     private static Path resolved(Path path) throws IOException {
-        Path absolute = path.toAbsolutePath();
-        Path existing = absolute;
+        Path existing = existingPartOf(path);
+        return existing.toRealPath().resolve(existing.relativize(path.toAbsolutePath()));
+    }
+
+    static Path existingPartOf(Path path) {
+        Path existing = path.toAbsolutePath();
         while (!Files.exists(existing)) {
             existing = Objects.requireNonNull(existing.getParent());
         }
-        return existing.toRealPath().resolve(existing.relativize(absolute));
+        return existing;
     }
 }

@@ -1,12 +1,12 @@
 package dev.tidepool.cli.command.inspect;
 
 import dev.tidepool.cli.admin.Lookout;
+import dev.tidepool.cli.console.BadInput;
 import dev.tidepool.cli.console.Console;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.inspect.Forecast;
 import dev.tidepool.inspect.Scope;
 import dev.tidepool.inspect.Words;
-import dev.tidepool.workload.format.BadInputException;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -36,12 +36,8 @@ public final class WhatIfCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        List<Scope> stopping;
-        try {
-            stopping = parts.stream().map(Scope::parse).toList();
-        } catch (IllegalArgumentException e) {
-            throw new BadInputException(String.valueOf(e.getMessage()), e);
-        }
+        List<Scope> stopping =
+                BadInput.guard(() -> parts.stream().map(Scope::parse).toList());
         try (Lookout lookout = cluster.open()) {
             Forecast forecast = lookout.whatIf(stopping);
             console.result(text(forecast), forecast);

@@ -1,4 +1,4 @@
-/** Changes to a running cluster that no client should notice. Each checks with the nodes that its step is safe. */
+/** The upkeep of a running cluster: its nodes, storage servers, repair, keys and tokens. */
 @NullMarked
 package dev.tidepool.cli.command.upkeep;
 

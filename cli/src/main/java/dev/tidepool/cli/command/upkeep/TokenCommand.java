@@ -1,5 +1,6 @@
-package dev.tidepool.cli.command;
+package dev.tidepool.cli.command.upkeep;
 
+import dev.tidepool.cli.command.ClusterOption;
 import dev.tidepool.cli.console.BadInput;
 import dev.tidepool.cli.console.Console;
 import dev.tidepool.cli.console.Exit;

@@ -1,6 +1,7 @@
-package dev.tidepool.cli.command;
+package dev.tidepool.cli.command.upkeep;
 
 import dev.tidepool.cli.admin.Operator;
+import dev.tidepool.cli.command.ClusterOption;
 import dev.tidepool.cli.console.Console;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.roster.NodeRole;

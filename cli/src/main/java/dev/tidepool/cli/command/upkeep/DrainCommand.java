@@ -1,8 +1,9 @@
-package dev.tidepool.cli.command;
+package dev.tidepool.cli.command.upkeep;
 
 import dev.tidepool.cell.Seat;
 import dev.tidepool.cli.admin.CensusAnswers;
 import dev.tidepool.cli.admin.Operator;
+import dev.tidepool.cli.command.ClusterOption;
 import dev.tidepool.cli.console.CommandFailure;
 import dev.tidepool.cli.console.Console;
 import dev.tidepool.cli.console.Exit;

@@ -98,7 +98,7 @@ def percentile(waits, percent):
 
 def report(options, samples):
     promotes, others, lags = (collections.defaultdict(list) for _ in range(3))
-    answered, redirected, outcomes = (collections.Counter() for _ in range(3))
+    answered, repeated, redirected, outcomes = (collections.Counter() for _ in range(4))
     with open(options.history, newline="") as file:
         for row in csv.DictReader(file):
             due, end = int(row["due_us"]), int(row["end_us"])
@@ -108,13 +108,14 @@ def report(options, samples):
             if row["op"] == "promote":
                 lags[second].append((int(row["start_us"]) - due) / 1000)
             answered[end // 1_000_000] += is_answer
+            repeated[end // 1_000_000] += is_answer and row["attempts"] != "1"
             redirected[second] += row["redirects"] != "0"
             outcomes[row["outcome"], "hinted" if row["hints"] != "0" else "no hint"] += 1
-    print("second  offered answered  moved |   p50 ms   p99 ms | promote p50      p99  lag p99 | nodes generator   MiB")
+    print("second  offered answered  again  moved |   p50 ms   p99 ms | promote p50      p99  lag p99 | nodes generator   MiB")
     for second in range(options.confine_at, min(max(answered) + 1, len(samples))):
         waits, urgent = others[second], promotes[second]
         print(
-            f"{second:6} {len(waits) + len(urgent):8} {answered[second]:8} {redirected[second]:6} |"
+            f"{second:6} {len(waits) + len(urgent):8} {answered[second]:8} {repeated[second]:6} {redirected[second]:6} |"
             f" {percentile(waits, 50):8.1f} {percentile(waits, 99):8.1f} |"
             f" {percentile(urgent, 50):11.1f} {percentile(urgent, 99):8.1f} {percentile(lags[second], 99):8.1f} |"
             f" {samples[second][0]:4.0f}% {samples[second][1]:8.0f}% {samples[second][2]:5}"

@@ -25,13 +25,11 @@ public final class Brake {
 
     /** Work that sends requests, as the brake sees it. */
     public interface Round {
-        /** The members of its cell. A look-up has none, and fares as the driver's last round would. */
+        /** The members of its cell. A look-up has none, and is taken to meet the queue of the node heard last. */
         List<Integer> members();
 
-        /** Whether it has asked this node for something that needs no sync, and has no reply. */
-        default boolean awaits(int node) {
-            return false;
-        }
+        /** Whether work for these members waits for the same replies as this round, and could not end before it. */
+        boolean holdsUp(List<Integer> others);
 
         /** It was held, and now has a place in the window. */
         void go();
@@ -43,9 +41,9 @@ public final class Brake {
     private final Congestion congestion;
     private final Window window;
     private final Flood flood;
-    private final Silence silence = new Silence();
+    private final Silence ofCells = new Silence();
+    private final Silence ofCatalog = new Silence();
     private final ArrayDeque<Place> held = new ArrayDeque<>(0);
-    private List<Integer> lastMembers = List.of();
     private Scheduler.@Nullable Timer review;
     private long reviewAtNs;
 
@@ -59,8 +57,7 @@ public final class Brake {
     /** The round may start at once, unless the place is held. Either way it must leave the place. */
     public Place enter(Round round) {
         long nowNs = scheduler.nowNs();
-        lastMembers = round.members().isEmpty() ? lastMembers : round.members();
-        var place = new Place(round, lastMembers, nowNs);
+        var place = new Place(round, nowNs);
         if (mayGo(place, held.isEmpty(), nowNs)) {
             admit(place, nowNs);
         } else {
@@ -71,28 +68,27 @@ public final class Brake {
     }
 
     private boolean isCrowded(Place place) {
-        return congestion.isCrowded(place.members, Seat.MAJORITY);
+        return place.members.isEmpty() ? congestion.latestNs() > 0 : congestion.isCrowded(place.members, Seat.MAJORITY);
     }
 
     private boolean mayGo(Place place, boolean first, long nowNs) {
-        List<Integer> own = place.round.members();
         // Once it has waited for a queue it waits for the window, or a lull would let a whole backlog go at once.
         place.queued |= isCrowded(place);
         if (!place.queued) {
-            return !silence.covers(own, 0, nowNs);
+            return !place.silence.covers(place.members, 0, nowNs);
         }
-        return first && window.isOpen(nowNs) && !silence.covers(own, delayNs(place), nowNs);
+        return first && window.isOpen(nowNs) && !place.silence.covers(place.members, delayNs(place), nowNs);
     }
 
     private long delayNs(Place place) {
-        return congestion.delayNs(place.members, Seat.MAJORITY);
+        return place.members.isEmpty() ? congestion.latestNs() : congestion.delayNs(place.members, Seat.MAJORITY);
     }
 
     private void admit(Place place, long nowNs) {
         place.stage = Stage.UNDER_WAY;
         place.sinceNs = nowNs;
         window.enter();
-        silence.began(place.round, nowNs);
+        place.silence.began(place.round, nowNs);
     }
 
     private void planReview() {
@@ -153,15 +149,17 @@ public final class Brake {
     public final class Place {
         private final Round round;
         private final List<Integer> members;
+        private final Silence silence;
         /** When it was held, or later when it was let go. */
         private long sinceNs;
 
         private boolean queued;
         private Stage stage = Stage.HELD;
 
-        private Place(Round round, List<Integer> members, long sinceNs) {
+        private Place(Round round, long sinceNs) {
             this.round = round;
-            this.members = members;
+            this.members = round.members();
+            this.silence = members.isEmpty() ? ofCatalog : ofCells;
             this.sinceNs = sinceNs;
         }
 
@@ -175,7 +173,7 @@ public final class Brake {
         }
 
         /** A cell that is cut off must not keep the place from others. Those that share its silence still wait. */
-        public void stall() {
+        void stall() {
             if (stage == Stage.UNDER_WAY) {
                 leaveWindow();
                 stage = Stage.STALLED;

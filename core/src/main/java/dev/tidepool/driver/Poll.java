@@ -98,8 +98,16 @@ final class Poll<Q extends Writable> implements Rpc.Listener<Status> {
         return rpc.scheduler().nowNs() - startNs;
     }
 
-    boolean awaits(int node) {
-        return !replies.containsKey(node) && asked.contains(node);
+    int silentAmong(List<Integer> nodes) {
+        int silent = 0;
+        for (Integer node : nodes) {
+            silent += awaits(node) ? 1 : 0;
+        }
+        return silent;
+    }
+
+    private boolean awaits(Integer node) {
+        return asked.contains(node) && !spared.contains(node) && !replies.containsKey(node);
     }
 
     Tally tally(CellState state) {
@@ -192,7 +200,7 @@ final class Poll<Q extends Writable> implements Rpc.Listener<Status> {
     private long likelyDelayNs() {
         long longestNs = 0;
         for (int node : asked) {
-            if (!replies.containsKey(node)) {
+            if (awaits(node)) {
                 longestNs = Math.max(longestNs, rpc.congestion().delayNs(node, priority));
             }
         }

@@ -3,6 +3,7 @@ package dev.tidepool.driver;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Location;
+import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Accept;
 import dev.tidepool.consensus.Ballot;
 import dev.tidepool.consensus.Consensus;
@@ -111,8 +112,9 @@ final class Session implements Poll.Owner, Backlog.Owner, Brake.Round {
     }
 
     @Override
-    public boolean awaits(int node) {
-        return phase instanceof Survey && poll != null && poll.awaits(node);
+    public boolean holdsUp(List<Integer> others) {
+        // Votes wait for disks, so their silence says nothing of queues.
+        return phase instanceof Survey && poll != null && poll.silentAmong(others) >= Seat.MAJORITY;
     }
 
     @Override

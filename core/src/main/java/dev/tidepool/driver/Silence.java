@@ -1,6 +1,5 @@
 package dev.tidepool.driver;
 
-import dev.tidepool.cell.Seat;
 import dev.tidepool.env.Scheduler;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +19,7 @@ final class Silence {
     private long usualNs;
 
     void began(Brake.Round round, long nowNs) {
-        if (watched == null && !round.members().isEmpty()) {
+        if (watched == null) {
             watched = round;
             sinceNs = nowNs;
         }
@@ -34,15 +33,8 @@ final class Silence {
         }
     }
 
-    /** Whether a majority of these members is overdue, for the queue that they reported, so that a round of theirs could not end now anyway. */
+    /** Whether the watched round is overdue, even for the queue that was reported, and holds up work for these members. */
     boolean covers(List<Integer> members, long reportedNs, long nowNs) {
-        if (watched == null || nowNs - sinceNs < PATIENCE_NS + usualNs + 2 * reportedNs) {
-            return false;
-        }
-        int silent = 0;
-        for (int i = 0; i < members.size(); i++) {
-            silent += watched.awaits(members.get(i)) ? 1 : 0;
-        }
-        return silent >= Seat.MAJORITY;
+        return watched != null && nowNs - sinceNs >= PATIENCE_NS + usualNs + 2 * reportedNs && watched.holdsUp(members);
     }
 }

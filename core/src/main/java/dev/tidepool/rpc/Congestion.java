@@ -53,7 +53,12 @@ public final class Congestion {
     /** How long a client's request may queue at a node. One that has not said is taken to be like the last that did. */
     public long guessNs(int node) {
         Report report = reportOf(node, Priority.CLIENT);
-        return report != null ? report.delayNs : reports.isEmpty() ? 0 : delayNs(lastNode, Priority.CLIENT);
+        return report != null ? report.delayNs : latestNs();
+    }
+
+    /** How long a client's request is likely to queue at the node that was heard last. */
+    public long latestNs() {
+        return delayNs(lastNode, Priority.CLIENT);
     }
 
     /** How long a client's request is likely to queue, if it needs only so many of these nodes. */

@@ -10,7 +10,7 @@ import java.util.function.Consumer;
 
 /** An ordinary client's look-up, which waits its turn with that client's rounds, so that a flood of them is held too. */
 final class BrakedLookUp implements Brake.Round {
-    /** A shard that is down must not keep the place from other work. */
+    /** A shard that is down must not hold up other work for long. */
     private static final long STALL_NS = Scheduler.SECOND;
 
     private final Scheduler scheduler;
@@ -48,9 +48,14 @@ final class BrakedLookUp implements Brake.Round {
     }
 
     @Override
+    public boolean holdsUp(List<Integer> others) {
+        return true; // Any node may be asked, so silence may be that of all.
+    }
+
+    @Override
     public void go() {
         timer.cancel();
-        timer = scheduler.after(STALL_NS, place::stall);
+        timer = scheduler.after(STALL_NS, place::leave);
         question.ask(leftNs(), this::finish);
     }
 

@@ -94,8 +94,4 @@ None of these has a profile of its own yet, so the reasons are our reading of th
 
 ## Who drives the round
 
-We built both: the Java client drives its own rounds, and a node drives them for HTTP and gRPC callers with the same
-code. Through a node a write took about 1 ms longer at the median ([HTTP and gRPC](../docs/api.md#checks-and-cost)). That includes HTTP
-and a keyed command, so it overstates the hop itself; a member-driven datagram path was not built, and the node-driven
-path was never put through a storm. The choice did not rest on speed: a caller whose chosen node is in the dead rack
-waits for a timeout, and members that cannot reach each other cannot drive for anyone.
+The client does. [who-drives.md](who-drives.md) compares that with a member driving.

@@ -6,6 +6,7 @@ import dev.tidepool.cli.console.Exit;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.server.disk.DiskStore;
 import dev.tidepool.topology.NodeInfo;
+import dev.tidepool.transport.PrivateFile;
 import dev.tidepool.workload.format.Node;
 import dev.tidepool.workload.format.Workload;
 import java.io.IOException;
@@ -50,7 +51,7 @@ public final class LocalNodes {
     public int start(List<Node> nodes, NodeJvm jvm, boolean api) throws IOException {
         var all = new LinkedHashMap<String, Node>();
         Stream.concat(listedIn(folder).stream(), nodes.stream()).forEach(node -> all.put(node.name(), node));
-        Node.write(folder.resolve(Workload.NODES_FILE), List.copyOf(all.values()));
+        saveList(List.copyOf(all.values()));
         for (Node node : nodes) {
             NodeLaunch launch = launchOf(node, jvm, api);
             if (processOf(launch).isEmpty()) {
@@ -103,6 +104,14 @@ public final class LocalNodes {
             Folders.delete(launch.folder());
         }
         Files.deleteIfExists(folder.resolve(Workload.NODES_FILE));
+    }
+
+    /** The next {@code up} reads the list, so a power cut must leave it whole. */
+    private void saveList(List<Node> nodes) throws IOException {
+        Path draft = folder.resolve(Workload.NODES_FILE + ".draft");
+        Node.write(draft, nodes);
+        PrivateFile.replace(folder.resolve(Workload.NODES_FILE), Files.readAllBytes(draft));
+        Files.delete(draft);
     }
 
     private List<NodeLaunch> launches() {

@@ -36,7 +36,10 @@ final class Budget {
 
     private static final int DRAIN_COST = 2;
 
-    private static final int MAX_GENTLE_OPEN = 32;
+    /** Most such tries keep asking seven nodes until they time out. */
+    private static final int MAX_OPEN_IN_DOUBT = 4;
+
+    private static final int MAX_OPEN_TIDYING = 32;
     private static final long MAX_BURST_NS = 10 * Scheduler.MS;
     private static final long HALVE_EVERY_NS = 100 * Scheduler.MS;
     private static final long RECOVER_NS = 2 * Scheduler.SECOND;
@@ -129,7 +132,8 @@ final class Budget {
         return switch (chore.lane()) {
             case MENDING, RETRYING -> underWay < window.sizeFor(chore);
             case MOVING -> underWay + open.getOrDefault(Chore.Lane.MENDING, 0) < window.sizeFor(chore) / 2;
-            case DOUBTING, TIDYING -> underWay < MAX_GENTLE_OPEN;
+            case DOUBTING -> underWay < MAX_OPEN_IN_DOUBT;
+            case TIDYING -> underWay < MAX_OPEN_TIDYING;
         };
     }
 

@@ -2,6 +2,7 @@ package dev.tidepool.repair;
 
 import dev.tidepool.catalog.Catalog;
 import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Seat;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.function.Consumer;
@@ -30,21 +31,23 @@ final class Mender {
         return swapped;
     }
 
-    /** A swap that is likely to end in a timeout changes lanes first, so that it holds up none that would succeed. */
+    /** A swap that is likely to end in a timeout waits in another lane, so that it holds up none that would succeed. */
     boolean mend(Chore chore, CellState state, Runnable done) {
-        Chore need = new Checkup(state, outlook.now()).need();
+        var checkup = new Checkup(state, outlook.now());
+        Chore need = checkup.need();
         Plan plan = planner.mend(state, outlook.now());
         if (need == null || plan == null) {
             return false;
         }
-        boolean doubtful = need == Chore.MEND_IN_DOUBT && chore != need;
-        if (doubtful || (need.urgent() && chore.lane() == Chore.Lane.MENDING && steps.wouldWait(plan))) {
-            agenda.add(need.again(), state.cell());
+        // A drain that began again at once would keep every other chore from a cell that can never be drained.
+        Runnable again = () -> agenda.add(need.urgent() ? need.again() : Chore.MEND_IN_DOUBT, state.cell());
+        Plan part = plan.askingOnly(steps::mayAsk);
+        boolean needsAll = checkup.healthy() < Seat.MAJORITY;
+        if (part == null || (needsAll && !part.equals(plan)) || (need == Chore.MEND_IN_DOUBT && chore != need)) {
+            again.run();
             return false;
         }
-        // A drain that began again at once would keep every other chore from a cell that can never be drained.
-        return swap(
-                state, plan, done, () -> agenda.add(need.urgent() ? need.again() : Chore.MEND_IN_DOUBT, state.cell()));
+        return swap(state, part, done, again);
     }
 
     boolean move(CellState state, Runnable done) {

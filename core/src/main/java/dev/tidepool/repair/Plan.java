@@ -6,6 +6,7 @@ import dev.tidepool.cell.Seat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,13 @@ record Plan(List<Integer> nodes, List<Integer> asked, boolean divisible) {
                                 renewed.contains(node) || state.membership().seatOf(node) == null)
                         .toList(),
                 divisible);
+    }
+
+    /** The part of it that asks only these nodes, or null if no such part is a gain. */
+    @Nullable
+    Plan askingOnly(IntPredicate allowed) {
+        List<Integer> left = asked.stream().filter(allowed::test).toList();
+        return left.size() == asked.size() ? this : divisible && !left.isEmpty() ? new Plan(nodes, left, true) : null;
     }
 
     /** The generation that these seats make, or null if they are too few to go on. */

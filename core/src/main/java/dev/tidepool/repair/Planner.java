@@ -5,6 +5,8 @@ import dev.tidepool.repair.Fitness.Condition;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.topology.Site;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -53,13 +55,23 @@ final class Planner {
         Site primary = primary(state);
         Site secondary = secondary(state);
         List<Integer> members = state.membership().nodes();
-        Plan plan = Plan.of(state, fitness.placement().place(state.cell(), primary, secondary), List.of(), false);
+        List<Integer> best = fitness.placement().place(state.cell(), primary, secondary);
+        Plan plan = Plan.of(state, inTheOrderOf(members, best), List.of(), false);
         List<Integer> held = checkup.nodes(Condition.HELD);
         if (plan.asked().isEmpty() || held.stream().anyMatch(node -> isIn(node, primary) || isIn(node, secondary))) {
             return null;
         }
         // Silent members are left behind only for a better shape, as when a copy has left their rack.
         return held.isEmpty() || fitness.placement().isBetter(primary, secondary, plan.nodes(), members) ? plan : null;
+    }
+
+    /** Members that stay keep their positions, so the cell mostly keeps its driver, who counts it in the census. */
+    private static List<Integer> inTheOrderOf(List<Integer> members, List<Integer> chosen) {
+        Iterator<Integer> newcomers =
+                chosen.stream().filter(node -> !members.contains(node)).iterator();
+        var ordered = new ArrayList<>(members);
+        ordered.replaceAll(node -> chosen.contains(node) ? node : newcomers.next());
+        return ordered;
     }
 
     private boolean isIn(int node, @Nullable Site site) {

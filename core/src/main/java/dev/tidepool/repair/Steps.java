@@ -32,10 +32,10 @@ final class Steps {
 
     private static final long DRIVE_NS = 2 * Scheduler.SECOND;
 
-    /** A node that has let an offer time out is not counted on for this long, unless it answers one. */
-    private static final long DOUBT_NS = 3 * Scheduler.SECOND;
+    /** A shorter queue at a member is an ordinary batch. */
+    private static final long QUEUE_NS = 10 * Scheduler.MS;
 
-    private final Map<Integer, Long> unheardAtNs = new HashMap<>();
+    private final Responsiveness responsiveness = new Responsiveness();
     private final Rpc rpc;
     private final Driver driver;
     private final Replicas replicas;
@@ -61,33 +61,36 @@ final class Steps {
     /** Gives a state past the known generation, whether this plan or a rival's decided it; or null. */
     void swap(CellState known, Plan plan, Consumer<@Nullable CellState> done) {
         long startNs = rpc.scheduler().nowNs();
+        responsiveness.begin(plan.asked());
+        Consumer<@Nullable CellState> end = after -> {
+            responsiveness.end(plan.asked());
+            done.accept(after);
+        };
         gatherSeats(known, plan.asked(), granted -> {
             Membership next = plan.with(granted, known.membership());
             if (next == null) {
                 read(
                         known,
-                        newest -> done.accept(
-                                newest != null && newest.generation() > known.generation() ? newest : null));
+                        newest ->
+                                end.accept(newest != null && newest.generation() > known.generation() ? newest : null));
                 return;
             }
             drive(known, new Action.Reseat(next), after -> {
                 if (after != null && granted.size() == plan.asked().size()) {
-                    boolean queues = plan.nodes().stream()
-                            .anyMatch(node -> rpc.congestion().delayNs(node, Priority.BACKGROUND) > 0);
-                    budget.window().swapTook(rpc.scheduler().nowNs() - startNs, queues);
+                    budget.window().swapTook(rpc.scheduler().nowNs() - startNs, anyHasAQueue(plan.nodes()));
                 }
-                done.accept(after);
+                end.accept(after);
             });
         });
     }
 
-    /** Whether the plan asks a node that is taken to be up, and lately did not answer this one. */
-    boolean wouldWait(Plan plan) {
-        if (unheardAtNs.isEmpty()) {
-            return false;
-        }
-        unheardAtNs.values().removeIf(atNs -> rpc.scheduler().nowNs() - atNs >= DOUBT_NS);
-        return plan.asked().stream().anyMatch(unheardAtNs::containsKey);
+    /** False for a node that has missed offers lately, and has as many as it may be given. */
+    boolean mayAsk(int node) {
+        return responsiveness.hasRoom(node);
+    }
+
+    private boolean anyHasAQueue(List<Integer> nodes) {
+        return nodes.stream().anyMatch(node -> rpc.congestion().delayNs(node, Priority.BACKGROUND) >= QUEUE_NS);
     }
 
     /** Gives the seats of the nodes that granted one in time. */
@@ -101,10 +104,11 @@ final class Steps {
         for (int node : nodes) {
             rpc.ask(List.of(node), Consensus.OFFER, Priority.BACKGROUND, offer, ASK_NS, reply -> {
                 if (reply != null && reply.seats().size() == 1) {
+                    responsiveness.answered(node);
                     reply.seats().get(0).ifPresent(seat -> granted.put(node, seat));
+                } else {
+                    responsiveness.missed(node);
                 }
-                unheardAtNs.compute(
-                        node, (id, earlierNs) -> reply == null ? rpc.scheduler().nowNs() : null);
                 awaited.remove(node);
                 if (awaited.isEmpty()) {
                     done.accept(granted);

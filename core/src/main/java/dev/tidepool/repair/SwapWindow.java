@@ -13,8 +13,8 @@ final class SwapWindow {
     /** The less slack a cell has, the less its repair yields. */
     private static final int LEAST = 8;
 
-    private static final int LEAST_IF_TWO_ARE_MISSING = 24;
-    private static final int LEAST_IF_ENDANGERED = 96;
+    private static final int LEAST_IF_TWO_ARE_MISSING = 16;
+    private static final int LEAST_IF_ENDANGERED = 32;
 
     /** A swap is slow if it took this much more than twice the fastest. That is about 10 ms at each step. */
     private static final long QUEUEING_NS = 30 * Scheduler.MS;

@@ -12,8 +12,11 @@ import org.jspecify.annotations.Nullable;
 final class Worker {
     private static final long TICK_NS = 4 * Scheduler.MS;
 
-    /** Bounds a tick's time on the loop when the cells turn out to need nothing. */
-    private static final int MAX_LOOKS_PER_TICK = 128;
+    /** For each chore. Bounds a tick's time on the loop when the cells turn out to need nothing. */
+    private static final int MAX_LOOKS_PER_TICK = 64;
+
+    /** Cells that wait for an unresponsive node come round again and again. */
+    private static final int MAX_SECOND_LOOKS_PER_TICK = 4;
 
     private static final long STORM_TICK_NS = 50 * Scheduler.MS;
 
@@ -72,9 +75,10 @@ final class Worker {
         if (stopped.getAsBoolean()) {
             return;
         }
-        int looks = 0;
         for (Chore chore : Chore.ALL) {
-            for (; looks < MAX_LOOKS_PER_TICK && agenda.dueInNs(chore) == 0 && budget.allows(chore); looks++) {
+            boolean again = chore.lane() == Chore.Lane.RETRYING || chore.lane() == Chore.Lane.DOUBTING;
+            int most = again ? MAX_SECOND_LOOKS_PER_TICK : MAX_LOOKS_PER_TICK;
+            for (int looks = 0; looks < most && agenda.dueInNs(chore) == 0 && budget.allows(chore); looks++) {
                 start(chore, agenda.take(chore));
             }
             if (agenda.dueInNs(chore) != Long.MAX_VALUE) {

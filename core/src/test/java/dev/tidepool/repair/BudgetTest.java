@@ -77,8 +77,8 @@ class BudgetTest {
         swapsTake(200 * MS);
         assertThat(mostUnderWay(Chore.MEND_ONE)).isEqualTo(8);
         assertThat(mostUnderWay(Chore.DRAIN)).isEqualTo(4);
-        assertThat(mostUnderWay(Chore.MEND_TWO)).isEqualTo(24);
-        assertThat(mostUnderWay(Chore.MEND_NO_SLACK)).isEqualTo(96);
+        assertThat(mostUnderWay(Chore.MEND_TWO)).isEqualTo(16);
+        assertThat(mostUnderWay(Chore.MEND_NO_SLACK)).isEqualTo(32);
 
         for (int second = 0; second < 25; second++) {
             clock.runFor(SECOND);

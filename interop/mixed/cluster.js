@@ -7,15 +7,28 @@ import { promisify } from 'node:util';
 
 export const root = fileURLToPath(new URL('../..', import.meta.url));
 
-export async function tidepool(...args) {
-  return JSON.parse((await promisify(execFile)(`${root}tidepool`, [...args, '--json'])).stdout);
+export async function tidepoolOf(checkout, ...args) {
+  return JSON.parse((await promisify(execFile)(`${checkout}/tidepool`, [...args, '--json'])).stdout);
 }
 
+export const tidepool = (...args) => tidepoolOf(root, ...args);
+
 /** Starts whichever nodes are not running. */
-export const up = () => tidepool('up', '--replicas=2000', '--max-volumes=2000');
+export const up = (checkout = root) => tidepoolOf(checkout, 'up', '--replicas=5000', '--max-volumes=5000');
+
+/** A scene is a cluster, the Java clients that call it, and what is done to it. This is the one of ../faults. */
+export async function start() {
+  const cluster = await up();
+  return {
+    api: cluster.api,
+    nodesFile: `${cluster.data}/nodes.csv`,
+    clientCheckouts: [root],
+    disturb: (random, stop) => injectFaults(cluster, random, stop),
+  };
+}
 
 /** Strikes again and again, up to every node at once, and leaves all of them running. Returns the kinds of fault. */
-export async function injectFaults(cluster, random, stop) {
+async function injectFaults(cluster, random, stop) {
   const folders = readdirSync(cluster.data).filter((name) => name !== 'nodes.csv');
   const struck = [];
   while (!stop.aborted) {

@@ -1,13 +1,14 @@
-// Run by ../faults. The seed decides the faults and each caller's choices, but not how they interleave.
+// Run by ../faults, ../chaos and ../upgrade.
+// The seed decides the faults and each caller's choices, but not how they interleave.
 import { createHash, randomUUID } from 'node:crypto';
 import { copyFileSync, writeFileSync } from 'node:fs';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { grpcCaller, httpCaller, javaCaller } from './callers.js';
-import { injectFaults, tidepool, up } from './cluster.js';
+import { tidepool } from './cluster.js';
 import { answered, findings } from './judge.js';
 
-const [work, seconds, seed] = process.argv.slice(2);
-const VOLUMES = ['v1', 'v2', 'v3', 'v4', 'v5', 'v6'];
+const [work, seconds, seed, sceneName = 'cluster', ...sceneArgs] = process.argv.slice(2);
+const VOLUMES = ['w1', 'w2', 'w3', 'w4', 'w5', 'w6'];
 const SERVERS = ['s1', 's2', 's3', 's4', 's5', 's6'];
 const KEYS = ['a', 'b'];
 const CALLERS = 24;
@@ -24,10 +25,10 @@ function randomFor(name) {
   return { below, of: (choices) => choices[below(choices.length)] };
 }
 
-const cluster = await up();
+const cluster = await (await import(`./${sceneName}.js`)).start(work, ...sceneArgs);
 const bearer = `Bearer ${(await tidepool('token', 'operator', 'faults')).token}`;
 const gateways = cluster.api.flatMap((address) => [httpCaller(address, bearer), grpcCaller(address, bearer)]);
-const java = javaCaller();
+const javaClients = cluster.clientCheckouts.map(javaCaller);
 const rows = [];
 const seen = new Map(VOLUMES.map((volume) => [volume, { record: { epoch: 1, primary: 's1', secondary: 's2' } }]));
 
@@ -73,7 +74,9 @@ async function throughGateways(request, random) {
 async function perform(request, via, random) {
   const startUs = nowUs();
   const ending =
-    via === 'java' ? { ...(await java(request)), attempts: 1, endUs: nowUs() } : await throughGateways(request, random);
+    via === 'java'
+      ? { ...(await random.of(javaClients)(request)), attempts: 1, endUs: nowUs() }
+      : await throughGateways(request, random);
   const row = { request, via, startUs, ...ending };
   rows.push(row);
   if (answered(row) && !row.repeat) {
@@ -97,7 +100,7 @@ function writeCsv(name, header, lines) {
 }
 
 function writeForVerify() {
-  copyFileSync(`${cluster.data}/nodes.csv`, `${work}/nodes.csv`);
+  copyFileSync(cluster.nodesFile, `${work}/nodes.csv`);
   writeCsv('servers', 'server,zone,rack', SERVERS.map((server) => [server, 'z1', 'r1']));
   writeCsv('volumes', 'volume,primary,secondary', VOLUMES.map((volume) => [volume, 's1', 's2']));
   writeCsv('events', 'at_ms,action,target,server,epoch,key,expect,value', []);
@@ -120,10 +123,10 @@ function tally(names) {
 }
 
 for (const volume of VOLUMES) await tidepool('create', volume, 's1', 's2');
-const stop = AbortSignal.timeout(seconds * 1000);
+const calm = new AbortController();
 const [faults] = await Promise.all([
-  injectFaults(cluster, randomFor('faults'), stop),
-  ...Array.from({ length: CALLERS }, (_, index) => keepCalling(index, stop)),
+  cluster.disturb(randomFor('faults'), AbortSignal.timeout(seconds * 1000)).finally(() => calm.abort()),
+  ...Array.from({ length: CALLERS }, (_, index) => keepCalling(index, calm.signal)),
 ]);
 
 const problems = [];
@@ -134,6 +137,7 @@ for (const volume of VOLUMES) {
   }
 }
 writeForVerify();
+await cluster.finish?.();
 problems.push(...findings(rows));
 
 console.log(`seed ${seed}: ${rows.length} operations; faults: ${faults.join(', ')}`);

@@ -1,6 +1,6 @@
 // The scene of ../upgrade: an earlier version writes the data, and its nodes are replaced as the runbook says.
 import assert from 'node:assert/strict';
-import { readFileSync, writeFileSync } from 'node:fs';
+import { readFileSync, readdirSync, writeFileSync } from 'node:fs';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { javaCaller } from './callers.js';
 import { root, tidepool, tidepoolOf, up } from './cluster.js';
@@ -38,12 +38,21 @@ export async function start(work, old, manner) {
     clientCheckouts: [old, root],
     async disturb(random) {
       await drainAndBack(old, random.of(nodes));
+      assertAllRun(old, cluster);
       await (manner === 'rolling' ? oneAtATime(random) : allAtOnce());
+      assertAllRun(root, cluster);
       await drainAndBack(root, random.of(nodes));
       return [`${manner} upgrade`];
     },
     finish: readIdleVolumes,
   };
+}
+
+function assertAllRun(checkout, cluster) {
+  for (const folder of readdirSync(cluster.data).filter((name) => name !== 'nodes.csv')) {
+    const pid = Number(readFileSync(`${cluster.data}/${folder}/pid`, 'utf8'));
+    assert(readFileSync(`/proc/${pid}/cmdline`, 'utf8').includes(`${checkout.replace(/\/$/, '')}/.tidepool/builds`));
+  }
 }
 
 async function untilSafeToStop(node) {

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * recovered, as the process before may have died in that state.
  */
 final class LogWriter {
-    private static final int USUAL_FRAME_BYTES = 4096;
+    private static final int USUAL_FRAME_BYTES = 256;
 
     private final Disk disk;
     private final Mark mark;

@@ -16,13 +16,15 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One daemon thread that, in each turn, reads its sockets, runs tasks from other threads, due timers and
- * {@link #soon} tasks, and sends what they wrote. It blocks when there is nothing to do.
+ * {@link #soon} tasks, and sends what they wrote. It blocks when there is nothing to do, or under
+ * heavy traffic naps; see {@link Moderation}.
  *
  * <p>{@link #after} and {@link #soon} belong to that thread. Every other method may be called from any.
  */
@@ -40,6 +42,7 @@ public final class EventLoop implements Scheduler, Executor, AutoCloseable {
     private static final long LINGER_NS = 500_000;
 
     private final long originNs = System.nanoTime();
+    private final Moderation moderation = new Moderation();
     private final TimerHeap timers = new TimerHeap();
     private final ArrayDeque<Runnable> soon = new ArrayDeque<>();
     private final BlockingQueue<Runnable> handedOver = new LinkedBlockingQueue<>(MAX_HANDED_OVER);
@@ -159,8 +162,14 @@ public final class EventLoop implements Scheduler, Executor, AutoCloseable {
         });
     }
 
+    /** Called after each packet that a source has delivered. */
+    void heardPacket() {
+        moderation.heardPacket();
+        flushIfOverdue();
+    }
+
     /** Sends what is waiting, if the turn has grown long. */
-    void flushIfOverdue() {
+    private void flushIfOverdue() {
         if (nowNs() - flushedNs > LINGER_NS) {
             flush();
         }
@@ -217,12 +226,18 @@ public final class EventLoop implements Scheduler, Executor, AutoCloseable {
     }
 
     private void sleep() throws IOException {
-        long leftNs = timers.nextDeadlineNs() - nowNs();
+        long nowNs = nowNs();
+        long leftNs = timers.nextDeadlineNs() - nowNs;
+        boolean nap = moderation.isThick(nowNs);
         // Raised before the queue is looked at: a task is either seen here, or its sender sees the flag.
-        sleeping = true;
+        sleeping = !nap;
         if (leftNs > 0 && handedOver.isEmpty() && urgent.isEmpty()) {
-            // Rounded up, since a timeout of 0 ms means for ever.
-            selector.select(key -> {}, (leftNs - 1) / MS + 1);
+            if (nap) {
+                LockSupport.parkNanos(Math.min(leftNs, Moderation.NAP_NS));
+            } else {
+                // Rounded up, since a timeout of 0 ms means for ever.
+                selector.select(key -> {}, (leftNs - 1) / MS + 1);
+            }
         }
         sleeping = false;
     }

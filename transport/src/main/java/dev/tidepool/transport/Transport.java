@@ -157,7 +157,7 @@ public final class Transport {
                 }
                 traffic.add(Count.RECEIVED);
                 inbox.accept(incoming.clear().put(direct.flip()).flip(), source);
-                loop.flushIfOverdue();
+                loop.heardPacket();
             }
             return true;
         }

@@ -19,14 +19,12 @@ import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Tells the operator, in the log, what has changed. It runs on the node's loop, and has no timer while all is quiet.
  * News is gathered for a moment, so that the loss of a zone is a few lines and not a thousand writes amid its failovers.
  */
-final class EventLog {
-    private static final Logger LOG = LoggerFactory.getLogger(EventLog.class);
+public final class EventLog {
     private static final long GATHER_NS = Scheduler.SECOND / 2;
 
     /** Repair queues its work a moment after the news that causes it. */
@@ -34,6 +32,7 @@ final class EventLog {
 
     private final Node node;
     private final Store store;
+    private final Logger log;
     private final Scheduler scheduler;
     private final Set<Integer> changed = new LinkedHashSet<>();
 
@@ -59,17 +58,18 @@ final class EventLog {
         }
     }
 
-    private EventLog(Node node, Store store) {
+    private EventLog(Node node, Store store, Logger log) {
         this.node = node;
         this.store = store;
+        this.log = log;
         scheduler = node.rpc().scheduler();
     }
 
-    static void follow(Node node, Store store) {
-        node.health().onChange(new EventLog(node, store)::heard);
-        node.repair().onDivergence(finding -> LOG.error("Replicas disagree: {}", finding));
+    public static void follow(Node node, Store store, Logger log) {
+        node.health().onChange(new EventLog(node, store, log)::heard);
+        node.repair().onDivergence(finding -> log.error("Replicas disagree: {}", finding));
         node.inspection()
-                .onVouch(() -> LOG.warn("An operator vouched for this disk: seats from before any reboot count again"));
+                .onVouch(() -> log.warn("An operator vouched for this disk: seats from before any reboot count again"));
     }
 
     private void heard(int id) {
@@ -97,16 +97,16 @@ final class EventLog {
     private void tellOfSelf() {
         if (cutOff != node.health().cutOff()) {
             cutOff = !cutOff;
-            LOG.warn(
+            log.warn(
                     cutOff
                             ? "Cut off from most nodes: this node still votes, but repairs nothing"
                             : "No longer cut off");
         }
         String fault = store.fault();
         if (fault != null && diskFault == null) {
-            LOG.error("Disk fault, so this node refuses all work on cells: {}", fault);
+            log.error("Disk fault, so this node refuses all work on cells: {}", fault);
         } else if (fault == null && diskFault != null) {
-            LOG.info("The disk takes writes again");
+            log.info("The disk takes writes again");
         }
         diskFault = fault;
     }
@@ -123,7 +123,7 @@ final class EventLog {
             }
         }
         changed.clear();
-        names.forEach((news, nodes) -> LOG.info("{}: {}", news.text, Words.some(nodes)));
+        names.forEach((news, nodes) -> log.info("{}: {}", news.text, Words.some(nodes)));
     }
 
     private News newsOf(int id) {
@@ -141,13 +141,13 @@ final class EventLog {
         long swaps = census.swapped() - swapsTold;
         if (repairingSinceNs == null && inNeed > 0) {
             repairingSinceNs = scheduler.nowNs();
-            LOG.info("Repair has begun: this node is in {} to mend", Words.count(inNeed, "cell"));
+            log.info("Repair has begun: this node is in {} to mend", Words.count(inNeed, "cell"));
         } else if (repairingSinceNs == null && swaps > 0) {
             // A small repair can begin and end between two looks.
             repairingSinceNs = scheduler.nowNs() - GATHER_NS;
         } else if (repairingSinceNs != null && inNeed == 0 && !census.counting()) {
             double seconds = (scheduler.nowNs() - repairingSinceNs) / (double) Scheduler.SECOND;
-            LOG.info(
+            log.info(
                     "Repair has ended: this node drove {} in {} s",
                     Words.count(swaps, "swap"),
                     String.format(Locale.ROOT, "%.1f", seconds));

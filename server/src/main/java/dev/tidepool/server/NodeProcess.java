@@ -197,7 +197,7 @@ public final class NodeProcess implements AutoCloseable {
             assembled.inspection().folderIsACopy();
         }
         assembled.roster().view().followRemovals(socket.addresses()::ban);
-        EventLog.follow(assembled, disk.store());
+        EventLog.follow(assembled, disk.store(), LOG);
         LOG.info("Node {} listens on {}", self.name(), config.bind());
         if (socket.receiveBufferBytes() < Transport.SOCKET_BUFFER_BYTES) {
             LOG.warn(

@@ -7,6 +7,7 @@ import dev.tidepool.client.rehearsal.Rehearsal;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.server.NodeProcess;
 import dev.tidepool.server.disk.DiskStore;
+import dev.tidepool.server.drill.Drill;
 import dev.tidepool.server.gateway.Gateway;
 import dev.tidepool.transport.AddressBook;
 import dev.tidepool.workload.format.BadInputException;
@@ -83,18 +84,21 @@ public final class NodeCommand implements Callable<Integer> {
         cluster.read();
         requireMarksInMemory();
         Gateway.Config serving = api.config(cluster.path(), address, listenOn);
-        if (!Files.exists(data)) {
+        boolean isNew = !Files.exists(data);
+        if (isNew) {
             // Nobody waits for the votes of a new node.
             rehearse().join();
         }
         try (var node = NodeProcess.start(new NodeProcess.Config(
                         cluster.path(), Topology.infoOf(row), listenOn, data, marks, faultBoard));
                 Gateway ignored = serving == null ? null : serve(node, serving)) {
-            // After a reboot its seats are suspect, and renewing them comes before warming up.
-            node.loop()
-                    .execute(() -> node.node().repair().whenSettled(MAX_REHEARSAL_DELAY_NS, () -> {
-                        var unused = rehearse();
-                    }));
+            if (!isNew) {
+                // After a reboot its seats are suspect, and renewing them comes before warming up.
+                node.loop()
+                        .execute(() -> node.node().repair().whenSettled(MAX_REHEARSAL_DELAY_NS, () -> {
+                            var unused = rehearse();
+                        }));
+            }
             node.runUntilShutdown();
         }
         return Exit.OK;
@@ -109,7 +113,10 @@ public final class NodeCommand implements Callable<Integer> {
     }
 
     private CompletableFuture<Void> rehearse() {
-        return noRehearsal ? CompletableFuture.completedFuture(null) : Rehearsal.once(Rehearsal.VOLUMES_FOR_A_NODE);
+        return noRehearsal
+                ? CompletableFuture.completedFuture(null)
+                : CompletableFuture.runAsync(Drill::run)
+                        .thenCompose(drilled -> Rehearsal.once(Rehearsal.VOLUMES_FOR_A_NODE));
     }
 
     /** Thousands of cells count on this node's votes, and callers can use any other node's port. */

@@ -1,17 +1,26 @@
 package dev.tidepool.client.rehearsal;
 
+import dev.tidepool.env.Scheduler;
 import dev.tidepool.store.Disk;
+import dev.tidepool.store.LogStore;
 import dev.tidepool.store.Mark;
-import dev.tidepool.transport.EventLoop;
 import java.util.List;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** A disk and a mark that keep nothing. */
-final class Nowhere implements Disk, Mark {
-    private final EventLoop loop;
+public final class Nowhere implements Disk, Mark {
+    private final Scheduler scheduler;
 
-    Nowhere(EventLoop loop) {
-        this.loop = loop;
+    private Nowhere(Scheduler scheduler) {
+        this.scheduler = scheduler;
+    }
+
+    /** The production store, for a node that only pretends. */
+    public static LogStore store(int node, Scheduler scheduler, RandomGenerator random) {
+        var nowhere = new Nowhere(scheduler);
+        var host = new LogStore.Host(nowhere, nowhere, scheduler, random, LogStore.DEFAULT_SEGMENT_BYTES / 8);
+        return LogStore.open(host, 0, node);
     }
 
     @Override
@@ -34,7 +43,7 @@ final class Nowhere implements Disk, Mark {
 
     @Override
     public void sync(Done done) {
-        loop.after(0, () -> done.done(null));
+        scheduler.after(0, () -> done.done(null));
     }
 
     @Override

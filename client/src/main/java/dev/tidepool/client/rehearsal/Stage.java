@@ -58,9 +58,7 @@ final class Stage implements AutoCloseable {
     private void serve(int node, Transport socket) {
         var random = new SplittableRandom();
         Party party = socket.node(node, null);
-        var nowhere = new Nowhere(loop);
-        var host = new LogStore.Host(nowhere, nowhere, loop, random, LogStore.DEFAULT_SEGMENT_BYTES / 8);
-        LogStore store = LogStore.open(host, 0, node);
+        LogStore store = Nowhere.store(node, loop, random);
         var dispatcher = new Dispatcher(party, loop, random);
         var replicas = new Replicas(node, store);
         new Voter(store, replicas).serve(dispatcher);

@@ -1,0 +1,106 @@
+package dev.tidepool.server.drill;
+
+import dev.tidepool.env.Network;
+import dev.tidepool.env.Scheduler;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** Make-believe time, and a network in memory, for any number of parties on the calling thread. */
+final class Sandbox implements Scheduler {
+    private static final long FLIGHT_NS = MS / 10;
+
+    /** Parties that neither send nor hear. */
+    final Set<Integer> cutOff = new HashSet<>();
+
+    private final Map<Integer, Port> ports = new HashMap<>();
+    private final TreeSet<Task> tasks =
+            new TreeSet<>(Comparator.comparingLong(Task::dueNs).thenComparingLong(Task::serial));
+    private long nowNs;
+    private long serial;
+
+    private record Task(long dueNs, long serial, Runnable work) {}
+
+    @Override
+    public long nowNs() {
+        return nowNs;
+    }
+
+    @Override
+    public Timer after(long delayNs, Runnable work) {
+        var task = new Task(nowNs + delayNs, serial++, work);
+        tasks.add(task);
+        return () -> tasks.remove(task);
+    }
+
+    @Override
+    public void soon(Runnable work) {
+        after(0, work);
+    }
+
+    void runFor(long durationNs) {
+        long endNs = nowNs + durationNs;
+        while (!tasks.isEmpty() && tasks.first().dueNs() <= endNs) {
+            Task task = tasks.first();
+            tasks.remove(task);
+            nowNs = task.dueNs();
+            task.work().run();
+        }
+        nowNs = endNs;
+    }
+
+    Network connect(int party) {
+        return ports.computeIfAbsent(party, Port::new);
+    }
+
+    private void carry(int from, int to, Runnable arrival) {
+        if (!cutOff.contains(from) && !cutOff.contains(to)) {
+            after(FLIGHT_NS, arrival);
+        }
+    }
+
+    private final class Port implements Network {
+        private final int party;
+        private RequestListener requests = (caller, request) -> {};
+        private ReplyListener replies = (node, reply) -> {};
+
+        Port(int party) {
+            this.party = party;
+        }
+
+        @Override
+        public void send(int node, byte[] request) {
+            Port target = ports.get(node);
+            if (target != null) {
+                carry(party, node, () -> target.requests.heard(asCallerOf(node), request));
+            }
+        }
+
+        private Caller asCallerOf(int node) {
+            return new Caller() {
+                @Override
+                public long id() {
+                    return party;
+                }
+
+                @Override
+                public void reply(byte[] reply) {
+                    carry(node, party, () -> replies.heard(node, reply));
+                }
+            };
+        }
+
+        @Override
+        public void onRequest(RequestListener listener) {
+            requests = listener;
+        }
+
+        @Override
+        public void onReply(ReplyListener listener) {
+            replies = listener;
+        }
+    }
+}

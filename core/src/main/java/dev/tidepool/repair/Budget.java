@@ -129,6 +129,9 @@ final class Budget {
 
     private boolean hasRoomFor(Chore chore) {
         int underWay = open.getOrDefault(chore.lane(), 0);
+        if (window.swamped()) {
+            return underWay == 0;
+        }
         return switch (chore.lane()) {
             case MENDING, RETRYING -> underWay < window.sizeFor(chore);
             case MOVING -> underWay + open.getOrDefault(Chore.Lane.MENDING, 0) < window.sizeFor(chore) / 2;

@@ -17,12 +17,14 @@ import dev.tidepool.env.Scheduler;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The steps that work on a cell is made of. Any member may take any of them, at any time and more than once. */
@@ -32,8 +34,11 @@ final class Steps {
 
     private static final long DRIVE_NS = 2 * Scheduler.SECOND;
 
+    /** A node that took this long over an offer is blamed if the swap then fails. */
+    private static final long TARDY_NS = ASK_NS / 4;
+
     /** A shorter queue at a member is an ordinary batch. */
-    private static final long QUEUE_NS = 10 * Scheduler.MS;
+    private static final long QUEUE_NS = 20 * Scheduler.MS;
 
     private final Responsiveness responsiveness = new Responsiveness();
     private final Rpc rpc;
@@ -66,7 +71,8 @@ final class Steps {
             responsiveness.end(plan.asked());
             done.accept(after);
         };
-        gatherSeats(known, plan.asked(), granted -> {
+        var tardy = new ArrayList<Integer>();
+        gatherSeats(known, plan.asked(), tardy::add, granted -> {
             Membership next = plan.with(granted, known.membership());
             if (next == null) {
                 read(
@@ -76,7 +82,9 @@ final class Steps {
                 return;
             }
             drive(known, new Action.Reseat(next), after -> {
-                if (after != null && granted.size() == plan.asked().size()) {
+                if (after == null) {
+                    tardy.forEach(responsiveness::missed);
+                } else if (granted.size() == plan.asked().size()) {
                     budget.window().swapTook(rpc.scheduler().nowNs() - startNs, anyHasAQueue(plan.nodes()));
                 }
                 end.accept(after);
@@ -94,7 +102,9 @@ final class Steps {
     }
 
     /** Gives the seats of the nodes that granted one in time. */
-    private void gatherSeats(CellState known, List<Integer> nodes, Consumer<Map<Integer, Seat>> done) {
+    private void gatherSeats(
+            CellState known, List<Integer> nodes, IntConsumer onTardy, Consumer<Map<Integer, Seat>> done) {
+        long startNs = rpc.scheduler().nowNs();
         var granted = new HashMap<Integer, Seat>();
         var awaited = new HashSet<>(nodes);
         if (nodes.isEmpty()) {
@@ -105,6 +115,9 @@ final class Steps {
             rpc.ask(List.of(node), Consensus.OFFER, Priority.BACKGROUND, offer, ASK_NS, reply -> {
                 if (reply != null && reply.seats().size() == 1) {
                     responsiveness.answered(node);
+                    if (rpc.scheduler().nowNs() - startNs >= TARDY_NS) {
+                        onTardy.accept(node);
+                    }
                     reply.seats().get(0).ifPresent(seat -> granted.put(node, seat));
                 } else {
                     responsiveness.missed(node);

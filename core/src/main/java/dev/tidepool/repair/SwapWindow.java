@@ -11,9 +11,9 @@ final class SwapWindow {
     private static final int MOST = 256;
 
     /** The less slack a cell has, the less its repair yields. */
-    private static final int LEAST = 8;
+    private static final int LEAST = 4;
 
-    private static final int LEAST_IF_TWO_ARE_MISSING = 16;
+    private static final int LEAST_IF_TWO_ARE_MISSING = 8;
     private static final int LEAST_IF_ENDANGERED = 32;
 
     /** A swap is slow if it took this much more than twice the fastest. That is about 10 ms at each step. */
@@ -24,6 +24,9 @@ final class SwapWindow {
 
     /** An idle loop runs its timers up to 1 ms late. One that is busy, or short of a core, runs them later. */
     private static final long BUSY_LOOP_NS = 2 * Scheduler.MS;
+
+    /** Much later, and the node would miss heartbeats. Cells that need all seven members are then worse off. */
+    private static final long SWAMPED_LOOP_NS = 50 * Scheduler.MS;
 
     private static final int TICKS_AVERAGED = 16;
     private static final double SHRINKAGE = 0.5;
@@ -38,6 +41,10 @@ final class SwapWindow {
     SwapWindow(Scheduler scheduler) {
         this.scheduler = scheduler;
         periodFromNs = scheduler.nowNs();
+    }
+
+    boolean swamped() {
+        return loopLateNs >= SWAMPED_LOOP_NS;
     }
 
     int sizeFor(Chore chore) {
@@ -64,7 +71,7 @@ final class SwapWindow {
         }
         fastestNs = Math.min(fastestNs, tookNs);
         boolean slow = tookNs > 2 * Math.min(fastestNs, fastestBeforeNs) + QUEUEING_NS;
-        boolean queued = slow && (aMemberHasAQueue || loopLateNs >= BUSY_LOOP_NS);
+        boolean queued = aMemberHasAQueue || (slow && loopLateNs >= BUSY_LOOP_NS);
         size = Math.max(LEAST, Math.min(MOST, queued ? size - SHRINKAGE : size + 1));
     }
 }

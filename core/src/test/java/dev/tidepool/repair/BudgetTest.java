@@ -75,9 +75,9 @@ class BudgetTest {
         swapsTake(10 * MS);
         assertThat(mostUnderWay(Chore.MEND_ONE)).isEqualTo(256);
         swapsTake(200 * MS);
-        assertThat(mostUnderWay(Chore.MEND_ONE)).isEqualTo(8);
-        assertThat(mostUnderWay(Chore.DRAIN)).isEqualTo(4);
-        assertThat(mostUnderWay(Chore.MEND_TWO)).isEqualTo(16);
+        assertThat(mostUnderWay(Chore.MEND_ONE)).isEqualTo(4);
+        assertThat(mostUnderWay(Chore.DRAIN)).isEqualTo(2);
+        assertThat(mostUnderWay(Chore.MEND_TWO)).isEqualTo(8);
         assertThat(mostUnderWay(Chore.MEND_NO_SLACK)).isEqualTo(32);
 
         for (int second = 0; second < 25; second++) {
@@ -91,16 +91,24 @@ class BudgetTest {
 
     @Test
     void slowSwapsNarrowNothingUnlessALoopIsBusy() {
-        swapsTake(10 * MS);
+        budget.window().swapTook(10 * MS, false);
         for (int swap = 0; swap < 1_000; swap++) {
             budget.window().swapTook(200 * MS, false);
         }
         assertThat(mostUnderWay(Chore.MEND_ONE)).isEqualTo(256);
         for (int swap = 0; swap < 1_000; swap++) {
-            budget.window().timerWasLate(5 * MS);
-            budget.window().swapTook(200 * MS, false);
+            budget.window().swapTook(200 * MS, true);
         }
-        assertThat(mostUnderWay(Chore.MEND_ONE)).isEqualTo(8);
+        assertThat(mostUnderWay(Chore.MEND_ONE)).isEqualTo(4);
+    }
+
+    @Test
+    void aSwampedNodeDoesOneThingAtATime() {
+        for (int tick = 0; tick < 100; tick++) {
+            budget.window().timerWasLate(200 * MS);
+        }
+        assertThat(mostUnderWay(Chore.MEND_NO_SLACK)).isOne();
+        assertThat(mostUnderWay(Chore.MEND_IN_DOUBT)).isOne();
     }
 
     @Test
@@ -110,13 +118,14 @@ class BudgetTest {
                 budget.begin(hanging);
             }
         }
-        assertThat(mostUnderWay(Chore.MEND_ONE)).isEqualTo(8);
+        assertThat(mostUnderWay(Chore.MEND_ONE)).isEqualTo(4);
         assertThat(budget.allows(Chore.SCRUB)).isTrue();
     }
 
     private void swapsTake(long tookNs) {
         for (int swap = 0; swap < 1_000; swap++) {
-            budget.window().swapTook(tookNs, true);
+            budget.window().swapTook(tookNs, false);
+            budget.window().timerWasLate(5 * MS);
         }
     }
 

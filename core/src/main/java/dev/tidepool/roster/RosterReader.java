@@ -21,6 +21,7 @@ public final class RosterReader {
     private final List<Integer> seeds;
     private final RosterView view = new RosterView(new Ledger(Kind.GROUPS));
     private final Pull pull;
+    private final Pull pullOfNothing;
 
     /**
      * Reads everything. The network must know the addresses of the seeds; have it learn the others through {@link
@@ -37,6 +38,7 @@ public final class RosterReader {
         this.rpc = rpc;
         this.seeds = List.copyOf(seeds);
         this.pull = new Pull(rpc, RosterMethods.TOPIC, view.ledger, groups, Priority.CLIENT);
+        this.pullOfNothing = new Pull(rpc, RosterMethods.TOPIC, view.ledger, 0, Priority.CLIENT);
     }
 
     /** Partial until a fetch has succeeded. */
@@ -52,6 +54,11 @@ public final class RosterReader {
     /** Asks one node, once. {@code DECLINED} says that it runs but is not ready, as before the cluster is founded. */
     public void fetchFrom(int node, Consumer<Pull.Result> done) {
         pull.from(node, false, done);
+    }
+
+    /** Ends as {@link #fetchFrom} would, but copies no page, so it can be put to every node at once. */
+    public void probe(int node, Consumer<Pull.Result> done) {
+        pullOfNothing.from(node, false, done);
     }
 
     List<Integer> seeds() {

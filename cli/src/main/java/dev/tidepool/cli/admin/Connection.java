@@ -55,14 +55,19 @@ final class Connection implements AutoCloseable {
         addresses.put(node.id(), node.address());
     }
 
-    /** Pulls the roster from each node until the result is good enough. {@code what} says what the others fail to do. */
+    /** Asks each node until the result is good enough. {@code what} says what the others fail to do. */
     void awaitEach(
-            List<NodeInfo> nodes, Predicate<Pull.Result> enough, String what, Duration timeout, IntConsumer reached)
+            List<NodeInfo> nodes,
+            BiConsumer<Integer, Consumer<Pull.Result>> question,
+            Predicate<Pull.Result> enough,
+            String what,
+            Duration timeout,
+            IntConsumer reached)
             throws InterruptedException {
         long deadlineNs = System.nanoTime() + timeout.toNanos();
         List<NodeInfo> left = nodes;
         while (true) {
-            List<Pull.Result> results = askEach(left, editor.reader()::fetchFrom);
+            List<Pull.Result> results = askEach(left, question);
             left = IntStream.range(0, left.size())
                     .filter(i -> !enough.test(results.get(i)))
                     .mapToObj(left::get)

@@ -28,7 +28,13 @@ public final class Founding {
 
     /** Waits until each node answers, founded or not. {@code running} hears how many do, and may throw to give up. */
     public void awaitRunning(List<NodeInfo> nodes, Duration timeout, IntConsumer running) throws InterruptedException {
-        connection.awaitEach(nodes, result -> result != Pull.Result.NO_ANSWER, "answer", timeout, running);
+        connection.awaitEach(
+                nodes,
+                connection.editor.reader()::probe,
+                result -> result != Pull.Result.NO_ANSWER,
+                "answer",
+                timeout,
+                running);
     }
 
     /** Returns when the catalog exists and every node has a roster. Founding again changes nothing. */
@@ -47,6 +53,11 @@ public final class Founding {
             throw new CommandFailure(Exit.UNKNOWN, "founding is not finished: " + problem.get());
         }
         connection.awaitEach(
-                infos, result -> result == Pull.Result.LEVEL, "have the roster", Duration.ofMinutes(5), ready -> {});
+                infos,
+                connection.editor.reader()::probe,
+                result -> result == Pull.Result.LEVEL,
+                "have the roster",
+                Duration.ofMinutes(5),
+                ready -> {});
     }
 }

@@ -59,6 +59,7 @@ public final class Rescue implements AutoCloseable {
         // A shard that the last run rebuilt would look lost in the roster of a node that has not heard of it yet.
         operator.connection.awaitEach(
                 operator.members().nodes(),
+                operator.connection.editor.reader()::fetchFrom,
                 result -> result != Pull.Result.NO_ANSWER,
                 "give their roster",
                 ROSTER_PATIENCE,

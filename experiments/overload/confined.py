@@ -6,6 +6,7 @@ on all the cores given. From --confine-at on they have only --node-cores, and th
 """
 import argparse
 import collections
+import contextlib
 import csv
 import math
 import os
@@ -55,6 +56,16 @@ def resident_mib(pid):
     return int(lines[0].split()[1]) // 1024 if lines else 0
 
 
+def unread_kib(pids):
+    """The longest queue of unread packets in a socket of these processes."""
+    links = set()
+    for pid in pids:
+        with contextlib.suppress(OSError):
+            links.update(os.readlink(descriptor) for descriptor in Path(f"/proc/{pid}/fd").iterdir())
+    rows = [line.split() for table in ("net/udp", "net/udp6") for line in read_proc(table).splitlines()[1:]]
+    return max((int(row[4].split(":")[1], 16) >> 10 for row in rows if f"socket:[{row[9]}]" in links), default=0)
+
+
 def busy_ticks(allowed):
     rows = [line.split() for line in read_proc("stat").splitlines()]
     ticks = [[int(field) for field in row[1:9]] for row in rows if row[0] in {f"cpu{core}" for core in allowed}]
@@ -62,7 +73,7 @@ def busy_ticks(allowed):
 
 
 def replay(options):
-    """Returns, for each second, how busy the nodes' and the generator's cores were, and the largest node in MiB."""
+    """Returns, for each second, how busy each side's cores were, the largest node in MiB, and each side's unread KiB."""
     flags = f"-Xms{options.heap} -Xmx{options.heap} -XX:ActiveProcessorCount={CORES_PER_LOOP * options.loops}"
     command = [TIDEPOOL, "replay", options.workload, "--history", options.history, "--scratch", options.scratch]
     os.sched_setaffinity(0, options.node_cores | options.generator_cores)
@@ -85,7 +96,7 @@ def replay(options):
         time.sleep(max(0, began + len(samples) + 1 - time.monotonic()))
         now = [busy_ticks(group) for group in groups]
         largest = max(map(resident_mib, children(process.pid)), default=0)
-        samples.append((now[0] - before[0], now[1] - before[1], largest))
+        samples.append((now[0] - before[0], now[1] - before[1], largest, unread_kib(children(process.pid)), unread_kib([process.pid])))
         before = now
     if process.returncode != 0:
         sys.exit("".join(notes) + process.stderr.read())
@@ -111,14 +122,15 @@ def report(options, samples):
             repeated[end // 1_000_000] += is_answer and row["attempts"] != "1"
             redirected[second] += row["redirects"] != "0"
             outcomes[row["outcome"], "hinted" if row["hints"] != "0" else "no hint"] += 1
-    print("second  offered answered  again  moved |   p50 ms   p99 ms | promote p50      p99  lag p99 | nodes generator   MiB")
+    print("second  offered answered  again  moved |   p50 ms   p99 ms | promote p50      p99  lag p99 | nodes generator   MiB | unread KiB")
     for second in range(options.confine_at, min(max(answered) + 1, len(samples))):
         waits, urgent = others[second], promotes[second]
         print(
             f"{second:6} {len(waits) + len(urgent):8} {answered[second]:8} {repeated[second]:6} {redirected[second]:6} |"
             f" {percentile(waits, 50):8.1f} {percentile(waits, 99):8.1f} |"
             f" {percentile(urgent, 50):11.1f} {percentile(urgent, 99):8.1f} {percentile(lags[second], 99):8.1f} |"
-            f" {samples[second][0]:4.0f}% {samples[second][1]:8.0f}% {samples[second][2]:5}"
+            f" {samples[second][0]:4.0f}% {samples[second][1]:8.0f}% {samples[second][2]:5} |"
+            f" {samples[second][3]:4} {samples[second][4]:5}"
         )
     print(", ".join(f"{count} {outcome} ({hint})" for (outcome, hint), count in sorted(outcomes.items())))
     loaded = range(min(second for second in promotes if promotes[second]), max(s for s in promotes if promotes[s]) + 1)

@@ -73,11 +73,17 @@ public final class Brake {
 
     private boolean mayGo(Place place, boolean first, long nowNs) {
         // Once it has waited for a queue it waits for the window, or a lull would let a whole backlog go at once.
-        place.queued |= isCrowded(place);
+        place.queued |=
+                isCrowded(place) || (isBacklogged() && congestion.isCrowded(place.members, place.members.size()));
         if (!place.queued) {
             return !place.silence.covers(place.members, 0, nowNs);
         }
         return first && window.isOpen(nowNs) && !place.silence.covers(place.members, delayNs(place), nowNs);
+    }
+
+    /** Then even one crowded member brakes a round: the route may be stale, and lead on to more. */
+    private boolean isBacklogged() {
+        return !held.isEmpty() && (held.getFirst().queued || held.getLast().queued || isCrowded(held.getLast()));
     }
 
     private long delayNs(Place place) {
@@ -123,7 +129,7 @@ public final class Brake {
             }
         }
         // Silence alone may be a cut, which operations wait out.
-        if (!held.isEmpty() && (held.getLast().queued || isCrowded(held.getLast()))) {
+        if (isBacklogged()) {
             flood.backlogged(nowNs);
         }
         // The last one stays: a driver with one round at a time is no cause of the overload.
@@ -170,6 +176,11 @@ public final class Brake {
         /** For work whose time runs out here: when to try again, or 0 unless it is held because of queues. */
         public long hintNs() {
             return isHeld() && (queued || isCrowded(this)) ? flood.bookRetryNs(scheduler.nowNs()) : 0;
+        }
+
+        /** Whether the round needs a new place to go on to these members, where its cell has turned out to be. */
+        boolean endsAt(List<Integer> moved) {
+            return congestion.isCrowded(moved, Seat.MAJORITY) || silence.covers(moved, 0, scheduler.nowNs());
         }
 
         /** A cell that is cut off must not keep the place from others. Those that share its silence still wait. */

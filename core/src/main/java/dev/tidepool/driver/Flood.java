@@ -17,8 +17,8 @@ final class Flood {
     /** A flood is over when nothing has been held for this long. */
     private static final long GAP_NS = Scheduler.SECOND;
 
-    /** Retries are booked this many turns apart, so they take a third of what the nodes have been serving. */
-    private static final int TURNS_PER_RETRY = 3;
+    /** Retries are booked this many turns apart, so they take half of what the nodes have been serving. */
+    private static final int TURNS_PER_RETRY = 2;
 
     private static final long LEAST_HINT_NS = 250 * Scheduler.MS;
 

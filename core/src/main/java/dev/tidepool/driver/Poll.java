@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One phase's exchange with a cell's members: asks them all, asks again, and carries state to those behind. */
@@ -33,6 +34,9 @@ final class Poll<Q extends Writable> implements Rpc.Listener<Status> {
 
     /** Client work waits as much longer each time, up to this many times as long. It may be behind a crowd. */
     private static final int MAX_SILENCES = 4;
+
+    /** Client work with no reply at all is repeated to only this many members, in turn, until one of them is heard. */
+    private static final int PROBED = 2;
 
     /** What a poll reports. */
     interface Owner {
@@ -62,6 +66,7 @@ final class Poll<Q extends Writable> implements Rpc.Listener<Status> {
     private long sentNs;
     private int sends;
     private int strangers;
+    private boolean probing;
 
     /** The question is built from the state to carry, if any. */
     Poll(
@@ -145,6 +150,12 @@ final class Poll<Q extends Writable> implements Rpc.Listener<Status> {
         if (earlier == null && status.slot() < 0 && ++strangers == Seat.MAJORITY) {
             owner.lost();
         }
+        if (probing) {
+            probing = false;
+            if (delayNs(node) == 0) {
+                repeatTo(asked, false); // They were lost, and not queued.
+            }
+        }
         owner.heard(status);
         if (!spared.isEmpty() && replies.size() >= Seat.MAJORITY) {
             askNewcomers();
@@ -176,18 +187,31 @@ final class Poll<Q extends Writable> implements Rpc.Listener<Status> {
             timer = rpc.scheduler().after(Math.min(earlyNs, Pacing.pauseNs(PATIENCE, rpc.random())), this::askAgain);
             return;
         }
+        probing = priority == Priority.CLIENT && replies.isEmpty() && spared.isEmpty();
         spared = List.of();
         boolean impatient = sends >= PATIENCE;
-        for (int node : asked) {
-            boolean wanted = impatient || !replies.containsKey(node) || isBehind(node);
-            if (wanted && quietUntilNs.getOrDefault(node, nowNs) - nowNs <= 0) {
-                exchange.send(List.of(node), question.apply(isBehind(node) ? route.state() : null));
-            }
-        }
+        repeatTo(probing ? nextToProbe() : asked, impatient);
         awaitReplies();
         owner.repeated();
         if (strangers > 0 || (impatient && quietUntilNs.isEmpty() && likelyDelayNs() == 0)) {
             owner.lost();
+        }
+    }
+
+    private List<Integer> nextToProbe() {
+        int first = Math.floorMod(route.cell(), asked.size()) + PROBED * sends;
+        return IntStream.range(first, first + PROBED)
+                .mapToObj(place -> asked.get(place % asked.size()))
+                .toList();
+    }
+
+    private void repeatTo(List<Integer> nodes, boolean evenIfHeard) {
+        long nowNs = rpc.scheduler().nowNs();
+        for (int node : nodes) {
+            boolean wanted = evenIfHeard || !replies.containsKey(node) || isBehind(node);
+            if (wanted && quietUntilNs.getOrDefault(node, nowNs) - nowNs <= 0) {
+                exchange.send(List.of(node), question.apply(isBehind(node) ? route.state() : null));
+            }
         }
     }
 
@@ -201,10 +225,16 @@ final class Poll<Q extends Writable> implements Rpc.Listener<Status> {
         long longestNs = 0;
         for (int node : asked) {
             if (awaits(node)) {
-                longestNs = Math.max(longestNs, rpc.congestion().delayNs(node, priority));
+                longestNs = Math.max(longestNs, delayNs(node));
             }
         }
         return longestNs;
+    }
+
+    private long delayNs(int node) {
+        return priority == Priority.CLIENT
+                ? rpc.congestion().guessNs(node)
+                : rpc.congestion().delayNs(node, priority);
     }
 
     /** A new cell's member that missed the install has no state at all, and may still hold its seat. */

@@ -74,7 +74,7 @@ final class Session implements Poll.Owner, Backlog.Owner, Brake.Round {
 
     void redirect(Location location) {
         if (route.moveTo(location)) {
-            followRoute();
+            followRoute(true);
         }
     }
 
@@ -161,7 +161,7 @@ final class Session implements Poll.Owner, Backlog.Owner, Brake.Round {
     public void heard(Status status) {
         CellState news = status.state();
         if (news != null && news.cell() == route.cell() && news.slot() > route.slot()) {
-            learn(news);
+            learn(news, true);
         }
         CellState state = route.state();
         if (state == null || poll == null || endIfIdle()) {
@@ -247,24 +247,26 @@ final class Session implements Poll.Owner, Backlog.Owner, Brake.Round {
     private CellState decide(CellState before, Vote chosen) {
         CellState after = chosen.value().applyTo(before);
         driver.announcer.announce(before, chosen.value(), after, priority);
-        learn(after);
+        learn(after, false);
         return after;
     }
 
-    private void learn(CellState decided) {
+    private void learn(CellState decided, boolean mayWait) {
         long generation = route.location().generation();
         route.learn(decided);
         failedHelps = 0;
         cancelFallback();
         if (route.location().generation() > generation && phase instanceof Survey) {
-            followRoute();
+            followRoute(mayWait);
         }
         backlog.settle(decided);
     }
 
-    private void followRoute() {
+    private void followRoute(boolean mayWait) {
         backlog.spendRedirect();
-        if (poll != null) {
+        if (mayWait && poll != null && phase instanceof Survey && place != null && place.endsAt(members())) {
+            survey();
+        } else if (poll != null) {
             poll.askNewcomers();
         }
     }

@@ -20,22 +20,29 @@ public final class Congestion {
     /** A node counts as crowded for this long after the last queue that it reported should have gone. */
     private static final long MEMORY_NS = 2 * Scheduler.SECOND;
 
+    /** After this many replies in a row with a queue, from as many nodes in all, unheard nodes are taken to have one too. */
+    private static final int WIDESPREAD = 4;
+
     private static final double LEAST_WEIGHT = 0.25;
 
     private final Scheduler scheduler;
     private final Map<Long, Report> reports = new HashMap<>();
     private int lastNode;
+    private int queuedInARow;
 
     Congestion(Scheduler scheduler) {
         this.scheduler = scheduler;
     }
 
     void heard(int node, Priority priority, long delayNs) {
-        lastNode = node;
         Report report = reportOf(node, priority);
         if (report == null && delayNs > 0) {
             report = new Report();
             reports.put(key(node, priority), report);
+        }
+        if (priority == Priority.CLIENT) {
+            lastNode = node;
+            queuedInARow = report == null ? 0 : Math.min(queuedInARow + 1, WIDESPREAD);
         }
         if (report != null) {
             // A queue that is served in bursts looks empty now and then, so good news is believed by halves.
@@ -67,7 +74,8 @@ public final class Congestion {
             return 0;
         }
         var delaysNs = new long[nodes.size()];
-        Arrays.setAll(delaysNs, i -> delayNs(nodes.get(i), Priority.CLIENT));
+        boolean widespread = isWidespread();
+        Arrays.setAll(delaysNs, i -> widespread ? guessNs(nodes.get(i)) : delayNs(nodes.get(i), Priority.CLIENT));
         Arrays.sort(delaysNs);
         return delaysNs[needed - 1];
     }
@@ -81,7 +89,12 @@ public final class Congestion {
         for (int i = 0; i < nodes.size(); i++) {
             calm += reportOf(nodes.get(i), Priority.CLIENT) == null ? 1 : 0;
         }
-        return calm < Math.min(needed, nodes.size());
+        return calm < Math.min(needed, nodes.size()) || isWidespread();
+    }
+
+    /** In a large cluster a caller has heard from few of the nodes that it is about to ask. */
+    private boolean isWidespread() {
+        return queuedInARow == WIDESPREAD && reports.size() >= WIDESPREAD && latestNs() > 0;
     }
 
     /**

@@ -25,6 +25,14 @@ public final class Dispatcher {
     /** What each lane gets of a turn however much goes before it, so that none starves. */
     private static final int LEAST_PER_TURN = 8;
 
+    /**
+     * So many requests between two turns mean that more wait in the socket, where a failover or a heartbeat cannot pass
+     * them. Until it is drained, the other lanes get a shorter turn.
+     */
+    private static final int BACKED_UP = 256;
+
+    private static final int TURN_IF_BACKED_UP = 24;
+
     private static final int MIB = 1 << 20;
 
     private final Scheduler scheduler;
@@ -44,6 +52,7 @@ public final class Dispatcher {
     private final Runnable drain = this::drain;
     private Runnable onFailover = () -> {};
     private boolean draining;
+    private int heardSinceTurn;
 
     public Dispatcher(Network network, Scheduler scheduler, RandomGenerator random) {
         this.scheduler = scheduler;
@@ -89,6 +98,7 @@ public final class Dispatcher {
     }
 
     private void heard(Network.Caller caller, byte[] message) {
+        heardSinceTurn++;
         var in = new WireReader(message);
         try {
             Service<?, ?> service = services.get(in.int8());
@@ -162,11 +172,16 @@ public final class Dispatcher {
     }
 
     private void drain() {
+        boolean backedUp = heardSinceTurn >= BACKED_UP;
+        heardSinceTurn = 0;
         admission.beginTurn();
         int left = TURN;
         for (Lane lane : lanes) {
+            if (lane == sequels && backedUp) {
+                left = Math.min(left, TURN_IF_BACKED_UP);
+            }
             if (!lane.isEmpty()) {
-                left -= serveFrom(lane, Math.max(left, LEAST_PER_TURN));
+                left -= serveFrom(lane, Math.max(left, LEAST_PER_TURN), backedUp);
             }
         }
         draining = false;
@@ -178,7 +193,7 @@ public final class Dispatcher {
         }
     }
 
-    private int serveFrom(Lane lane, int most) {
+    private int serveFrom(Lane lane, int most, boolean backedUp) {
         int served = 0;
         for (; served < most && !lane.isEmpty(); served++) {
             Job<?, ?> job = lane.take();
@@ -187,7 +202,8 @@ public final class Dispatcher {
             }
             job.run();
         }
-        lane.endTurn(served, scheduler.nowNs());
+        // The pace of a short turn will not last, and would report a queue as several times its length.
+        lane.endTurn(backedUp ? TURN : served, scheduler.nowNs());
         return served;
     }
 

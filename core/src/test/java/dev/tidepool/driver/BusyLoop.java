@@ -19,6 +19,7 @@ final class BusyLoop implements Network, Scheduler {
     private boolean turning;
     long received;
     long dropped;
+    boolean deaf;
 
     BusyLoop(SimHost host, long readNs, long sendNs) {
         this.host = host;
@@ -30,7 +31,7 @@ final class BusyLoop implements Network, Scheduler {
     public void onRequest(RequestListener listener) {
         host.onRequest((caller, request) -> {
             received++;
-            if (socket.size() == SOCKET_PACKETS) {
+            if (deaf || socket.size() == SOCKET_PACKETS) {
                 dropped++;
                 return;
             }

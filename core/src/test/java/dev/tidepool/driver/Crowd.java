@@ -21,6 +21,7 @@ import dev.tidepool.testing.SimScheduler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -49,6 +50,7 @@ final class Crowd {
     final List<MemoryStore> disks = new ArrayList<>();
     private final List<Driver> drivers = new ArrayList<>();
     private final long originNs;
+    private boolean retrying;
 
     /** How one operation ended. Times count from the end of the set-up. */
     record Ended(long startNs, long endNs, Outcome outcome) {
@@ -120,15 +122,32 @@ final class Crowd {
         var ended = new ArrayList<Ended>();
         for (int i = 0; i < count; i++) {
             long startNs = random.nextLong(fromMs * Scheduler.MS, toMs * Scheduler.MS + 1);
-            clock.after(
-                    startNs,
-                    () -> drivers.get(client.getAsInt())
-                            .submit(
-                                    new Route("v", new Location(cell.getAsInt(), 0, NODES), FIRST),
-                                    Request.of(action.get(), TIMEOUT_NS),
-                                    outcome -> ended.add(new Ended(startNs, clock.nowNs() - originNs, outcome))));
+            clock.after(startNs, () -> {
+                Driver driver = drivers.get(client.getAsInt());
+                var route = new Route("v", new Location(cell.getAsInt(), 0, NODES), FIRST);
+                submit(
+                        driver,
+                        route,
+                        Request.of(action.get(), TIMEOUT_NS),
+                        outcome -> ended.add(new Ended(startNs, clock.nowNs() - originNs, outcome)));
+            });
         }
         return ended;
+    }
+
+    /** From now on, whoever is refused asks again when the hint says, however often that takes. */
+    void retryAsHinted() {
+        retrying = true;
+    }
+
+    private void submit(Driver driver, Route route, Request request, Consumer<Outcome> done) {
+        driver.submit(route, request, outcome -> {
+            if (retrying && outcome instanceof Outcome.NotApplied refused && refused.retryAfterNs() > 0) {
+                clock.after(refused.retryAfterNs(), () -> submit(driver, route, request, done));
+            } else {
+                done.accept(outcome);
+            }
+        });
     }
 
     void run() {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Transaction;
+import dev.tidepool.cell.Verdict;
 import dev.tidepool.consensus.Ballot;
 import dev.tidepool.consensus.Consensus;
 import dev.tidepool.consensus.Query;
@@ -13,8 +14,10 @@ import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.testing.MemoryStore;
 import dev.tidepool.wire.Bytes;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntSupplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -60,6 +63,62 @@ class OverloadTest {
         assertThat(Crowd.percentileMs(promotes, 50)).isLessThan(30);
         assertThat(Crowd.percentileMs(promotes, 100)).isLessThan(1_000);
         assertThat(Crowd.percentileMs(after, 100)).isLessThan(10);
+    }
+
+    @Test
+    void retriesAreAllAnsweredAndDoNotProlongAFlood() {
+        var crowd = new Crowd(9, 300);
+        crowd.retryAsHinted();
+        int count = FLOOD_SECONDS * 10 * Crowd.CAPACITY_PER_SECOND;
+        List<Ended> flood = crowd.stream(
+                0,
+                FLOOD_MS,
+                count,
+                crowd::anyClient,
+                () -> crowd.random.nextInt(FLOODED_CELLS),
+                () -> Transaction.READ);
+        List<Ended> after = reads(crowd, FLOOD_MS + 2_000, FLOOD_MS + 3_000, crowd::anyClient);
+        crowd.run();
+
+        assertThat(flood).hasSize(count).allMatch(Ended::answered);
+        assertThat(Crowd.percentileMs(after, 99)).isLessThan(50);
+    }
+
+    @Test
+    void aCutIsWaitedOutAndNotTakenForAFlood() {
+        var crowd = new Crowd(10, 1);
+        crowd.loops.forEach(loop -> loop.deaf = true);
+        crowd.clock.after(6 * Scheduler.SECOND, () -> crowd.loops.subList(0, 4).forEach(loop -> loop.deaf = false));
+        List<Ended> reads = reads(crowd, 0, 5_000, crowd::anyClient);
+        crowd.run();
+
+        assertThat(reads).hasSize(300).allMatch(each -> each.answered() && each.endNs() < 9 * Scheduler.SECOND);
+    }
+
+    @Test
+    void readersOfAVolumeDoNotSlowItsPromoteOrItsRace() {
+        var crowd = new Crowd(11, 1_000);
+        int hot = 20;
+        int count = FLOOD_SECONDS * 10 * Crowd.CAPACITY_PER_SECOND;
+        crowd.stream(0, FLOOD_MS, count, crowd::anyClient, () -> crowd.random.nextInt(hot), () -> Transaction.READ);
+        var races = new ArrayList<List<List<Ended>>>();
+        for (int cell = 0; cell < hot; cell++) {
+            int raced = cell;
+            int atMs = 1_000 + 100 * cell;
+            races.add(Stream.of("east", "west")
+                    .map(copy -> crowd.stream(
+                            atMs, atMs, 1, crowd::anyClient, () -> raced, () -> new Action.Promote(copy, 1)))
+                    .toList());
+        }
+        crowd.run();
+
+        for (List<List<Ended>> race : races) {
+            List<Ended> both = race.stream().flatMap(List::stream).toList();
+            assertThat(Crowd.percentileMs(both, 100)).isLessThan(150);
+            assertThat(both)
+                    .map(each -> ((Outcome.Answered) each.outcome()).result().verdict())
+                    .containsExactlyInAnyOrder(Verdict.OK, Verdict.REFUSED);
+        }
     }
 
     @Test

@@ -164,7 +164,7 @@ final class Session implements Poll.Owner, Backlog.Owner, Brake.Round {
             learn(news, true);
         }
         CellState state = route.state();
-        if (state == null || poll == null || endIfIdle()) {
+        if (state == null || endIfIdle() || poll == null) {
             return;
         }
         if (phase instanceof Survey survey) {

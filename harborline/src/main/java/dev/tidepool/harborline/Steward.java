@@ -43,7 +43,10 @@ final class Steward {
             question = null;
         }
         Standing standing = copy.standing();
-        if (question == null && System.nanoTime() - quietUntilNs >= 0) {
+        // A hint that other work was given does not hold up a failover.
+        boolean urgent =
+                isPeerLost(standing) && standing.record().hasCopyOn(self) && promotingFromEpoch != standing.epoch();
+        if (question == null && (urgent || System.nanoTime() - quietUntilNs >= 0)) {
             question = ask(standing);
         }
         if (standing.isLedBy(self)) {
@@ -57,9 +60,13 @@ final class Steward {
         }
     }
 
-    private @Nullable CompletableFuture<Reply> ask(Standing standing) {
+    private boolean isPeerLost(Standing standing) {
         boolean alone = standing.isLedBy(self) && standing.mirror() == null;
-        boolean peerLost = !alone && copy.silence().compareTo(PEER_LOST_AFTER) > 0;
+        return !alone && copy.silence().compareTo(PEER_LOST_AFTER) > 0;
+    }
+
+    private @Nullable CompletableFuture<Reply> ask(Standing standing) {
+        boolean peerLost = isPeerLost(standing);
         // A promote without an answer may have dropped the peer, so it is repeated even if the peer is back.
         if ((peerLost && standing.record().hasCopyOn(self)) || promotingFromEpoch == standing.epoch()) {
             // This also settles an unanswered attach: of two requests from one epoch, only one can take effect.

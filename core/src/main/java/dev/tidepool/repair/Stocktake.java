@@ -21,7 +21,7 @@ final class Stocktake implements Replicas.Listener {
 
     private static final long SLICE_PAUSE_NS = Scheduler.MS;
 
-    /** In a storm, and in a pass that also works out where each cell belongs. */
+    /** In a storm, on a busy loop, and in a pass that also works out where each cell belongs. */
     private static final long SLOW_SLICE_PAUSE_NS = 10 * Scheduler.MS;
 
     private static final long WAITING_PAUSE_NS = 200 * Scheduler.MS;
@@ -99,6 +99,7 @@ final class Stocktake implements Replicas.Listener {
         private boolean lookForMoves;
         private final Map<Long, Replica> atStart = new HashMap<>();
         private long cursor;
+        private long dueNs = scheduler.nowNs() + SLICE_PAUSE_NS;
 
         Pass(RowCounts next, boolean lookForMoves) {
             this.next = next;
@@ -122,10 +123,12 @@ final class Stocktake implements Replicas.Listener {
                 lookForMoves = false; // The next pass may find cells in need, and must not wait for this one.
                 movesWanted = true;
             }
+            boolean loopIsBusy = scheduler.nowNs() - dueNs >= SwapWindow.BUSY_LOOP_NS;
             cursor = store.scan(Table.REPLICAS, cursor, SLICE_ROWS, this::visit);
             if (cursor != 0) {
-                boolean slow = budget.storm() || lookForMoves;
-                scheduler.after(slow ? SLOW_SLICE_PAUSE_NS : SLICE_PAUSE_NS, this::slice);
+                boolean slow = budget.storm() || lookForMoves || loopIsBusy;
+                dueNs = scheduler.nowNs() + (slow ? SLOW_SLICE_PAUSE_NS : SLICE_PAUSE_NS);
+                scheduler.after(dueNs - scheduler.nowNs(), this::slice);
                 return;
             }
             counts = next;

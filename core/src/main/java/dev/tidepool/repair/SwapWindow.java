@@ -16,14 +16,14 @@ final class SwapWindow {
     private static final int LEAST_IF_TWO_ARE_MISSING = 8;
     private static final int LEAST_IF_ENDANGERED = 32;
 
-    /** A swap is slow if it took this much more than twice the fastest. That is about 10 ms at each step. */
-    private static final long QUEUEING_NS = 30 * Scheduler.MS;
+    /** A swap is slow if it took this much more than twice the fastest. That is about 25 ms at each step. */
+    private static final long QUEUEING_NS = 75 * Scheduler.MS;
 
     /** The fastest swap is remembered for one to two times this, so that a slower disk soon counts as normal. */
     private static final long PERIOD_NS = 10 * Scheduler.SECOND;
 
     /** An idle loop runs its timers up to 1 ms late. One that is busy, or short of a core, runs them later. */
-    private static final long BUSY_LOOP_NS = 2 * Scheduler.MS;
+    static final long BUSY_LOOP_NS = 2 * Scheduler.MS;
 
     /** Much later, and the node would miss heartbeats. Cells that need all seven members are then worse off. */
     private static final long SWAMPED_LOOP_NS = 50 * Scheduler.MS;

@@ -1,6 +1,8 @@
 package dev.tidepool.inspect;
 
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.rpc.Method;
+import dev.tidepool.rpc.Nothing;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.volumes.Volumes;
@@ -18,6 +20,9 @@ public final class WaitReporter implements Volumes.FailoverListener {
 
     /** Enough to find a live node. After that the report is dropped, so that a client that is cut off falls quiet. */
     private static final int MAX_NODES_TRIED = 7;
+
+    /** Named here so that it is loaded with the client, and not amid the storm that the first report is about. */
+    private static final Method<InspectMethods.WaitReport, Nothing> WAITS = InspectMethods.WAITS;
 
     private final Rpc rpc;
     private final Supplier<List<Integer>> nodes;
@@ -48,7 +53,7 @@ public final class WaitReporter implements Volumes.FailoverListener {
             return;
         }
         int node = known.get(rpc.random().nextInt(known.size()));
-        rpc.ask(List.of(node), InspectMethods.WAITS, Priority.BACKGROUND, report, PATIENCE_NS, receipt -> {
+        rpc.ask(List.of(node), WAITS, Priority.BACKGROUND, report, PATIENCE_NS, receipt -> {
             if (receipt == null) {
                 send(report, triesLeft - 1);
             }

@@ -33,7 +33,7 @@ public final class Rehearsal {
     public static final int VOLUMES_FOR_A_CLIENT = 2_560;
 
     /** A node's JVM compiles sooner, and a member's code runs 7 times for each operation. */
-    public static final int VOLUMES_FOR_A_NODE = 160;
+    public static final int VOLUMES_FOR_A_NODE = 320;
 
     private static final int AT_ONCE = 16;
     private static final long TIMEOUT_NS = 30 * Scheduler.SECOND;

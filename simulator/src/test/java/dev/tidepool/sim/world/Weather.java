@@ -8,6 +8,7 @@ import dev.tidepool.env.Scheduler;
  * a slot that only some members voted in, or heard the end of, is where consensus goes wrong.
  *
  * @param acceptStall accepts whose copies are all held up together, as by a driver that stalls between its phases
+ * @param crowding replies that report a queue, so that clients brake and ask only a bare majority
  */
 public record Weather(
         long usualDelayNs,
@@ -19,11 +20,12 @@ public record Weather(
         double acceptLateness,
         double acceptStall,
         double duplication,
-        double replay) {
-    public static final Weather FAIR = new Weather(Scheduler.MS / 2, Scheduler.MS, 0, 0, 0, 0, 0, 0, 0, 0);
+        double replay,
+        double crowding) {
+    public static final Weather FAIR = new Weather(Scheduler.MS / 2, Scheduler.MS, 0, 0, 0, 0, 0, 0, 0, 0, 0);
 
     /** Rivals both finish their first phase before either's accept lands, and nobody hears who won. */
-    static final Weather DUEL = new Weather(Scheduler.MS / 2, Scheduler.MS, 0, 0, 1, 0, 0, 1, 0, 0);
+    static final Weather DUEL = new Weather(Scheduler.MS / 2, Scheduler.MS, 0, 0, 1, 0, 0, 1, 0, 0, 0);
 
     public static Weather draw(World world) {
         return new Weather(
@@ -36,7 +38,8 @@ public record Weather(
                 world.noneOrUpTo(0.7),
                 world.noneOrUpTo(1),
                 world.noneOrUpTo(0.2),
-                world.noneOrUpTo(0.1));
+                world.noneOrUpTo(0.1),
+                world.chance(0.25) ? world.noneOrUpTo(1) : 0);
     }
 
     double lossOf(Wires.Packet packet) {

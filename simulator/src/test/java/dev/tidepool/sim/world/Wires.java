@@ -25,6 +25,9 @@ public final class Wires {
     private static final long LONGEST_STALL_NS = 40 * Scheduler.MS;
     private static final int MAX_RECORDED = 512;
 
+    /** After a reply's exchange and priority. */
+    private static final int REPORTED_DELAY_AT = Long.BYTES + 1;
+
     private final World world;
     private final Map<Integer, Port> ports = new HashMap<>();
     private final List<Cut> cuts = new ArrayList<>();
@@ -139,7 +142,9 @@ public final class Wires {
         if (!clearLinks.isEmpty() && clearLinks.contains(List.of(packet.from, packet.to))) {
             deliver(packet, world.random.nextLong(LEAST_DELAY_NS, Scheduler.MS));
         } else if (!isCut(packet) && !world.chance(weather.lossOf(packet))) {
-            deliver(packet, delayNs(packet));
+            deliver(
+                    packet.isRequest || !world.chance(weather.crowding()) ? packet : withQueue(packet),
+                    delayNs(packet));
             if (world.chance(weather.duplication())) {
                 deliver(packet, delayNs(packet));
             }
@@ -147,6 +152,14 @@ public final class Wires {
                 recordAndReplay(packet);
             }
         }
+    }
+
+    private Packet withQueue(Packet reply) {
+        byte[] bytes = reply.bytes.clone();
+        if (bytes[REPORTED_DELAY_AT] == 0) {
+            bytes[REPORTED_DELAY_AT] = (byte) world.random.nextInt(1, Byte.MAX_VALUE);
+        }
+        return new Packet(reply.from, reply.run, reply.to, false, bytes);
     }
 
     private boolean isCut(Packet packet) {

@@ -53,7 +53,7 @@ record Scenario(String name, String summary, Consumer<Script> author) {
                     Trial::staleDiscovery),
             trial(
                     "stale-crowd",
-                    "most members move behind a frozen discovery, some old hosts die, and every copy asks",
+                    "most members move behind a frozen discovery, some old hosts die, and a crowd asks",
                     Trial::staleCrowd),
             under(
                     "one-sided-cut",

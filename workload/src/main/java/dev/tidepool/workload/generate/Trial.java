@@ -4,6 +4,8 @@ import dev.tidepool.workload.format.FaultAction;
 import dev.tidepool.workload.format.Node;
 import dev.tidepool.workload.format.Op;
 import dev.tidepool.workload.format.Operation;
+import dev.tidepool.workload.format.Server;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -85,8 +87,8 @@ final class Trial {
     }
 
     /**
-     * Two thirds of the nodes are drained for {@code --duration-ms} behind a frozen discovery, and a quarter of those die.
-     * Then both copies of every volume ask, each for the first time.
+     * Two thirds of the nodes are drained for {@code --duration-ms} behind a frozen discovery, and three of those die.
+     * Then every volume is read once by both copies, and by as many other servers as make up {@code --load-rate}.
      */
     void staleCrowd() {
         List<Node> nodes = script.fleet.nodes();
@@ -102,11 +104,16 @@ final class Trial {
         script.fault(
                 Math.max(trouble.fromMs(), asking.fromMs() - 1000),
                 FaultAction.KILL,
-                Episodes.selector(drained.subList(0, Math.max(1, drained.size() / 4))));
-        script.fault(asking.fromMs(), FaultAction.FORGET, episodes.anyRack());
+                Episodes.selector(drained.subList(0, Math.min(MINORITY, drained.size()))));
+        List<Server> servers = script.fleet.servers();
+        double wanted = script.settings.loadRate() * asking.lengthMs() / 1000 / script.volumes.size();
         for (int volume = 0; volume < script.volumes.size(); volume++) {
-            for (String copy : List.of(script.volumes.primary(volume), script.volumes.secondary(volume))) {
-                traffic.send(asking.at(script.random.nextDouble()), Op.READ, volume, copy);
+            var askers = new LinkedHashSet<>(List.of(script.volumes.primary(volume), script.volumes.secondary(volume)));
+            while (askers.size() < Math.min(wanted, servers.size())) {
+                askers.add(script.anyOf(servers).name());
+            }
+            for (String asker : askers) {
+                traffic.send(asking.at(script.random.nextDouble()), Op.READ, volume, asker);
             }
         }
         finishWithFailovers(asking);

@@ -64,7 +64,7 @@ pauses again at the first redirect. Both changes were measured together. Waits o
 
 With the zone dead, requests per look-up fell from 5.9 to 2.8. Only a promote with no route hedges at 4 ms. Other
 look-ups wait 40 ms (p99 62 ms with the zone dead), as does a driver whose members have gone quiet: those may merely be
-overloaded. A million stale clients at once has not been measured here.
+overloaded. For a million stale clients, see [overload](overload.md#a-stale-crowd).
 
 ## Publishing moves
 

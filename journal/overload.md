@@ -11,7 +11,7 @@ The machine was shared and noisy, so the options were compared in virtual time, 
 spends 60 µs to read a packet and 140 µs to send one, behind a socket of 5,000 packets. That is 5,000 reads or 2,170
 writes a second. It collapsed just as the real cluster had.
 
-## Options
+## Options for the first brake
 
 Answers a second over a 4 s flood from 300 clients, one seed. From the third row on, each adds to the one above.
 
@@ -54,6 +54,77 @@ always the newest. Other reads of the same clients had a p99 of 3,787 ms. Going 
 
 **More refusals** (64 a turn, not 16) helped 3,000 clients at ten times the load, and hurt them at twice the load and in a storm.
 
+## A crowd of thousands
+
+That design kept 83 to 99% with up to 300 clients. With 3,000 it kept 70% at twice the load and 21% at ten times. On real
+processes (3,000 servers, 70,000 operations a second) it had a second fault: for 10 s *after* the flood, new operations
+waited up to 9 s, behind the flood's own retries.
+
+The cause of the first is arithmetic. Seven simulated nodes need 0.6 s to answer 3,000 clients once. Until then a client
+had no report and sent everything. The node shed from 150 ms on, mostly in silence, and what was shed came back. Each
+rule that made sense for 300 clients added load.
+
+Goodput of reads from 3,000 clients at ten times the load, one seed, as a share of what the nodes serve when all seven are asked:
+
+| design | goodput | promote p99, ms | 10,000 clients |
+| --- | --- | --- | --- |
+| before | 21% | 1,772 | not run |
+| silence holds a client back; a pause in proportion to the delay; shed at 150 to 300 ms as before | 43% | 3,337 | 30% |
+| shed at 0.6 to 1.2 s, and first repeat after 600 ms | 95% | 185 | 39% |
+| the same, repeating after 250 ms | 52% | 2,670 | 37% |
+| the same, with no pause | 67% | 766 | 40% |
+| repeat after 250 ms, but never start a round over; shed at 1 to 2 s | 88% | 257 | 52% |
+| and ask 4 of the 7 crowded members | 132% | 246 | 76% |
+| and repeat to only 2 members while none replies, with the smaller changes below | 148% | 180 | 93% |
+| **and serve 24 a turn, not 64, while the socket is backed up** | 149% | 124 | 89% |
+
+**Refusing less was the cure.** We set out to make refusals cheaper and better agreed among a cell's members. But a
+refusal costs what an answer does, and a client that waits for an answer sends nothing else. So a long queue is the
+cheapest brake that there is, and failovers have a lane of their own anyway.
+
+**Silence as a signal** had been put aside, since a cut looks the same. It is safe if it only holds rounds that need the
+same silent members, and never refuses them. It costs ordinary work up to a second or two after a cut heals.
+
+**Asking four** is the one way that we found to raise capacity, and not only to keep it. It needs a timer, so it is never
+used for a promote, or at calm nodes. Only members that have lately reported are counted on, so a dead one costs little.
+
+**Booked retries** ended the long tail. In the replay, the median wait in the second second after the flood went from 8.3 s
+to 7 ms. The price is that a burst of several times the capacity, which lasts over 3 s, loses more operations to a 10 s
+limit than eager retries would.
+
+Wrong guesses, and what showed them:
+
+- **Letting held rounds go once their nodes looked calm.** Spared nodes' reports expired, and a client sent 2 s of backlog
+  at once. `OverloadTest` caught it. A round that has waited for a queue now waits for the window.
+- **A pause for everyone.** It raised bystanders' p99 beside a deaf caller to 262 ms. It now grows with the client's own backlog.
+- **Fewer replies of "queued"** (4 or 1 a turn, not 16) to save their cost: 122% and 121%, against 132%.
+- **Serving only 8 a turn while backed up.** Promotes gained little over 24 (p99 115 ms against 130), and recovery took
+  seconds. Even at 24 it was slow, until we saw that the short turns inflated the reported delay, and with it shedding and every wait.
+- **A dip 4 s into each real flood** looked like the brake's first refusals. It came in `hot-volume` too, and went when the
+  warm-up was 12 s longer. We take it for repair's first pass over the cells.
+- **Look-ups were outside the brake.** In `hot-readers`, 3,000 servers that had to find the volumes first got under 2,000
+  answers in each of the first two seconds. With look-ups held behind an overdue one, the second rose to 5,400 and the
+  promotes' p99 fell from 566 to 303 ms. The first second is still poor.
+
+## A stale crowd
+
+100,000 stale reads in 5 s from 10,000 servers, at 20 live nodes on three cores. One verified run each, on builds that differed
+in other ways too.
+
+| design | answered a second meanwhile | promote p50 / p99, ms |
+| --- | --- | --- |
+| repeats go to all 7; 8 served a turn while backed up | 879 | 735 / 2,229 |
+| repeats go to 2; unheard nodes count as crowded when all heard ones are | 3,606 | 265 / 1,053 |
+| a redirected round waits for a new place; 64 served a turn | 2,693 | 570 / 2,354 |
+| **the same, with 24 a turn** | 4,930 | 64 / 550 |
+
+The nodes' sockets held 6 to 7 MB, and promotes waited in there. The brake had judged each round by the members that it
+knew, which had given up their seats and were idle, and then let it go on to the crowded ones.
+
+The first full run had 500,000 volumes, each read by both copies. Only 43% of the cells had moved when four nodes were
+killed, so 960 cells lost their majority, and 2,236 operations failed. That was the workload's fault. It now kills three,
+and gets its million pairs from 100,000 volumes and more servers for each.
+
 ## Storms
 
 4,000 promotes in 200 ms, four times what the nodes can serve. Decisions were still announced at once, so 8,000
@@ -90,10 +161,9 @@ A few writers are the likely case, so the short limit stayed.
 
 ## Not tried
 
-- **Priority in the clear header**, to drop a flood before opening it. With the brake, the real floods lost no packet at
-  a node's socket. It would need separate packets for each priority, and would not save the system call.
-- **Timeouts as a signal to brake.** They might rescue the case of 3,000 clients. But a cut looks the same, and
-  operations that should wait for it to heal would be refused.
+- **Priority in the clear header**, to drop a flood before opening it. It
+  would need separate packets for each priority, and would not save the system call.
+- **A socket of their own for failovers**, so that they never wait behind unread packets. It needs a second port on each node.
 
 ## Measuring on a shared machine
 

@@ -11,7 +11,13 @@ final class DiskWatch {
     /** Ten seconds of ticks. The disk turns bad when slow samples lead by this many, and good when they no longer do. */
     private static final int SAMPLES = 25;
 
+    /** A sync waits for a core several times over, so on a starved machine every disk would look slow. */
+    private static final int WAITS_FOR_A_CORE = 10;
+
+    private static final int TICKS_AVERAGED = 8;
+
     private final Store store;
+    private long loopLateNs;
     private int slowLead;
     private boolean crawling;
 
@@ -20,8 +26,10 @@ final class DiskWatch {
     }
 
     /** Takes one sample, and returns whether the disk is bad. */
-    boolean sample() {
-        slowLead = store.syncLagNs() >= CRAWL_NS ? Math.min(SAMPLES, slowLead + 1) : Math.max(0, slowLead - 1);
+    boolean sample(long tickLateNs) {
+        loopLateNs += (Math.min(tickLateNs, Scheduler.SECOND) - loopLateNs) / TICKS_AVERAGED;
+        boolean slow = store.syncLagNs() >= CRAWL_NS + WAITS_FOR_A_CORE * loopLateNs;
+        slowLead = slow ? Math.min(SAMPLES, slowLead + 1) : Math.max(0, slowLead - 1);
         crawling = slowLead == SAMPLES || (crawling && slowLead > 0);
         return crawling || store.fault() != null;
     }

@@ -91,10 +91,11 @@ public final class Health {
 
     private void tick() {
         rpc.scheduler().after(Prober.TICK_NS, this::tick);
-        if (prober.tick() > LONG_PAUSE_NS) {
+        long lateNs = prober.tick();
+        if (lateNs > LONG_PAUSE_NS) {
             judge.resumed();
         }
-        Diagnosis own = disk.sample() ? Diagnosis.BAD_DISK : Diagnosis.FIT;
+        Diagnosis own = disk.sample(Math.max(0, lateNs)) ? Diagnosis.BAD_DISK : Diagnosis.FIT;
         if (!roster.ready() || roster.refusal() != null) {
             return;
         }

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Inquiry {
     /** With the observer they are seven, of which a zone of three holds at most three. */
-    private static final int WITNESSES = 6;
+    static final int WITNESSES = 6;
 
     private static final int NEIGHBOURS = 5;
     private static final long TESTIMONY_TIMEOUT_NS = Prober.PING_TIMEOUT_NS + 200 * Scheduler.MS;

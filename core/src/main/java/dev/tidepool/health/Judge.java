@@ -104,6 +104,11 @@ final class Judge {
         review();
     }
 
+    void reachedMostWitnesses() {
+        cutOffUntilNs = scheduler.nowNs();
+        review();
+    }
+
     /** After a long pause the diagnoses are old, and are not acted on until there has been time to refresh them. */
     void resumed() {
         failures.values().forEach(failure -> failure.holdFor(scheduler.nowNs(), 2 * Scheduler.SECOND));

@@ -19,6 +19,10 @@ final class Observer {
     private final long graceNs;
     private final BiConsumer<Integer, HealthMethods.Heartbeat> onHeartbeat;
     private final Set<Integer> awaited = new HashSet<>();
+
+    /** The subjects whose last inquiry found this node cut off. */
+    private final Set<Integer> outOfReach = new HashSet<>();
+
     private final ArrayDeque<NodeInfo> turns = new ArrayDeque<>();
     private Ring ring = new Ring(List.of());
     private int position = -1;
@@ -80,6 +84,7 @@ final class Observer {
         prober.ping(id, heartbeat -> {
             if (heartbeat != null) {
                 onHeartbeat.accept(id, heartbeat);
+                heardAgain(id);
             }
             if (heartbeat != null || prober.stalledSince(startedAtNs) || !needsWatching(subject) || position < 0) {
                 awaited.remove(id);
@@ -95,13 +100,33 @@ final class Observer {
         });
     }
 
+    /** The cut may have healed. Asking at once saves repair the seconds that the verdict would take to lapse. */
+    private void heardAgain(int subject) {
+        if (!outOfReach.remove(subject) || !judge.cutOff() || position < 0) {
+            return;
+        }
+        List<NodeInfo> witnesses = ring.after(
+                prober.rpc.random().nextInt(ring.size()),
+                Inquiry.WITNESSES,
+                node -> !node.equals(self) && !judge.writtenOff(node.id()));
+        var reached = new HashSet<Integer>();
+        for (NodeInfo witness : witnesses) {
+            prober.ping(witness.id(), heartbeat -> {
+                if (heartbeat != null && reached.add(witness.id()) && reached.size() == witnesses.size() / 2 + 1) {
+                    judge.reachedMostWitnesses();
+                }
+            });
+        }
+    }
+
     private void conclude(int subject, long version, Inquiry.Finding finding) {
         // A node that has a version has spoken for itself, or is known to have started, since the cluster did.
         boolean mayBeStarting = version == 0 && !prober.everHeard(subject) && prober.nowNs() - joinedAtNs < graceNs;
         switch (finding) {
-            case ALIVE -> {}
+            case ALIVE -> heardAgain(subject);
             case OBSERVER_CUT_OFF -> {
                 joinedAtNs = prober.nowNs();
+                outOfReach.add(subject);
                 judge.missedMostWitnesses();
             }
             case SILENT -> diagnoses.give(subject, version, mayBeStarting ? Diagnosis.NOT_STARTED : Diagnosis.SILENT);

@@ -13,10 +13,12 @@ final class Budget {
     private static final double MAX_PER_SECOND_IF_ENDANGERED = 8_000;
     private static final double MIN_PER_SECOND = 10;
 
-    /** Shared by all nodes: over twice what the aim for a dead node needs. In a large cluster each still has 200. */
+    /** Shared by all nodes: over twice what the aim for a dead node needs. In a large cluster each still has enough. */
     private static final double CLUSTER_PER_SECOND = 24_000;
 
     private static final double LEAST_SHARE_PER_SECOND = 200;
+
+    private static final double LEAST_UNHURRIED_SHARE_PER_SECOND = 32;
 
     /** The most during a storm, shared by all nodes. Cells with no slack get twice as much. */
     private static final double STORM_PER_SECOND = 2_000;
@@ -144,7 +146,8 @@ final class Budget {
         if (chore.endangered()) {
             return storm() ? STORM_FACTOR_IF_ENDANGERED * mostInStorm() : MAX_PER_SECOND_IF_ENDANGERED;
         }
-        double full = Math.min(MAX_PER_SECOND, Math.max(LEAST_SHARE_PER_SECOND, CLUSTER_PER_SECOND / sharers));
+        double least = chore.urgent() ? LEAST_SHARE_PER_SECOND : LEAST_UNHURRIED_SHARE_PER_SECOND;
+        double full = Math.min(MAX_PER_SECOND, Math.max(least, CLUSTER_PER_SECOND / sharers));
         double needed = Math.min(mostInStorm(), (double) largestBacklog / STORM_SECONDS);
         return Math.max(needed, full * Math.min(1, (double) storm.calmForNs() / RAMP_NS));
     }

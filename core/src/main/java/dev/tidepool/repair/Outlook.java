@@ -18,6 +18,9 @@ final class Outlook {
     /** Lets the news of a whole machine or rack arrive as one change. */
     private static final long GATHER_NS = 50 * Scheduler.MS;
 
+    /** Each change costs every node work for every node, and a pass. So 2,800 take one in at most every 1.4 s. */
+    private static final long REST_NS_PER_NODE = Scheduler.MS / 2;
+
     private final Roster roster;
     private final Health health;
     private final Store store;
@@ -25,6 +28,7 @@ final class Outlook {
     private final Map<Integer, NodeInfo> nodes = new TreeMap<>();
     private final List<BiConsumer<Fitness, Fitness>> listeners = new ArrayList<>();
     private Fitness fitness = Fitness.UNKNOWN;
+    private long restUntilNs;
     private boolean refreshDue;
 
     Outlook(Roster roster, Health health, Store store, Scheduler scheduler) {
@@ -32,6 +36,7 @@ final class Outlook {
         this.health = health;
         this.store = store;
         this.scheduler = scheduler;
+        restUntilNs = scheduler.nowNs();
         health.onChange(node -> refreshSoon());
         roster.view().followNodes(node -> {
             nodes.put(node.id(), node);
@@ -51,12 +56,13 @@ final class Outlook {
     private void refreshSoon() {
         if (!refreshDue) {
             refreshDue = true;
-            scheduler.after(GATHER_NS, this::refresh);
+            scheduler.after(Math.max(GATHER_NS, restUntilNs - scheduler.nowNs()), this::refresh);
         }
     }
 
     private void refresh() {
         refreshDue = false;
+        restUntilNs = scheduler.nowNs() + nodes.size() * REST_NS_PER_NODE;
         var beliefs = new LinkedHashMap<Integer, Fitness.Belief>();
         int self = roster.self().id();
         nodes.forEach((id, info) -> beliefs.put(

@@ -166,6 +166,27 @@ class HealthTest {
     }
 
     @Test
+    void nodesThatWereAllApartSoonKnowThatTheyAreNoLongerCutOff() {
+        cluster.network.cut(node -> true, node -> true);
+        cluster.clock.runFor(6 * SECOND);
+        assertThat(cluster.running()).allMatch(node -> node.health().cutOff());
+        cluster.network.heal();
+        assertSoon(cluster.running(), UP, 1_500 * Scheduler.MS);
+    }
+
+    @Test
+    void slowSyncsOnAStarvedNodeAreNoCrawlingDisk() {
+        Member starved = cluster.node(10);
+        starved.store().reportSyncLag(300 * Scheduler.MS);
+        for (int stall = 0; stall < 200; stall++) {
+            starved.host().pause();
+            cluster.clock.runFor(150 * Scheduler.MS);
+            starved.host().resume();
+        }
+        assertThat(cluster.everDown).isEmpty();
+    }
+
+    @Test
     void theSmallSideOfARaggedCutNeverRepairs() {
         var shuffled = new ArrayList<>(cluster.running());
         Collections.shuffle(shuffled, new Random(seed));

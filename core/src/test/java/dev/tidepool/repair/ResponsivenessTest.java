@@ -1,10 +1,10 @@
 package dev.tidepool.repair;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-
-import static org.assertj.core.api.Assertions.assertThat;
 
 class ResponsivenessTest {
     private static final int SLOW = 1;
@@ -37,7 +37,8 @@ class ResponsivenessTest {
         var mend = new Plan(nodes, List.of(SLOW, OTHER), true);
         assertThat(mend.askingOnly(node -> node != SLOW)).isEqualTo(new Plan(nodes, List.of(OTHER), true));
         assertThat(mend.askingOnly(node -> false)).isNull();
-        assertThat(new Plan(nodes, List.of(SLOW, OTHER), false).askingOnly(node -> node != SLOW)).isNull();
+        assertThat(new Plan(nodes, List.of(SLOW, OTHER), false).askingOnly(node -> node != SLOW))
+                .isNull();
     }
 
     /** How many swaps may ask the node at once, up to 1,000. */

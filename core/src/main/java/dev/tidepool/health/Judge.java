@@ -24,11 +24,17 @@ final class Judge {
     /** A node that has been down for this long did not go silent together with any that is only now reported. */
     private static final long APART_NS = 2_500 * Scheduler.MS;
 
+    /** A node that fails for the third time, each within this of its last return, is likely to be back again. */
+    private static final long FLAP_NS = 15 * Scheduler.SECOND;
+
+    private static final int FLAPS_TO_WAIT = 2;
+
     private final RosterView roster;
     private final Scheduler scheduler;
     private final HealthSettings settings;
     private final IntConsumer onChange;
     private final Map<Integer, Failure> failures = new LinkedHashMap<>();
+    private final Map<Integer, Return> returns = new HashMap<>();
     private Ring ring = new Ring(List.of());
     private long cutOffUntilNs;
     private long spreadingUntilNs;
@@ -82,8 +88,11 @@ final class Judge {
         Failure failure = failures.get(node);
         if (diagnosis == Diagnosis.FIT) {
             failures.remove(node);
+            if (failure != null) {
+                returns.put(node, new Return(scheduler.nowNs(), failure.recentReturns + 1));
+            }
         } else if (failure == null) {
-            failures.put(node, new Failure(diagnosis, scheduler.nowNs()));
+            failures.put(node, begin(node, diagnosis));
         } else {
             failure.diagnosis = diagnosis;
         }
@@ -97,6 +106,17 @@ final class Judge {
             reviewDue = true;
             scheduler.soon(this::review);
         }
+    }
+
+    /** Replacing a node that keeps coming back only adds to the load that most likely makes it flap. */
+    private Failure begin(int node, Diagnosis diagnosis) {
+        long nowNs = scheduler.nowNs();
+        Return last = returns.remove(node);
+        var failure = new Failure(diagnosis, nowNs, last != null && nowNs - last.atNs < FLAP_NS ? last.inARow : 0);
+        if (failure.recentReturns >= FLAPS_TO_WAIT) {
+            failure.holdFor(nowNs, FLAP_NS);
+        }
+        return failure;
     }
 
     void missedMostWitnesses() {
@@ -206,8 +226,11 @@ final class Judge {
         }
     }
 
+    private record Return(long atNs, int inARow) {}
+
     /** A node that is not fit. Its times are this node's own, from when the diagnosis arrived. */
     private static final class Failure {
+        final int recentReturns;
         long sinceNs;
         Diagnosis diagnosis;
         NodeState state = NodeState.HELD;
@@ -216,7 +239,8 @@ final class Judge {
         boolean alone;
         boolean writtenOff;
 
-        Failure(Diagnosis diagnosis, long nowNs) {
+        Failure(Diagnosis diagnosis, long nowNs, int recentReturns) {
+            this.recentReturns = recentReturns;
             this.diagnosis = diagnosis;
             sinceNs = heldUntilNs = nowNs;
         }

@@ -22,6 +22,11 @@ final class Handover {
     private static final int MAX_OWED = 32_768;
 
     private static final long RETRY_NS = 2 * Scheduler.SECOND;
+
+    /** Hundreds of drivers may owe one node, so they spread out, and back off to 16 times the pause if it is silent. */
+    private static final long SPREAD_NS_PER_NODE = 5 * Scheduler.MS;
+
+    private static final int MAX_DOUBLINGS = 4;
     private static final long BATCH_PAUSE_NS = 2 * Scheduler.MS;
     private static final long ASK_NS = Scheduler.SECOND;
 
@@ -51,18 +56,20 @@ final class Handover {
         if (cells == null) {
             cells = new LinkedHashMap<>();
             owed.put(node, cells);
-            deliverAfter(RETRY_NS, node, cells);
+            deliverLater(node, cells, 0);
         }
         if (cells.size() < MAX_OWED) {
             cells.put(cell, scheduler.nowNs());
         }
     }
 
-    private void deliverAfter(long delayNs, int node, Map<Long, Long> cells) {
-        scheduler.after(delayNs, () -> deliver(node, cells));
+    private void deliverLater(int node, Map<Long, Long> cells, int misses) {
+        long spreadNs = parts.rpc().random().nextLong(1 + outlook.now().usable().size() * SPREAD_NS_PER_NODE);
+        long pauseNs = (RETRY_NS + spreadNs) << Math.min(Math.max(0, misses - 1), MAX_DOUBLINGS);
+        scheduler.after(pauseNs, () -> deliver(node, cells, misses));
     }
 
-    private void deliver(int node, Map<Long, Long> cells) {
+    private void deliver(int node, Map<Long, Long> cells, int misses) {
         // From behind a cut every node looks absent, and none of them will compare.
         boolean absent = !outlook.now().isUp(node);
         if (absent && !outlook.now().cutOff()) {
@@ -73,16 +80,18 @@ final class Handover {
         if (cells.isEmpty()) {
             owed.remove(node);
         } else if (waits) {
-            deliverAfter(RETRY_NS, node, cells);
+            deliverLater(node, cells, misses);
         } else {
             long sentNs = scheduler.nowNs();
             parts.rpc()
                     .ask(List.of(node), Consensus.INSTALL, Priority.BACKGROUND, new Install(states), ASK_NS, report -> {
-                        if (report != null) {
+                        if (report == null) {
+                            deliverLater(node, cells, misses + 1);
+                        } else {
                             states.forEach(state -> cells.computeIfPresent(
                                     state.cell(), (cell, missedNs) -> missedNs - sentNs > 0 ? missedNs : null));
+                            scheduler.after(BATCH_PAUSE_NS, () -> deliver(node, cells, 0));
                         }
-                        deliverAfter(report == null ? RETRY_NS : BATCH_PAUSE_NS, node, cells);
                     });
         }
     }

@@ -187,6 +187,20 @@ class HealthTest {
     }
 
     @Test
+    void aNodeThatKeepsComingBackIsWaitedForALittle() {
+        Member flapping = cluster.node(10);
+        for (NodeState expected : List.of(DOWN, DOWN, HELD, HELD)) {
+            flapping.host().pause();
+            cluster.clock.runFor(5 * SECOND);
+            assertThat(cluster.node(0).health().state(flapping.id())).isEqualTo(expected);
+            flapping.host().resume();
+            cluster.clock.runFor(3 * SECOND);
+        }
+        cluster.kill(flapping);
+        assertSoon(List.of(flapping), DOWN, 15 * SECOND + DETECTION_NS);
+    }
+
+    @Test
     void theSmallSideOfARaggedCutNeverRepairs() {
         var shuffled = new ArrayList<>(cluster.running());
         Collections.shuffle(shuffled, new Random(seed));

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 public final class TestNode {
     /** A node stops once its sync returns, which a busy disk can hold up. */
     private static final long STOP_TIMEOUT_NS = 10 * Scheduler.SECOND;
+
+    /** Nodes and clients share the cores here, so a thread that is woken must not take the core of the one that woke it. */
+    private static final List<String> WITHOUT_PREEMPTING = List.of("chrt", "--batch", "0");
 
     private final NodeLaunch launch;
     private final Warden warden;
@@ -36,7 +40,9 @@ public final class TestNode {
 
     public synchronized void start() throws IOException {
         if (!isRunning()) {
-            Process started = warden.start(launch.builder());
+            ProcessBuilder builder = launch.builder();
+            builder.command().addAll(0, WITHOUT_PREEMPTING);
+            Process started = warden.start(builder);
             process = started;
             paused = false;
             var unused = started.onExit().thenRun(() -> {

@@ -62,6 +62,90 @@ repair, and the full storm's p99 was 2,226 ms, while the slower protocol's extra
 (133 ms). The rule now scales with the cluster. Our first try at that compared against a constant that had changed its
 meaning, and so switched the rule off: p99 122 and 225 ms (*noisy*), which at least shows what the rule is worth.
 
+## What the compilers' split cost elsewhere
+
+The gateway became much slower when the nodes lost C2, which we noticed only on timing it again: an 8,000-byte
+put added 1.85 ms over HTTP and 2.34 over gRPC (load 40). With C2 back for Netty, Jackson, protobuf and TLS it added 1.20
+and 1.47 (load 20).
+
+## Stalls that hit all members at once
+
+A quorum hides one member's pause, but not one that all of them take together. On 132 nodes the p99 of each half second
+was about 13 ms, except for 32 and 37 ms two seconds into the storm. We logged each task that took over 3 ms, and each class
+that was loaded. At that moment every node heard the rack's verdict, and ran the code for it for the first time: the event
+log's line alone took 16 ms on average where it was slow at all, while classes were loaded and lambdas linked. The rehearsal had played
+failovers, and never a failure.
+
+So a node now starts with a **drill**: twelve whole nodes in memory and in make-believe time lose a rack and then a node.
+It takes 0.6 s. A class-data archive might do the same and shorten the start too, but must be built on each machine for
+each JDK, and by a training run that is this very drill.
+
+The classes that 36 nodes load during a storm fell from about 1,000 to 75. On 132 nodes the full storm's p99 went from 24.4 to 16.4 ms (one run each, on different hosts, with the next two changes
+as well; a *noisy* run between them had 48). One half second still reaches 50 ms, when the first pass over the table starts.
+
+| storm with no traffic before it, p99 in ms | full size | trimmed |
+| --- | --- | --- |
+| before the drill (another host) | | 17.3 |
+| the drill | 10.1 | 12.3 |
+| **and twice the rehearsal, with queued compilations kept** | 7.4 | 9.5 |
+| that, with the generator on the nodes' compiler split | | 13.2 |
+| that, with the generator's compilers at nice 10 and no speculation | | 11.0 |
+
+The JVM drops a queued compilation whose method has not run for 50 ms, so the end of the rehearsal had been thrown away. The
+generator kept its queue too in the bold row; that flag was not adopted for it, as clients run in their owners' JVMs. The
+first half second is still the worst, at about 25 ms.
+
+**Collections.** The JDK's GCM alone makes 5 KB of garbage for a request, and a young collection took 2.6
+to 3.4 ms at the median. Promoting survivors at once made that 1.9 ms. We had suspected the generator's collector, but its
+pauses were all under 1 ms on a quiet host.
+
+## The floor of the wait is the disk
+
+In a steady half second of the storm, reads have a median of 0.6 to 1.0 ms and promotes 2.3 to 3.2. The 36 nodes make 22,000
+syncs a second, near the 27,000 to 33,000 that the one disk can do. Hosts differ more than our changes do: the same commit had
+a p99 of 4.7 ms on one and 7.8 on another (*noisy*). So each group below shared a host.
+
+| trimmed storm | p50 | p99 | p99.9 |
+| --- | --- | --- | --- |
+| as it was | 2.4 | 5.5 | 15.8 |
+| loops spin for 0.2 ms before they sleep | 2.1 | 4.8 | 12.7 |
+| C2 for the request path | 2.4 | 4.9 | 10.9 |
+| sync on the loop | 3.4 | 7.4 | 9.5 |
+| *another host, two runs each:* as it was | 3.2, 3.2 | 8.3, 7.6 | 18.7, 15.1 |
+| a rest after each slow sync, to shorten the disk's queue | 4.2, 3.4 | 11.2, 7.7 | 18.4, 21.3 |
+| **nodes under `SCHED_BATCH`** | 2.4, 2.8 | 6.1, 7.5 | 9.0, 12.3 |
+
+Spinning would burn the cores of a machine with many nodes. The rest was a prediction from queueing theory that the disk did
+not honour: it merged fewer flushes. `SCHED_BATCH` stops a woken thread from taking its waker's core. It is how the peers run
+best too, and `replay` now uses it; we did not measure it on separate machines, so `up` does not.
+
+## Under load, the loops waited for a core
+
+At 20,000 puts a second the machine looked a quarter idle, yet the generator ran a second late. Scheduler statistics
+explained it: in 5 s the nodes' loops were runnable but not running for 83 s. Each packet woke a thread. A loop that hears over
+8,000 packets a second now **naps** for 1 ms between turns, as a network card moderates its interrupts. A rack's storm stays
+under that rate.
+
+| 20,000 puts a second, trimmed | p99 of each run, ms | nodes' loops: user + kernel s | waiting for a core, s |
+| --- | --- | --- | --- |
+| as it was | 605, 1,065 | 54 + 23 | 83 |
+| `SCHED_BATCH`; with the generator on 10 cores of its own | 931; 896 | 58 + 23 | 75; 73 |
+| naps of 0.4 ms, with 128 cached ciphers | 748 (*noisy*), 158 (6 MiB young) | 56 + 21 | |
+| **naps of 1 ms** | 278, 109, 213 | 55 + 19 | 31 |
+| C2 for the request path | 574 | 52 + 28 | |
+| both | 46, 79, 164 | 47 + 20 | 11 to 21 |
+| both, naps of 2 ms and 8 loops in the generator | 96 | 42 + 18 | 9 |
+
+Runs in a row differ in small ways (cached ciphers, pinning, hosts). With naps, a dead zone's last failover waited 292 and 410 ms,
+and without them 1,732.
+
+**C2, again.** With speculation off (`-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0`), little inlining
+(`-XX:FreqInlineSize=70 -XX:MaxInlineLevel=5 -XX:InlineSmallCode=800`) and only the request path's packages, it no longer
+wrecks a storm, and saves a fifth of the nodes' user time. We had expected half. It also doubles the compiling at start, from
+2.5 to 5 s a node, and made the cold storm worse (27 against 17 ms). A rebooted zone is short of exactly that CPU, so it stays out.
+A cipher for each of 128 sessions changed nothing that we could measure. The directives, and patches for the other trials (against
+`aee7104`), are in [experiments/speed](../experiments/speed).
+
 ## All at once
 
 | 60,000 promotes due at one moment | last answer, s | sent again |
@@ -70,27 +154,38 @@ meaning, and so switched the rule off: p99 122 and 225 ms (*noisy*), which at le
 | one sync, full size | 4.0 | 36,662 |
 | trimmed; clients read their socket dry first, and wait 250 ms when nearly all are silent; 8 loops (*noisy*) | 2.9 | 205 |
 | the same with 16 loops and 600 ms | 2.4 | 10,684 |
+| 10 loops and 250 ms, on a quiet host | 1.9 | 2,083 |
+| 16 loops and C2 for the request path | 1.5 | 4,696 |
+| **naps, 10 loops** | 1.8 | 4,530 |
+| naps, 14 loops, `SCHED_BATCH` | 1.8 | 9,564 |
+| 14 loops on 14 cores of their own | 6.2 | 18,327 |
 
-The floor clears in 0.46 s and ZooKeeper in 1.1 to 1.5, so this target is missed. Two things bind. With 8 loops the
-generator does: a promote starts up to 2.7 s late, because one thread seals and sends about 10 datagrams for each and
-opens about 8, and half of its time is the kernel's. With 16, the nodes do: placement puts most members in the dead
-rack's zone, so 11 single-threaded nodes serve some 40,000 requests each, at about 25 µs in C1 code (our arithmetic from
-the counters), while the floor spreads its requests over all 36. A real fleet has neither limit: 40,000 senders, and
-900 nodes to a zone. Not tried: a key for each node rather than each session, which would remove the AES key schedule
-and most garbage from every packet, and several loops in a node.
+In the last row the generator outran the nodes, whose sockets overflowed.
 
-## The other misses
+## Why all at once and the write rate stay missed
 
-None of these has a profile of its own yet, so the reasons are our reading of the counters above.
+Both are bound by the number of datagrams. A promote is about 10 requests and a put 21, no two servers share a packet, and
+this machine must send, receive, seal and open every one at both ends. The peers take one request each, in batches, on a few
+connections. CPU samples, taken by async-profiler every 2 ms with kernel stacks:
 
-- **Twice the floor.** The floor sends 7 requests for a promote and has no other traffic. We send 10.5 on average, as a
-  primary needs two phases, and the background adds a third more; each sync also wakes two threads.
-- **Writes a second.** A put is 21 requests, and 14 replies to open. At about 50 µs a request, 20,000 a second need some
-  20 cores for the nodes' loops alone. This is where giving up C2 costs most.
-- **A dead zone.** The generator sent 84% of the 400,000 promotes late: the same limit as all at once.
-- **The gateway** became much slower when the nodes lost C2, which we noticed only on timing it again: an 8,000-byte
-  put added 1.85 ms over HTTP and 2.34 over gRPC (load 40). With C2 back for Netty, Jackson, protobuf and TLS it added 1.20
-  and 1.47 (load 20).
+| % of the loops' time | nodes, all at once | nodes, dead zone | generator, all at once |
+| --- | --- | --- | --- |
+| the kernel's send, which on loopback also delivers and wakes | 15 | 17 | 38 |
+| the kernel's receive | 5 | 5 | 7 |
+| the JDK's side of both | 7 | 6 | 4 |
+| sleeping and waking | 10 | 3 | 2 |
+| setting up AES-GCM for a packet | 12 | 13 | 14 |
+| sealing and opening | 4 | at least 2 | 5 |
+| writing the log | 7 | at least 3 | |
+| all else, no class above 4 | 40 | about 50 | 30 |
+
+A request costs a node about 35 µs and the generator 15, so a put takes about 1.1 ms of CPU in all. 50,000 a second would need 55
+cores, and clearing 60,000 promotes in 0.65 s some 45. Were Tidepool's own code free, the kernel and the cipher would still
+take over half of that. A fleet does not have this limit, as its 40,000 servers and 2,800 nodes bring their own cores.
+
+Ways to send less that we rejected on paper: not announcing a put's decision saves a third of its requests, but costs the
+volume's next failover a round trip. One key for each node would halve the cipher's set-up, but every client would have to
+upgrade with the nodes.
 
 ## Who drives the round
 

@@ -102,7 +102,7 @@ pauses were all under 1 ms on a quiet host.
 ## The floor of the wait is the disk
 
 In a steady half second of the storm, reads have a median of 0.6 to 1.0 ms and promotes 2.3 to 3.2. The 36 nodes make 22,000
-syncs a second, near the 27,000 to 33,000 that the one disk can do. Hosts differ more than our changes do: the same commit had
+syncs a second, near the 27,000 to 33,000 that the one disk can do. Hosts differ more than our changes do: much the same code had
 a p99 of 4.7 ms on one and 7.8 on another (*noisy*). So each group below shared a host.
 
 | trimmed storm | p50 | p99 | p99.9 |
@@ -142,7 +142,7 @@ and without them 1,732.
 **C2, again.** With speculation off (`-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0`), little inlining
 (`-XX:FreqInlineSize=70 -XX:MaxInlineLevel=5 -XX:InlineSmallCode=800`) and only the request path's packages, it no longer
 wrecks a storm, and saves a fifth of the nodes' user time. We had expected half. It also doubles the compiling at start, from
-2.5 to 5 s a node, and made the cold storm worse (27 against 17 ms). A rebooted zone is short of exactly that CPU, so it stays out.
+2.5 to 5 s a node, and made the cold storm worse (27 against 17 ms; the generator also ran without speculation there). A rebooted zone is short of exactly that CPU, so it stays out.
 A cipher for each of 128 sessions changed nothing that we could measure. The directives, and patches for the other trials (against
 `aee7104`), are in [experiments/speed](../experiments/speed).
 

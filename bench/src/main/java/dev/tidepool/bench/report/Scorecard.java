@@ -56,6 +56,7 @@ public final class Scorecard {
         }
         headline(measured, "ungranted", (double) (waits.count() - waits.count(Outcome.OK)));
         detail(measured, "promotes", (double) waits.count());
+        detail(measured, "any_operation_unanswered", unanswered(new Waits(history)));
         detail(measured, "sent_over_1ms_late", (double) promotes.stream()
                 .filter(row -> row.startUs() - row.dueUs() > 1000)
                 .count());
@@ -76,6 +77,7 @@ public final class Scorecard {
     public boolean step(int perSecond, List<HistoryRow> writes) {
         var waits = new Waits(writes);
         detail(Case.RATE, "p99_ms_at_" + perSecond, millis(waits, 99));
+        detail(Case.RATE, "unanswered_at_" + perSecond, unanswered(waits));
         boolean held = Staircase.isHeld(waits);
         if (held) {
             highestRate = Math.max(highestRate, perSecond);
@@ -90,6 +92,10 @@ public final class Scorecard {
     /** Only the first creation of a run is a headline, so that each cell of the table has one figure for each run. */
     public void created(double seconds) {
         results.add(new Figure("create", system, run, "seconds", seconds, !results.has("create", system, run)));
+    }
+
+    private static double unanswered(Waits waits) {
+        return (double) (waits.count(Outcome.FAILED) + waits.count(Outcome.UNKNOWN));
     }
 
     static double millis(Waits waits, double percent) {

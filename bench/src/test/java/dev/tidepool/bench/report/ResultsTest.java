@@ -7,8 +7,10 @@ import dev.tidepool.workload.format.HistoryRow;
 import dev.tidepool.workload.format.Op;
 import dev.tidepool.workload.format.Outcome;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -56,6 +58,19 @@ class ResultsTest {
         card.step(3000, List.of(promote(0, 1, Outcome.REFUSED)));
         card.endOfSteps();
         assertThat(results.summary(1)).containsPattern("etcd +1000\n");
+    }
+
+    @Test
+    void theFiguresCountWhatGotNoDefiniteAnswer(@TempDir Path folder) throws IOException {
+        List<HistoryRow> rows = Stream.of(Outcome.values())
+                .map(outcome -> promote(0, 1, outcome))
+                .toList();
+        Scorecard card = results.scorecard("etcd", 1);
+        card.storm(Case.BURSTS, rows);
+        card.step(1000, rows);
+        results.write(folder);
+        assertThat(Files.readAllLines(folder.resolve("figures.csv")))
+                .contains("bursts,etcd,1,any_operation_unanswered,2", "rate,etcd,1,unanswered_at_1000,2");
     }
 
     @Test

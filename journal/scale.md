@@ -1,8 +1,8 @@
 # Going to many machines
 
-The plan was 30 machines, 100, then 2,800 nodes on 252 and on 1,000. None of it happened: no machines could be started in five
-tries over an hour, not even 18. What follows comes from 30 network namespaces on one machine, which
-was overloaded with other work. That finds bugs and says little about speed.
+The plan was 30 machines, 100, then 2,800 nodes on 252 and on 1,000. The tools were first tried in 30 network namespaces on
+one overloaded machine, which finds bugs and says little about speed. Virtual machines came later, and only as many as could
+be had at the time.
 
 ## Splitting a replay
 
@@ -14,7 +14,7 @@ was overloaded with other work. That finds bugs and says little about speed.
   and 14 and 39 ms in two on a starved machine.
 - **The network's round trip** is a ping, as a request to a node would time the node too.
 
-## What broke
+## What broke in namespaces
 
 | size | what happened | what was done |
 | --- | --- | --- |
@@ -42,11 +42,17 @@ Twenty nodes were started on two cores, once for each setting:
 The likely cause is a starved compiler thread that holds a lock which the event loop needs; no stack was taken to prove
 it. The nodes' flags say 10. A shorter stall of the same kind would not have shown in this test.
 
-## Still unknown
+## What broke on the first virtual machines
 
-After the zone's power loss, all nodes answered 30 s after the restart, but some 9,000 cells with four or more rebooted
-members were renewed last, between about 50 and 68 s after it. Why they waited for the others was not looked into. No
-reads were sent in that time, so the run does not show whether those volumes could commit.
+Each row is a single run on machines of 2 cores, with a 1,500-byte MTU and a network of tunnels that use those same cores.
+**The records of these runs were lost**, and only these notes remain, so the manual quotes none of them.
 
-So is everything that only size or real machines can show: founding and creation with 2,800 processes, the seeds under
-thousands of joining nodes, waits with 1 to 2 ms between zones, and a power cut that drops unsynced writes.
+| machines, nodes | what happened | what was done |
+| --- | --- | --- |
+| 30, 150 | The storm's p50 was 6 ms and its p99 14 ms, over a round trip of about 2.5 ms | |
+| the same | After a zone's power loss, repair collapsed. Renewals that need all seven failed at one slow node, and were retried at full rate | Each missed offer halves the swaps that may ask that node (5053409). Cells with slack yield to rebooted nodes (628a9de) |
+| | A real power cut left `up`'s list of nodes empty, and it refused to start them | The list is synced and replaced whole (985a813) |
+| 85, 425 | A zone's power loss lost nothing, but renewal was slow | |
+| 85, 2,800 | `init` hung: to ask whether a node runs, it copied that node's roster, 2,800 times at once. `up` did the same | It only asks (42d641b) |
+| the same | 2,000,000 volumes were created and a history verified, but with 16 nodes to a core the machines were starved | |
+| 85 and 137, 2,800 | Both fell into a collapse that outlasted the load. Starved nodes made the verdicts on them flap, and each verdict cost every node a pass over its table, and swaps | A slow sync is forgiven on a late loop, and changes are taken in at most every 1.4 s (e2e1fef). A node that keeps coming back is waited for (018bcc2) |

@@ -1,4 +1,4 @@
-// One try of a request through each interface. All give { outcome, reason, record, value }.
+// One try of a request through each interface. All give { outcome, reason, record, value, twinValue }.
 import { spawn } from 'node:child_process';
 import { createInterface } from 'node:readline';
 import grpc from '@grpc/grpc-js';
@@ -12,10 +12,24 @@ const normal = ({ outcome, reason, record, values }) => ({
   reason,
   record: record && { epoch: record.epoch, primary: record.primary, secondary: record.secondary ?? '' },
   value: String(values?.[0] ?? ''),
+  twinValue: String(values?.[1] ?? ''),
 });
 
+/** A `get` or `cas` with a twin becomes a transaction that reads both keys, and writes both alike. */
+function onTheWire({ twin, ...request }, bytes) {
+  for (const name of ['key', 'expected', 'value']) {
+    if (name in request) request[name] = bytes(request[name]);
+  }
+  if (!twin) return request;
+  const { op, volume, key, expected, value } = request;
+  const reads = [key, bytes(twin)];
+  const swap = { expect: [{ key, value: expected }], writes: reads.map((key) => ({ key, value })) };
+  return { op: 'transact', volume, reads, ...(op === 'cas' && swap) };
+}
+
 export function httpCaller(address, authorization) {
-  return async ({ op, ...fields }, requestKey, waitMs) => {
+  return async (request, requestKey, waitMs) => {
+    const { op, ...fields } = onTheWire(request, String);
     const headers = { authorization, 'content-type': 'application/json', ...(requestKey && { 'idempotency-key': requestKey }) };
     const options = { method: 'POST', headers, body: JSON.stringify(fields), signal: AbortSignal.timeout(waitMs) };
     return fetch(`http://${address}/v1/${op}`, options)
@@ -33,10 +47,8 @@ const { Tidepool } = grpc.loadPackageDefinition(definition).tidepool.v1;
 
 export function grpcCaller(address, authorization) {
   const client = new Tidepool(address, grpc.credentials.createInsecure(), { 'grpc.max_reconnect_backoff_ms': 1000 });
-  return ({ op, ...fields }, requestKey, waitMs) => {
-    for (const name of ['key', 'expected', 'value']) {
-      if (name in fields) fields[name] = Buffer.from(fields[name]);
-    }
+  return (request, requestKey, waitMs) => {
+    const { op, ...fields } = onTheWire(request, Buffer.from);
     const metadata = new grpc.Metadata();
     metadata.set('authorization', authorization);
     if (requestKey) metadata.set('idempotency-key', requestKey);
@@ -65,14 +77,15 @@ export function javaCaller(checkout) {
   const waiting = new Map();
   let nextId = 0;
   createInterface(bridge.stdout).on('line', (line) => {
-    const [id, outcome, reason, epoch, primary, secondary, value] = line.split(',');
-    waiting.get(id)({ outcome, reason, record: epoch && { epoch: Number(epoch), primary, secondary }, value });
+    const [id, outcome, reason, epoch, primary, secondary, value = '', twinValue = ''] = line.split(',');
+    const record = epoch && { epoch: Number(epoch), primary, secondary };
+    waiting.get(id)({ outcome, reason: reason.toLowerCase(), record, value, twinValue });
     waiting.delete(id);
   });
-  return ({ op, volume, server, epoch, key, expected, value, secondary }) =>
+  return ({ op, volume, server, primary, epoch, key, expected, value, secondary, twin }) =>
     new Promise((resolve) => {
       const id = String(nextId++);
       waiting.set(id, resolve);
-      bridge.stdin.write(`${[id, op, volume, server, epoch ?? 0, key, expected, value ?? secondary]}\n`);
+      bridge.stdin.write(`${[id, op, volume, server ?? primary, epoch ?? 0, key, expected, value ?? secondary, twin]}\n`);
     });
 }

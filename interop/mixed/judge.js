@@ -5,12 +5,15 @@ export const answered = ({ outcome }) => outcome === 'ok' || outcome === 'refuse
 
 export function* findings(rows) {
   for (const volume of new Set(rows.map((row) => row.request.volume))) {
-    const answers = rows.filter((row) => row.request.volume === volume && answered(row));
+    const answers = rows.filter((row) => row.request.volume === volume && answered(row) && row.record);
     yield* oneRecordForEachEpoch(answers);
     yield* epochsNeverGoBack(answers);
     yield* grantsAreForTheCurrentEpoch(answers);
     yield* eachValueIsSwappedOnce(answers);
     yield* repeatsGetTheFirstAnswer(answers);
+    yield* transactionsAreWhole(answers);
+    yield* eachCreationHasANewEpoch(answers);
+    yield* onlyADeletedVolumeIsMissing(rows.filter((row) => row.request.volume === volume));
   }
 }
 
@@ -59,4 +62,25 @@ function* repeatsGetTheFirstAnswer(answers) {
       yield ['a repeat with the same key got another answer', row];
     }
   }
+}
+
+function* transactionsAreWhole(answers) {
+  for (const row of answers.filter(({ request }) => request.twin)) {
+    if (row.value !== row.twinValue) yield ['half of a transaction was seen', row];
+    if (row.request.op === 'cas' && (row.outcome === 'ok') !== (row.value === row.request.expected)) {
+      yield ["a transaction's outcome does not follow from what it read", row];
+    }
+  }
+}
+
+function* eachCreationHasANewEpoch(answers) {
+  for (const row of answers.filter(({ outcome, request }) => outcome === 'ok' && request.op === 'create')) {
+    const earlier = answers.find(({ endUs, record }) => endUs < row.startUs && record.epoch >= row.record.epoch);
+    if (earlier) yield ['a name was created again in an epoch that it had had', earlier, row];
+  }
+}
+
+function* onlyADeletedVolumeIsMissing(rows) {
+  if (rows.some(({ request }) => request.op === 'delete')) return;
+  for (const row of rows.filter(({ reason }) => reason === 'no_such_volume')) yield ['a volume was said not to exist', row];
 }

@@ -9,13 +9,18 @@ import { answered, findings } from './judge.js';
 
 const [work, seconds, seed, sceneName = 'cluster', ...sceneArgs] = process.argv.slice(2);
 const VOLUMES = ['w1', 'w2', 'w3', 'w4', 'w5', 'w6'];
+/** Deleted and created again and again. `verify` knows neither operation, so only judge.js sees these. */
+const REUSED_NAMES = ['r1', 'r2'];
 const SERVERS = ['s1', 's2', 's3', 's4', 's5', 's6'];
 const KEYS = ['a', 'b'];
+const TWINS = { key: 'left', twin: 'right' };
 const CALLERS = 24;
+const REUSERS = 4;
 const GIVE_UP_US = 20e6;
 /** The short ones abandon a try while it is under way, so that it races with its own retry. */
 const WAITS_MS = [3, 10, 1000, 1000, 1000];
-const WRITES = ['promote', 'attach', 'put', 'cas'];
+const WRITES = ['promote', 'attach', 'put', 'cas', 'create', 'delete'];
+const FINAL_REASONS = ['forgotten', 'no_such_volume'];
 
 const nowUs = () => Math.round(performance.now() * 1000);
 
@@ -30,7 +35,9 @@ const bearer = `Bearer ${(await tidepool('token', 'operator', 'faults')).token}`
 const gateways = cluster.api.flatMap((address) => [httpCaller(address, bearer), grpcCaller(address, bearer)]);
 const javaClients = cluster.clientCheckouts.map(javaCaller);
 const rows = [];
-const seen = new Map(VOLUMES.map((volume) => [volume, { record: { epoch: 1, primary: 's1', secondary: 's2' } }]));
+const seen = new Map(
+  [...VOLUMES, ...REUSED_NAMES].map((volume) => [volume, { record: { epoch: 1, primary: 's1', secondary: 's2' } }]),
+);
 
 /** Mostly what a storage server would ask, by the last answer to arrive, which may be stale. */
 function nextRequest(random) {
@@ -47,6 +54,20 @@ function nextRequest(random) {
     { op: 'cas', volume, key, expected, value },
     { op: 'get', volume, key },
     { op: 'read', volume },
+    { op: 'cas', volume, ...TWINS, expected: seen.get(volume)[TWINS.key] ?? '', value },
+    { op: 'get', volume, ...TWINS },
+  ]);
+}
+
+/** Rival creators name different primaries, so two winners would show as two records for one epoch. */
+function nextReuse(random) {
+  const volume = random.of(REUSED_NAMES);
+  const { record } = seen.get(volume);
+  return random.of([
+    { op: 'create', volume, primary: random.of(SERVERS.slice(1)), secondary: SERVERS[0] },
+    { op: 'delete', volume },
+    { op: 'promote', volume, server: random.of([record.primary, SERVERS[0]]), epoch: record.epoch },
+    { op: 'read', volume },
   ]);
 }
 
@@ -61,10 +82,10 @@ async function throughGateways(request, random) {
     if (attempts++ > 0) await sleep(Math.min(attempts * attempts, 200));
     reply = await random.of(gateways)(request, requestKey, random.of(WAITS_MS));
     inDoubt ||= reply.outcome === 'unknown';
-  } while (!answered(reply) && reply.reason !== 'forgotten' && nowUs() < giveUpUs);
+  } while (!answered(reply) && !FINAL_REASONS.includes(reply.reason) && nowUs() < giveUpUs);
   const ending = { ...reply, attempts, endUs: nowUs() };
   if (!answered(reply)) return { ...ending, outcome: inDoubt ? 'unknown' : 'not_applied' };
-  if (requestKey && random.below(4) === 0) {
+  if (requestKey && VOLUMES.includes(request.volume) && random.below(4) === 0) {
     await sleep(random.below(300));
     ending.repeat = await random.of(gateways)(request, requestKey, 1000);
   }
@@ -79,7 +100,7 @@ async function perform(request, via, random) {
       : await throughGateways(request, random);
   const row = { request, via, startUs, ...ending };
   rows.push(row);
-  if (answered(row) && !row.repeat) {
+  if (answered(row) && row.record && !row.repeat) {
     const known = seen.get(request.volume);
     known.record = row.record;
     if (row.outcome === 'ok' && request.key) known[request.key] = request.value ?? row.value;
@@ -90,7 +111,8 @@ async function perform(request, via, random) {
 async function keepCalling(index, stop) {
   const random = randomFor(index);
   while (!stop.aborted) {
-    await perform(nextRequest(random), index % 4 === 0 ? 'java' : 'http+grpc', random);
+    const request = index < CALLERS ? nextRequest(random) : nextReuse(random);
+    await perform(request, index % 4 === 0 ? 'java' : 'http+grpc', random);
     await sleep(random.below(20));
   }
 }
@@ -100,6 +122,7 @@ function writeCsv(name, header, lines) {
 }
 
 function writeForVerify() {
+  const lasting = rows.filter((row) => VOLUMES.includes(row.request.volume));
   copyFileSync(cluster.nodesFile, `${work}/nodes.csv`);
   writeCsv('servers', 'server,zone,rack', SERVERS.map((server) => [server, 'z1', 'r1']));
   writeCsv('volumes', 'volume,primary,secondary', VOLUMES.map((volume) => [volume, 's1', 's2']));
@@ -108,7 +131,7 @@ function writeForVerify() {
     'history',
     'op,volume,server,epoch,key,expect,value,due_us,start_us,end_us,outcome,' +
       'got_epoch,got_primary,got_secondary,got_value,attempts,redirects,hints',
-    rows.map(({ request: { op, volume, server = 's1', epoch, key, expected, value, secondary }, record, ...row }) => [
+    lasting.map(({ request: { op, volume, server = 's1', epoch, key, expected, value, secondary }, record, ...row }) => [
       ...[op, volume, server, epoch, key, expected, value ?? secondary, row.startUs, row.startUs, row.endUs],
       row.outcome === 'not_applied' ? 'failed' : row.outcome,
       ...[record?.epoch, record?.primary, record?.secondary, op === 'get' ? row.value : '', row.attempts, 0, 0],
@@ -126,12 +149,12 @@ for (const volume of VOLUMES) await tidepool('create', volume, 's1', 's2');
 const calm = new AbortController();
 const [faults] = await Promise.all([
   cluster.disturb(randomFor('faults'), AbortSignal.timeout(seconds * 1000)).finally(() => calm.abort()),
-  ...Array.from({ length: CALLERS }, (_, index) => keepCalling(index, calm.signal)),
+  ...Array.from({ length: CALLERS + REUSERS }, (_, index) => keepCalling(index, calm.signal)),
 ]);
 
 const problems = [];
 for (const volume of VOLUMES) {
-  for (const [key, via] of KEYS.flatMap((key) => [[key, 'java'], [key, 'http+grpc']])) {
+  for (const [key, via] of [...KEYS, TWINS.key].flatMap((key) => [[key, 'java'], [key, 'http+grpc']])) {
     const row = await perform({ op: 'get', volume, key }, via, randomFor(volume + key));
     if (!answered(row)) problems.push(['no answer after the faults had ended', row]);
   }
@@ -142,6 +165,7 @@ problems.push(...findings(rows));
 
 console.log(`seed ${seed}: ${rows.length} operations; faults: ${faults.join(', ')}`);
 console.log(tally(rows.map((row) => `${row.via} ${row.outcome} ${answered(row) ? '' : row.reason}`.trim())));
+console.log('granted:', tally(rows.filter((row) => row.outcome === 'ok').map(({ request }) => (request.twin ? 'transact' : request.op))));
 console.log(`keyed writes that were retried: ${rows.filter((row) => WRITES.includes(row.request.op) && row.attempts > 1).length}`);
 console.log('repeats of answered writes:', tally(rows.filter((row) => row.repeat).map((row) => row.repeat.outcome)));
 console.log('findings:', tally(problems.map(([what, row]) => `${what} (${row.request.op} ${row.outcome})`)));

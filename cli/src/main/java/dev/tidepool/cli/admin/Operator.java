@@ -5,6 +5,7 @@ import dev.tidepool.catalog.ShardMap;
 import dev.tidepool.catalog.Shards;
 import dev.tidepool.cli.console.CommandFailure;
 import dev.tidepool.cli.console.Exit;
+import dev.tidepool.health.LossCheck;
 import dev.tidepool.inspect.Inspector;
 import dev.tidepool.repair.Census;
 import dev.tidepool.roster.NodeRole;
@@ -110,6 +111,12 @@ public final class Operator implements AutoCloseable {
         Optional<String> problem =
                 connection.await(done -> editor.apply(change, why -> done.accept(Optional.ofNullable(why))));
         return problem.orElse(null);
+    }
+
+    /** Why the nodes, which are silent here, may not be taken for lost. */
+    public Optional<String> objectionToLosing(List<NodeInfo> silent, List<NodeInfo> staying) {
+        staying.forEach(connection::meet);
+        return connection.await(done -> new LossCheck(connection.rpc, staying).examine(silent, done));
     }
 
     public CensusAnswers survey(List<NodeInfo> nodes, Duration patience) {

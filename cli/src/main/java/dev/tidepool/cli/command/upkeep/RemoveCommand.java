@@ -35,7 +35,8 @@ public final class RemoveCommand implements Callable<Integer> {
 
     @Option(
             names = "--lost",
-            description = "They are not drained: give your word that they, and their disks, will never run again.")
+            description =
+                    "They are not drained: give your word that they, and their disks, will never run again. Refused if another node reaches them, or if most others are silent too.")
     private boolean lost;
 
     @Override
@@ -55,6 +56,15 @@ public final class RemoveCommand implements Callable<Integer> {
                             Exit.REFUSED, name + " runs, and is not drained; `tidepool drain` it first");
                 }
             }
+            List<NodeInfo> silent = nodes.stream()
+                    .filter(node -> !answers.containsKey(node.name()))
+                    .toList();
+            List<NodeInfo> staying = members.nodes().stream()
+                    .filter(node -> !nodes.contains(node))
+                    .toList();
+            operator.objectionToLosing(silent, staying).ifPresent(objection -> {
+                throw new CommandFailure(Exit.REFUSED, objection);
+            });
             operator.setRole(nodes, NodeRole.REMOVED);
         }
         if (cluster.read().seeds().stream().anyMatch(seed -> names.contains(seed.name()))) {

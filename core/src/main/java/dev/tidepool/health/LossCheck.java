@@ -1,0 +1,100 @@
+package dev.tidepool.health;
+
+import dev.tidepool.env.Scheduler;
+import dev.tidepool.rpc.Priority;
+import dev.tidepool.rpc.Rpc;
+import dev.tidepool.topology.NodeInfo;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * Has the cluster try the nodes that an operator takes for lost. Removing four running members ends their cell, and an
+ * operator who is cut off, alone or with a few nodes, hears the same silence as one who is right.
+ */
+public final class LossCheck {
+    private static final int MAX_WITNESSES = 15;
+    /** Well below what a witness tries at once, so that its own inquiries still have room. */
+    private static final int SUSPECTS_AT_ONCE = 32;
+    /** A busy witness says nothing of a ping that it may have missed, so there is time for several. */
+    private static final long PATIENCE_NS = 10 * Scheduler.SECOND;
+
+    private final Rpc rpc;
+    private final List<NodeInfo> witnesses;
+
+    /** The nodes that stay must be in the order of their sites, so that the witnesses are spread over them. */
+    public LossCheck(Rpc rpc, List<NodeInfo> staying) {
+        this.rpc = rpc;
+        int count = Math.min(MAX_WITNESSES, staying.size());
+        witnesses = IntStream.range(0, count)
+                .mapToObj(i -> staying.get(i * staying.size() / count))
+                .toList();
+    }
+
+    /** {@code done} hears an objection, unless most witnesses try each suspect and none reaches it. */
+    public void examine(List<NodeInfo> suspects, Consumer<Optional<String>> done) {
+        if (suspects.isEmpty() || witnesses.isEmpty()) {
+            done.accept(suspects.isEmpty() ? Optional.empty() : Optional.of("no node would be left"));
+            return;
+        }
+        int now = Math.min(suspects.size(), SUSPECTS_AT_ONCE);
+        new Hearing(
+                        suspects.subList(0, now),
+                        objection -> objection.ifPresentOrElse(
+                                found -> done.accept(objection),
+                                () -> examine(suspects.subList(now, suspects.size()), done)))
+                .start();
+    }
+
+    private final class Hearing {
+        private final List<NodeInfo> suspects;
+        private final Consumer<Optional<String>> done;
+        private final Map<NodeInfo, NodeInfo> reachedBy = new HashMap<>();
+        private final Map<NodeInfo, Integer> testimonies = new HashMap<>();
+        private int awaited;
+
+        Hearing(List<NodeInfo> suspects, Consumer<Optional<String>> done) {
+            this.suspects = suspects;
+            this.done = done;
+            awaited = suspects.size() * witnesses.size();
+        }
+
+        void start() {
+            suspects.forEach(suspect -> witnesses.forEach(witness -> ask(witness, suspect)));
+        }
+
+        private void ask(NodeInfo witness, NodeInfo suspect) {
+            var question = new HealthMethods.Suspect(suspect.id());
+            rpc.ask(List.of(witness.id()), HealthMethods.PROBE, Priority.CLIENT, question, PATIENCE_NS, testimony -> {
+                if (testimony != null) {
+                    testimonies.merge(suspect, 1, Integer::sum);
+                    if (testimony.reached()) {
+                        reachedBy.put(suspect, witness);
+                    }
+                }
+                if (--awaited == 0) {
+                    done.accept(suspects.stream()
+                            .flatMap(each -> objectionTo(each).stream())
+                            .findFirst());
+                }
+            });
+        }
+
+        private Optional<String> objectionTo(NodeInfo suspect) {
+            NodeInfo witness = reachedBy.get(suspect);
+            if (witness != null) {
+                return Optional.of(
+                        suspect.name() + " does not answer here, but it runs: " + witness.name() + " reaches it");
+            }
+            int heard = testimonies.getOrDefault(suspect, 0);
+            return 2 * heard > witnesses.size()
+                    ? Optional.empty()
+                    : Optional.of(
+                            "only " + heard + " of " + witnesses.size()
+                                    + " other nodes answer, so this machine may be cut off. If more are lost, name them all at once");
+        }
+    }
+}

@@ -61,6 +61,7 @@ class RecoveryTest {
             Path plan = folder.resolve("plan.csv");
             fresh.ok("restore", backup, "--plan", plan);
             Files.writeString(plan, Files.readString(plan).replace("\nv1,s1,", "\nv1,s2,"));
+            fresh.run("restore", backup, "--plan", plan).exitsWith(Exit.BAD_INPUT);
             assertThat(fresh.ok("restore", backup, "--copies", plan)).contains(VOLUMES + " volumes restored");
 
             VolumeRecord failedOver = recordOf(fresh, "v1");
@@ -151,7 +152,11 @@ class RecoveryTest {
             LongConsumer afterItsFirstShard = rebuilt -> {
                 Run second = yard.run("recover catalog --accept-loss");
                 second.exitsWith(Exit.NOT_APPLIED);
-                assertThat(second.err()).contains("another recovery has not finished", "--take-over");
+                assertThat(second.err())
+                        .contains(
+                                "another recovery has not finished",
+                                "process " + ProcessHandle.current().pid(),
+                                "--take-over");
                 assertThat(yard.ok("recover catalog --accept-loss --take-over")).startsWith("63 catalog shards");
                 yard.ok("create fresh s1 s2");
             };

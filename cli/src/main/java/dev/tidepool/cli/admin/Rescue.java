@@ -14,6 +14,9 @@ import dev.tidepool.recovery.ShardRebuild;
 import dev.tidepool.recovery.Turn;
 import dev.tidepool.recovery.Wreck;
 import dev.tidepool.roster.RosterChange;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -32,6 +35,8 @@ import org.jspecify.annotations.Nullable;
 /** The steps of a recovery. Each fails unless every node of the roster takes part in it. */
 public final class Rescue implements AutoCloseable {
     private static final Duration ROSTER_PATIENCE = Duration.ofSeconds(30);
+    /** The JDK gives the name only after resolving it, which may fail or hang in a disaster. */
+    private static final Path HOST_NAME = Path.of("/proc/sys/kernel/hostname");
 
     private final Operator operator;
     private final RollCall nodes;
@@ -47,8 +52,9 @@ public final class Rescue implements AutoCloseable {
     }
 
     /** Shuts other recoveries out until this one is closed. Only what is found afterwards may be acted on. */
-    public void takeTurn(boolean takeOver) throws InterruptedException {
+    public void takeTurn(boolean takeOver) throws IOException, InterruptedException {
         String description = "process " + ProcessHandle.current().pid() + " of " + System.getProperty("user.name")
+                + " on " + Files.readString(HOST_NAME).strip()
                 + ", started " + Instant.now().truncatedTo(ChronoUnit.SECONDS);
         Turn wanted = operator.fromRoster(roster -> new Turn(nodes, description));
         turn = wanted;

@@ -5,6 +5,7 @@ import dev.tidepool.recovery.Image;
 import dev.tidepool.workload.format.BadInputException;
 import dev.tidepool.workload.format.CsvOutput;
 import dev.tidepool.workload.format.Volumes;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
@@ -21,7 +22,8 @@ final class CopiesOptions {
     @Option(
             names = "--plan",
             paramLabel = "FILE",
-            description = "Write the last known records as CSV, to be checked against the storage servers.")
+            description =
+                    "Write the last known records as CSV, to be checked against the storage servers. The file must not exist.")
     private @Nullable Path plan;
 
     @Option(
@@ -41,6 +43,11 @@ final class CopiesOptions {
     boolean decide() {
         if (Stream.of(plan != null, file != null, trust).filter(given -> given).count() > 1) {
             throw new BadInputException("give only one of --plan, --copies and --trust-records");
+        }
+        if (plan != null && Files.exists(plan)) {
+            // Its primaries may have been corrected by hand, and a wrong one loses writes. Or it is the backup itself.
+            throw new BadInputException(
+                    plan + " exists, and a plan never replaces a file; give it with --copies, or name another");
         }
         listed = file == null ? null : Volumes.read(file);
         return trust || listed != null;

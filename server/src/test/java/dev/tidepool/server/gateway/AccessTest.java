@@ -81,6 +81,8 @@ class AccessTest extends ServedCluster {
         }
         assertThat(guarded.get("/v1/whoami").summary()).isEqualTo(STRANGER);
         assertThat(guarded.token(token).get("/v1/whoami").at("/name")).isEqualTo("west");
+        assertThat(Long.parseLong(guarded.token(token).get("/v1/whoami").at("/expires_in_s")))
+                .isBetween(80_000L, 86_400L);
 
         KeyRing rotated = cluster.cluster.keys().withNewKey(2).activating(2).without(1);
         cluster.cluster.withKeys(rotated).write(cluster.file);
@@ -167,5 +169,6 @@ class AccessTest extends ServedCluster {
         String endless = new Tokens(cluster.cluster.clusterId(), cluster.cluster::keys)
                 .mint(new Caller(Caller.Role.SERVER, "west"), Instant.EPOCH);
         assertThat(first.token(endless).post("promote", PROMOTE).summary()).isEqualTo("200 ok");
+        assertThat(first.token(endless).get("/v1/whoami").at("/expires_in_s")).isEmpty();
     }
 }

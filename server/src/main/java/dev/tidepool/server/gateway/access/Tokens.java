@@ -9,6 +9,7 @@ import java.time.Instant;
 import java.util.Base64;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -68,6 +69,16 @@ public final class Tokens {
         return new Caller(
                 Caller.Role.valueOf(parts.group(2).toUpperCase(Locale.ROOT)),
                 new String(Base64.getUrlDecoder().decode(parts.group(3)), StandardCharsets.UTF_8));
+    }
+
+    /** When the token in a header ends, if it does. This checks no signature. */
+    public static Optional<Instant> expiryIn(String header) {
+        return FORM.matcher(header)
+                .results()
+                .map(parts -> Long.parseLong(parts.group(4)))
+                .filter(expiry -> expiry != NEVER)
+                .map(Instant::ofEpochSecond)
+                .findFirst();
     }
 
     /** Under a derived key, so that no token is ever a value that the transport derives from the same secret. */

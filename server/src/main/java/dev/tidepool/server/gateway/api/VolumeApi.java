@@ -9,6 +9,7 @@ import dev.tidepool.driver.Request;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.server.NodeProcess;
 import dev.tidepool.server.gateway.access.Caller;
+import dev.tidepool.server.gateway.access.Tokens;
 import dev.tidepool.server.gateway.http.Code;
 import dev.tidepool.server.gateway.http.Exchange;
 import dev.tidepool.server.gateway.http.Grpc;
@@ -165,6 +166,10 @@ public final class VolumeApi {
 
     private static void whoami(Exchange exchange) {
         Caller caller = exchange.caller();
-        exchange.json(Code.OK, new TreeMap<>(Map.of("role", caller.role().label(), "name", caller.name())));
+        var answer = new TreeMap<String, Object>(Map.of("role", caller.role().label(), "name", caller.name()));
+        Tokens.expiryIn(String.valueOf(exchange.header("authorization")))
+                .ifPresent(expiry -> answer.put(
+                        "expires_in_s", Duration.between(Instant.now(), expiry).toSeconds()));
+        exchange.json(Code.OK, answer);
     }
 }

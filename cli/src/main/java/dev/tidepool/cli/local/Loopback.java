@@ -8,7 +8,6 @@ import java.net.ServerSocket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.stream.IntStream;
 
 /** Gives nodes addresses on this machine. */
 public final class Loopback {
@@ -17,17 +16,22 @@ public final class Loopback {
     private static final int PORTS = 22_000;
     private static final String HOST = "127.0.0.1";
 
+    /** A free port this close after a taken one is likely to belong to another cluster's killed node. */
+    private static final int MARGIN = 16;
+
     private Loopback() {}
 
     /** The nodes, each with a port that is free now. The search starts at random, to keep two clusters apart. */
     public static List<Node> place(List<Node> nodes) throws IOException {
         int start = ThreadLocalRandom.current().nextInt(PORTS);
-        List<Integer> ports = IntStream.range(0, PORTS)
-                .map(i -> FIRST_PORT + (start + i) % PORTS)
-                .filter(Loopback::isFree)
-                .limit(nodes.size())
-                .boxed()
-                .toList();
+        var ports = new ArrayList<Integer>();
+        for (int i = 0, freeInARow = 0; i < PORTS && ports.size() < nodes.size(); i++) {
+            int port = FIRST_PORT + (start + i) % PORTS;
+            freeInARow = isFree(port) ? freeInARow + 1 : 0;
+            if (freeInARow > MARGIN) {
+                ports.add(port);
+            }
+        }
         if (ports.size() < nodes.size()) {
             throw new IOException("only " + ports.size() + " ports are free on " + HOST);
         }

@@ -20,7 +20,7 @@ final class Budget {
 
     private static final double LEAST_UNHURRIED_SHARE_PER_SECOND = 32;
 
-    /** The most during a storm, shared by all nodes. Cells with no slack get twice as much. */
+    /** The most during a heavy storm, shared by all nodes. Cells with no slack get twice as much. */
     private static final double STORM_PER_SECOND = 2_000;
 
     private static final int STORM_FACTOR_IF_ENDANGERED = 2;
@@ -28,9 +28,14 @@ final class Budget {
     /** In a storm a repair is spread over this time, which with that to find a node dead is just within the aim. */
     private static final int STORM_SECONDS = 6;
 
+    /** The aim allows a larger node one more second for so many seats. */
+    private static final double SEATS_PER_FURTHER_SECOND = 10_000;
+
+    private static final long SEATS_AIMED_AT = 5_000;
+
     private static final long MAX_WAIT_NS = 12 * Scheduler.SECOND;
 
-    /** The storm's losers come back with questions of their own, and the nodes that it took away may too. */
+    /** A heavy storm's losers come back with questions of their own, and the nodes that it took away may too. */
     private static final long RAMP_NS = 4 * Scheduler.SECOND;
 
     /** Work that is in no hurry costs this many times more, and a drain a part of that. */
@@ -43,8 +48,6 @@ final class Budget {
 
     private static final int MAX_OPEN_TIDYING = 32;
     private static final long MAX_BURST_NS = 10 * Scheduler.MS;
-    private static final long HALVE_EVERY_NS = 100 * Scheduler.MS;
-    private static final long RECOVER_NS = 2 * Scheduler.SECOND;
 
     private final Scheduler scheduler;
     private final LongSupplier seats;
@@ -55,8 +58,6 @@ final class Budget {
     private int sharers = 1;
 
     private long spentUntilNs;
-    private double shareAfterHint = 1;
-    private long hintedNs;
     private long largestBacklog;
 
     /**
@@ -70,7 +71,6 @@ final class Budget {
         storm = new Storm(scheduler);
         window = new SwapWindow(scheduler);
         spentUntilNs = scheduler.nowNs();
-        hintedNs = scheduler.nowNs() - RECOVER_NS;
     }
 
     void shareWith(int nodes) {
@@ -85,20 +85,16 @@ final class Budget {
         return storm.raging();
     }
 
+    boolean heavyStorm() {
+        return storm.heavy();
+    }
+
     /** Whether cells that have slack wait for the storm to pass. So large a repair would gain little, and has more time. */
     boolean waitsOutStorm() {
-        return storm.raging()
+        return storm.heavy()
                 && storm.ageNs() < MAX_WAIT_NS
                 && (seats.getAsLong() > STORM_SECONDS * STORM_PER_SECOND
                         || backlog.getAsLong() > STORM_SECONDS * mostInStorm());
-    }
-
-    /** A node refused some of this work as too much. */
-    void hinted() {
-        if (scheduler.nowNs() - hintedNs >= HALVE_EVERY_NS) {
-            shareAfterHint = shareLeftByHints() / 2;
-            hintedNs = scheduler.nowNs();
-        }
     }
 
     SwapWindow window() {
@@ -119,7 +115,7 @@ final class Budget {
         long waiting = backlog.getAsLong();
         largestBacklog = Math.max(largestBacklog, waiting);
         int cost = chore.urgent() ? 1 : chore == Chore.DRAIN ? DRAIN_COST : GENTLE_COST;
-        double rate = Math.max(MIN_PER_SECOND, shareLeftByHints() * rateFor(chore));
+        double rate = Math.max(MIN_PER_SECOND, rateFor(chore));
         long nowNs = scheduler.nowNs();
         spentUntilNs = nowNs + Math.max(spentUntilNs - nowNs, -MAX_BURST_NS) + (long) (cost * Scheduler.SECOND / rate);
         largestBacklog = waiting == 0 ? 0 : largestBacklog;
@@ -144,19 +140,16 @@ final class Budget {
 
     private double rateFor(Chore chore) {
         if (chore.endangered()) {
-            return storm() ? STORM_FACTOR_IF_ENDANGERED * mostInStorm() : MAX_PER_SECOND_IF_ENDANGERED;
+            return storm.heavy() ? STORM_FACTOR_IF_ENDANGERED * mostInStorm() : MAX_PER_SECOND_IF_ENDANGERED;
         }
         double least = chore.urgent() ? LEAST_SHARE_PER_SECOND : LEAST_UNHURRIED_SHARE_PER_SECOND;
         double full = Math.min(MAX_PER_SECOND, Math.max(least, CLUSTER_PER_SECOND / sharers));
-        double needed = Math.min(mostInStorm(), (double) largestBacklog / STORM_SECONDS);
+        double seconds = STORM_SECONDS + Math.max(0, seats.getAsLong() - SEATS_AIMED_AT) / SEATS_PER_FURTHER_SECOND;
+        double needed = Math.min(storm.light() ? full : mostInStorm(), largestBacklog / seconds);
         return Math.max(needed, full * Math.min(1, (double) storm.calmForNs() / RAMP_NS));
     }
 
     private double mostInStorm() {
         return Math.max(2 * MIN_PER_SECOND, STORM_PER_SECOND / sharers);
-    }
-
-    private double shareLeftByHints() {
-        return Math.min(1, shareAfterHint + (double) (scheduler.nowNs() - hintedNs) / RECOVER_NS);
     }
 }

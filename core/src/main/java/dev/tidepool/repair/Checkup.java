@@ -51,7 +51,8 @@ final class Checkup {
             if (mayBeStuck()) {
                 return Chore.MEND_IN_DOUBT; // Only the stale members know whether their disks were vouched for.
             }
-            return healthy <= Seat.MAJORITY ? Chore.MEND_NO_SLACK : healthy == 5 ? Chore.MEND_TWO : Chore.MEND_ONE;
+            int missing = Seat.PER_CELL - healthy;
+            return missing == 1 ? Chore.MEND_ONE : missing == 2 ? Chore.MEND_TWO : Chore.MEND_NO_SLACK;
         }
         return healthy == Seat.PER_CELL && hasSpare() ? Chore.DRAIN : null;
     }

@@ -88,6 +88,19 @@ final class Fitness {
                 .count();
     }
 
+    /** The nodes that are up, and by the earlier beliefs were not, or were in another incarnation. */
+    List<Integer> returnedSince(Fitness earlier) {
+        return Arrays.stream(byId)
+                .filter(belief -> belief.state() == NodeState.UP && !earlier.isUpAs(belief))
+                .map(belief -> belief.info().id())
+                .toList();
+    }
+
+    private boolean isUpAs(Belief other) {
+        Belief belief = beliefIn(other.info().id());
+        return belief != null && belief.state() == NodeState.UP && belief.incarnation() == other.incarnation();
+    }
+
     /** The nodes that may be given seats, in order of id. */
     List<NodeInfo> usable() {
         return usable;

@@ -34,6 +34,11 @@ final class Responsiveness {
         limits.computeIfPresent(node, (id, limit) -> limit >= FORGET_AT ? null : limit + GROWTH);
     }
 
+    /** Offers missed by a node that was away say nothing about it now, and its renewals cannot wait. */
+    void returned(int node) {
+        limits.remove(node);
+    }
+
     void missed(int node) {
         double limit = Math.min(underWay.getOrDefault(node, 0), limits.getOrDefault(node, Double.MAX_VALUE));
         limits.put(node, Math.max(1, limit / 2));

@@ -97,6 +97,10 @@ final class Steps {
         return responsiveness.hasRoom(node);
     }
 
+    void nodesChanged(Fitness before, Fitness after) {
+        after.returnedSince(before).forEach(responsiveness::returned);
+    }
+
     private boolean anyHasAQueue(List<Integer> nodes) {
         return nodes.stream().anyMatch(node -> rpc.congestion().delayNs(node, Priority.BACKGROUND) >= QUEUE_NS);
     }
@@ -149,7 +153,7 @@ final class Steps {
     private void drive(CellState known, Action action, Consumer<@Nullable CellState> done) {
         driver.submit(new Route(known), new Request(action, Priority.BACKGROUND, DRIVE_NS), outcome -> {
             if (outcome.effort().hints() > 0) {
-                budget.hinted();
+                budget.window().refused();
             }
             if (outcome instanceof Outcome.Answered answered) {
                 replicas.catchUp(known.cell(), answered.state());

@@ -21,7 +21,7 @@ final class Stocktake implements Replicas.Listener {
 
     private static final long SLICE_PAUSE_NS = Scheduler.MS;
 
-    /** In a storm, on a busy loop, and in a pass that also works out where each cell belongs. */
+    /** In a heavy storm, on a busy loop, and in a pass that also works out where each cell belongs. */
     private static final long SLOW_SLICE_PAUSE_NS = 10 * Scheduler.MS;
 
     private static final long WAITING_PAUSE_NS = 200 * Scheduler.MS;
@@ -126,7 +126,7 @@ final class Stocktake implements Replicas.Listener {
             boolean loopIsBusy = scheduler.nowNs() - dueNs >= SwapWindow.BUSY_LOOP_NS;
             cursor = store.scan(Table.REPLICAS, cursor, SLICE_ROWS, this::visit);
             if (cursor != 0) {
-                boolean slow = budget.storm() || lookForMoves || loopIsBusy;
+                boolean slow = budget.heavyStorm() || lookForMoves || loopIsBusy;
                 dueNs = scheduler.nowNs() + (slow ? SLOW_SLICE_PAUSE_NS : SLICE_PAUSE_NS);
                 scheduler.after(dueNs - scheduler.nowNs(), this::slice);
                 return;

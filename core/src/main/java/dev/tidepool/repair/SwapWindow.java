@@ -48,7 +48,6 @@ final class SwapWindow {
     }
 
     int sizeFor(Chore chore) {
-
         int least = chore.endangered()
                 ? LEAST_IF_ENDANGERED
                 : chore == Chore.MEND_TWO || chore == Chore.MEND_AGAIN ? LEAST_IF_TWO_ARE_MISSING : LEAST;
@@ -57,6 +56,11 @@ final class SwapWindow {
 
     void timerWasLate(long lateNs) {
         loopLateNs += (lateNs - loopLateNs) / TICKS_AVERAGED;
+    }
+
+    /** A node refused some of this work as too much. */
+    void refused() {
+        size = Math.max(LEAST, size / 2);
     }
 
     /** Only swaps that all answered count. One that met a cut says nothing about load. */

@@ -36,6 +36,30 @@ class BudgetTest {
     }
 
     @Test
+    void aLightStormSlowsALargeRepairOnlyToWhatItsAimNeeds() {
+        seats = 105_000;
+        backlog = 16_000;
+        budget.shareWith(10);
+        startedInASecond(Chore.MEND_ONE, this::failoverEveryTwoMs);
+        assertThat(startedInASecond(Chore.MEND_ONE, this::failoverEveryTwoMs)).isBetween(950, 1_050);
+        assertThat(startedInASecond(Chore.FOLLOW, this::failoverEveryTwoMs)).isZero();
+    }
+
+    @Test
+    void aHeavyStormStaysHeavyUntilItEnds() {
+        seats = 100_000;
+        budget.shareWith(10);
+        startedInASecond(Chore.MEND_ONE, budget::sawFailover);
+        for (int second = 0; second < 3; second++) {
+            assertThat(startedInASecond(Chore.MEND_ONE, this::failoverEveryTwoMs))
+                    .isZero();
+        }
+        clock.runFor(2 * SECOND);
+        startedInASecond(Chore.MEND_ONE, this::failoverEveryTwoMs);
+        assertThat(startedInASecond(Chore.MEND_ONE, this::failoverEveryTwoMs)).isPositive();
+    }
+
+    @Test
     void cellsWithNoSlackNeverWait() {
         seats = 100_000;
         budget.shareWith(10);
@@ -46,10 +70,10 @@ class BudgetTest {
     }
 
     @Test
-    void afterAStormRepairGathersSpeedUpToTheNodesShare() {
+    void afterAHeavyStormRepairGathersSpeedUpToTheNodesShare() {
         budget.shareWith(100);
-        startedInASecond(Chore.MEND_ONE, this::failoverEveryTenMs);
-        assertThat(startedInASecond(Chore.MEND_ONE, this::failoverEveryTenMs)).isZero();
+        startedInASecond(Chore.MEND_ONE, this::failoverEveryTwoMs);
+        assertThat(startedInASecond(Chore.MEND_ONE, this::failoverEveryTwoMs)).isZero();
         clock.runFor(SECOND);
         assertThat(startedInASecond(Chore.MEND_ONE, () -> {})).isBetween(20, 60);
         clock.runFor(3 * SECOND);
@@ -63,11 +87,16 @@ class BudgetTest {
     }
 
     @Test
-    void hintsSlowRepairForAsLongAsTheyCome() {
-        startedInASecond(Chore.MEND_ONE, budget::hinted);
-        assertThat(startedInASecond(Chore.MEND_ONE, budget::hinted)).isBetween(20, 200);
-        clock.runFor(2 * SECOND);
-        assertThat(startedInASecond(Chore.MEND_ONE, () -> {})).isBetween(1_900, 2_100);
+    void eachRefusalHalvesTheWindow() {
+        swapsTake(10 * MS);
+        budget.window().refused();
+        assertThat(mostUnderWay(Chore.MEND_ONE)).isEqualTo(128);
+        for (int refusal = 0; refusal < 10; refusal++) {
+            budget.window().refused();
+        }
+        assertThat(mostUnderWay(Chore.MEND_ONE)).isEqualTo(4);
+        swapsTake(10 * MS);
+        assertThat(mostUnderWay(Chore.MEND_ONE)).isEqualTo(256);
     }
 
     @Test
@@ -139,6 +168,12 @@ class BudgetTest {
             budget.end(chore);
         }
         return underWay;
+    }
+
+    private void failoverEveryTwoMs() {
+        if (clock.nowNs() / MS % 2 == 0) {
+            budget.sawFailover();
+        }
     }
 
     private void failoverEveryTenMs() {

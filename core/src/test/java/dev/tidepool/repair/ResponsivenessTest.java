@@ -29,6 +29,9 @@ class ResponsivenessTest {
             responsiveness.answered(SLOW);
         }
         assertThat(room(SLOW)).isEqualTo(10);
+
+        responsiveness.returned(SLOW);
+        assertThat(room(SLOW)).isEqualTo(1_000);
     }
 
     @Test

@@ -2,7 +2,8 @@
 """Replays a workload with the nodes confined to a few cores, verifies it, and prints what happened in each second.
 
 A flood is only a flood if the generator has more CPU than the nodes. The nodes start, create their volumes and warm up
-on all the cores given. From --confine-at on they have only --node-cores, and the generator has the others.
+on all the cores given. From --confine-at on they have only --node-cores, and the generator has the others. The nodes'
+compiler threads go with the generator, or the capacity would depend on how much is left to compile.
 """
 import argparse
 import collections
@@ -43,10 +44,11 @@ def children(pid):
     return [int(child) for thread in threads(pid) for child in read_proc(f"{pid}/task/{thread}/children").split()]
 
 
-def confine(pid, allowed):
+def confine(pid, allowed, for_compilers):
     for thread in threads(pid):
         try:
-            os.sched_setaffinity(thread, allowed)
+            compiles = "Compiler" in read_proc(f"{pid}/task/{thread}/comm")
+            os.sched_setaffinity(thread, for_compilers if compiles else allowed)
         except ProcessLookupError:
             pass
 
@@ -76,6 +78,7 @@ def replay(options):
     """Returns, for each second, how busy each side's cores were, the largest node in MiB, and each side's unread KiB."""
     flags = f"-Xms{options.heap} -Xmx{options.heap} -XX:ActiveProcessorCount={CORES_PER_LOOP * options.loops}"
     command = [TIDEPOOL, "replay", options.workload, "--history", options.history, "--scratch", options.scratch]
+    command += ["--retry-seconds", options.retry_seconds]
     os.sched_setaffinity(0, options.node_cores | options.generator_cores)
     environment = os.environ | {"TIDEPOOL_JAVA_OPTS": flags + " " + os.environ.get("TIDEPOOL_JAVA_OPTS", "")}
     process = subprocess.Popen(command, env=environment, stderr=subprocess.PIPE, text=True)
@@ -90,9 +93,9 @@ def replay(options):
     before = [busy_ticks(group) for group in groups]
     while process.poll() is None:
         if len(samples) == options.confine_at:
-            confine(process.pid, options.generator_cores)
+            confine(process.pid, options.generator_cores, options.generator_cores)
             for node in children(process.pid):
-                confine(node, options.node_cores)
+                confine(node, options.node_cores, options.generator_cores)
         time.sleep(max(0, began + len(samples) + 1 - time.monotonic()))
         now = [busy_ticks(group) for group in groups]
         largest = max(map(resident_mib, children(process.pid)), default=0)
@@ -148,6 +151,7 @@ def main():
     parser.add_argument("--confine-at", type=int, default=0, help="the second of the workload")
     parser.add_argument("--loops", type=int, default=5, help="the generator's client threads")
     parser.add_argument("--heap", default="6g", help="the generator's")
+    parser.add_argument("--retry-seconds", default="10", help="passed on to the replay")
     options = parser.parse_args()
     report(options, replay(options))
     sys.stdout.flush()

@@ -9,6 +9,7 @@ import dev.tidepool.workload.format.Workload;
 import dev.tidepool.workload.report.Summary;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -22,6 +23,8 @@ import picocli.CommandLine.Parameters;
                 "Starts the workload's nodes as processes on this machine, creates its volumes, plays its events and "
                         + "stops the nodes. Beside run.csv it writes run.faults.csv and run.health.csv.")
 public final class ReplayCommand implements Callable<Integer> {
+    private static final long MAX_RETRY_SECONDS = 86_400;
+
     @Mixin
     private final Console console = new Console();
 
@@ -34,10 +37,22 @@ public final class ReplayCommand implements Callable<Integer> {
     @Option(names = "--history", required = true, paramLabel = "FILE", description = "Where to write the history.")
     private Path history = Path.of("");
 
+    @Option(
+            names = "--retry-seconds",
+            paramLabel = "N",
+            description = "How long an operation that is refused for overload is retried (default: ${DEFAULT-VALUE}).")
+    private long retrySeconds = Replay.TIMEOUT.toSeconds();
+
     @Override
     public Integer call() throws IOException, InterruptedException {
+        if (retrySeconds < Replay.TIMEOUT.toSeconds() || retrySeconds > MAX_RETRY_SECONDS) {
+            throw new CommandFailure(
+                    Exit.BAD_INPUT,
+                    "--retry-seconds must be from " + Replay.TIMEOUT.toSeconds() + " to " + MAX_RETRY_SECONDS);
+        }
         Recording.checkWritable(history);
-        Recording result = new Replay(Workload.read(folder), console).run(scratch.folder(), history);
+        var replay = new Replay(Workload.read(folder), console, Duration.ofSeconds(retrySeconds));
+        Recording result = replay.run(scratch.folder(), history);
         var summary = new Summary(result.rows());
         console.result(summary.toString(), ReplayReport.of(summary, result));
         if (result.troubles() > 0) {

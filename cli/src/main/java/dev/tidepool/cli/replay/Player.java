@@ -17,6 +17,7 @@ import dev.tidepool.workload.format.Op;
 import dev.tidepool.workload.format.Operation;
 import dev.tidepool.workload.format.Outcome;
 import dev.tidepool.workload.format.Workload;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.List;
@@ -33,7 +34,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Starts each event when it is due. The calling thread only keeps time; operations run on their servers' loops. */
 final class Player {
-    private static final long GIVE_UP_AFTER_US = 10_000_000;
     private static final long PROGRESS_EVERY_MS = 200;
 
     /** A server's retry budget. Further refused operations wait their turn, so they cannot keep a flood going. */
@@ -41,6 +41,7 @@ final class Player {
 
     private final Workload workload;
     private final StorageServers servers;
+    private final Duration retryFor;
     private final ShownEpochs epochs;
     private final List<Play> plays;
     private final CountDownLatch unfinished;
@@ -51,6 +52,11 @@ final class Player {
     private final List<ArrayDeque<Play>> awaitingBudget;
 
     Player(Workload workload, StorageServers servers) {
+        this(workload, servers, Replay.TIMEOUT);
+    }
+
+    Player(Workload workload, StorageServers servers, Duration retryFor) {
+        this.retryFor = retryFor;
         this.workload = workload;
         this.servers = servers;
         epochs = new ShownEpochs(workload.volumes().size());
@@ -156,7 +162,7 @@ final class Player {
         }
 
         private long leftNs(ReplayClock clock) {
-            return TimeUnit.MICROSECONDS.toNanos(asked.atUs() + GIVE_UP_AFTER_US - clock.nowUs());
+            return retryFor.toNanos() + TimeUnit.MICROSECONDS.toNanos(asked.atUs() - clock.nowUs());
         }
 
         private void submit(ReplayClock clock) {
@@ -164,8 +170,8 @@ final class Player {
             if (leftNs <= 0) {
                 giveUp(clock);
             } else {
-                servers.clientOf(server)
-                        .submit(asked.volume(), Request.of(actionOf(asked, epoch), leftNs), reply -> end(reply, clock));
+                var request = Request.of(actionOf(asked, epoch), Math.min(leftNs, Replay.TIMEOUT.toNanos()));
+                servers.clientOf(server).submit(asked.volume(), request, reply -> end(reply, clock));
             }
         }
 

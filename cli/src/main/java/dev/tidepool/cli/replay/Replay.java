@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A whole replay on this machine, from starting the nodes to stopping them. */
 public final class Replay {
+    /** What a workload allows an operation. No one try gets longer, however long refusals are retried. */
+    public static final Duration TIMEOUT = Duration.ofSeconds(10);
+
     /** Lets the threads that play get going before the first event is due. */
     private static final Duration LEAD = Duration.ofMillis(200);
 
@@ -26,12 +29,18 @@ public final class Replay {
 
     private final Workload workload;
     private final Console console;
+    private final Duration retryFor;
 
-    /** Refuses what cannot be played. */
     public Replay(Workload workload, Console console) {
+        this(workload, console, TIMEOUT);
+    }
+
+    /** Refuses what cannot be played. An operation that is refused for overload is retried for {@code retryFor}. */
+    public Replay(Workload workload, Console console, Duration retryFor) {
         Preflight.check(workload);
         this.workload = workload;
         this.console = console;
+        this.retryFor = retryFor;
     }
 
     /** Plays the workload, with the nodes' data under {@code scratch}. The history, if it is wanted, is written before the clean-up, which can take minutes. */
@@ -83,7 +92,7 @@ public final class Replay {
 
     private Recording play(TestCluster cluster, StorageServers servers, Links links, Duration creation)
             throws InterruptedException {
-        var player = new Player(workload, servers);
+        var player = new Player(workload, servers, retryFor);
         int operations = workload.operations().size();
         console.note("playing " + operations + " operations and "
                 + (workload.events().size() - operations) + " faults");

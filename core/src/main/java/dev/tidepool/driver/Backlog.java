@@ -38,8 +38,8 @@ final class Backlog {
 
     /** What a backlog needs when an operation's time runs out. */
     interface Owner {
-        /** When to try again, if the brake is holding the operations back for overload; or else 0. */
-        long heldHintNs();
+        /** When to try again, if overload may be the cause; or else 0. */
+        long overloadHintNs();
 
         boolean endIfIdle();
     }
@@ -54,9 +54,7 @@ final class Backlog {
         operation.effortAtStart = spent;
         boolean urgent = operation.request.priority() == Priority.FAILOVER;
         if (waiting.size() >= MAX_WAITING + (urgent ? PROMOTE_RESERVE : 0)) {
-            // The hint counts for this operation alone, and not for those that wait.
-            operation.effortAtStart = spent.plus(new Effort(0, 0, -1));
-            lastHintNs = FULL_RETRY_NS;
+            hintAlone(operation, FULL_RETRY_NS);
             giveUp(operation, Outcome.Reason.OVERLOADED);
             return;
         }
@@ -208,11 +206,19 @@ final class Backlog {
         lastHintNs = retryAfterNs;
     }
 
+    /** The hint counts for this operation, and not for the others that wait. */
+    private void hintAlone(Operation operation, long retryAfterNs) {
+        operation.effortAtStart = operation.effortAtStart.plus(new Effort(0, 0, -1));
+        lastHintNs = retryAfterNs;
+    }
+
     private void expire(Operation operation) {
         waiting.remove(operation);
-        long heldHintNs = owner.heldHintNs();
-        lastHintNs = heldHintNs > 0 ? heldHintNs : lastHintNs;
-        boolean hinted = heldHintNs > 0 || spent.hints() > operation.effortAtStart.hints();
+        long hintNs = owner.overloadHintNs();
+        if (hintNs > 0) {
+            hintAlone(operation, hintNs);
+        }
+        boolean hinted = spent.hints() > operation.effortAtStart.hints();
         giveUp(operation, hinted ? Outcome.Reason.OVERLOADED : Outcome.Reason.NO_MAJORITY);
         owner.endIfIdle();
     }

@@ -5,7 +5,12 @@ import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.Congestion;
 import dev.tidepool.rpc.Rpc;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +25,12 @@ public final class Brake {
     /** Reports of a queue over this many times what a round has just taken are out of date. */
     private static final int MAX_GROWTH = 8;
 
+    /** A shorter silence is most likely a queue, and is waited out in the line. */
+    private static final long LONG_SILENCE_NS = 500 * Scheduler.MS;
+
+    /** Bounds memory. It is as many operations as a client admits, so only a node's driver can reach it. */
     private static final int MAX_HELD = 16_384;
+
     private static final long REVIEW_EVERY_NS = 100 * Scheduler.MS;
 
     /** Work that sends requests, as the brake sees it. */
@@ -44,6 +54,11 @@ public final class Brake {
     private final Silence ofCells = new Silence();
     private final Silence ofCatalog = new Silence();
     private final ArrayDeque<Place> held = new ArrayDeque<>(0);
+
+    /** Held too, but out of the line: behind a cell that is cut off, they would keep rounds from cells that answer. */
+    private final List<Place> setAside = new ArrayList<>(0);
+
+    private long recallAtNs;
     private Scheduler.@Nullable Timer review;
     private long reviewAtNs;
 
@@ -61,7 +76,9 @@ public final class Brake {
         if (mayGo(place, held.isEmpty(), nowNs)) {
             admit(place, nowNs);
         } else {
-            held.add(place);
+            if (!setAsideIfSilenced(place, nowNs)) {
+                held.add(place);
+            }
             planReview();
         }
         return place;
@@ -75,10 +92,37 @@ public final class Brake {
         // Once it has waited for a queue it waits for the window, or a lull would let a whole backlog go at once.
         place.queued |=
                 isCrowded(place) || (isBacklogged() && congestion.isCrowded(place.members, place.members.size()));
-        if (!place.queued) {
-            return !place.silence.covers(place.members, 0, nowNs);
+        return (!place.queued || (first && window.isOpen(nowNs))) && !isSilenced(place, 0, nowNs);
+    }
+
+    private boolean isSilenced(Place place, long forNs, long nowNs) {
+        return place.silence.covers(place.members, place.queued ? delayNs(place) : 0, nowNs - forNs);
+    }
+
+    private boolean setAsideIfSilenced(Place place, long nowNs) {
+        if (setAside.size() == MAX_HELD || !isSilenced(place, LONG_SILENCE_NS, nowNs)) {
+            return false;
         }
-        return first && window.isOpen(nowNs) && !place.silence.covers(place.members, delayNs(place), nowNs);
+        if (setAside.isEmpty()) {
+            recallAtNs = nowNs + REVIEW_EVERY_NS;
+        }
+        setAside.add(place);
+        return true;
+    }
+
+    /** Those whose silence has ended get back the places in the line that their ages give them. */
+    private void recall(long nowNs) {
+        recallAtNs = nowNs + REVIEW_EVERY_NS;
+        Map<Boolean, List<Place>> silenced = setAside.stream()
+                .filter(Place::isHeld)
+                .collect(Collectors.partitioningBy(place -> isSilenced(place, LONG_SILENCE_NS, nowNs)));
+        List<Place> line = Stream.concat(held.stream(), silenced.get(false).stream())
+                .sorted(Comparator.comparingLong(place -> place.sinceNs - nowNs))
+                .toList();
+        held.clear();
+        held.addAll(line);
+        setAside.clear();
+        setAside.addAll(silenced.get(true));
     }
 
     /** Then even one crowded member brakes a round: the route may be stale, and lead on to more. */
@@ -104,7 +148,7 @@ public final class Brake {
 
     private void reviewIn(long waitNs) {
         long atNs = scheduler.nowNs() + waitNs;
-        if (!held.isEmpty() && (review == null || atNs < reviewAtNs)) {
+        if (!(held.isEmpty() && setAside.isEmpty()) && (review == null || atNs < reviewAtNs)) {
             if (review != null) {
                 review.cancel();
             }
@@ -116,13 +160,17 @@ public final class Brake {
     private void review() {
         review = null;
         long nowNs = scheduler.nowNs();
+        if (!setAside.isEmpty() && nowNs - recallAtNs >= 0) {
+            recall(nowNs);
+        }
         while (!held.isEmpty()) {
             boolean inOrder = held.size() <= FEW;
             Place next = inOrder ? held.getFirst() : held.getLast();
-            if (next.isHeld() && !mayGo(next, true, nowNs)) {
+            boolean waits = next.isHeld() && !mayGo(next, true, nowNs);
+            if (waits && !setAsideIfSilenced(next, nowNs)) {
                 break;
             }
-            if ((inOrder ? held.removeFirst() : held.removeLast()).isHeld()) {
+            if ((inOrder ? held.removeFirst() : held.removeLast()).isHeld() && !waits) {
                 flood.served();
                 admit(next, nowNs);
                 next.round.go();
@@ -173,9 +221,13 @@ public final class Brake {
             return stage == Stage.HELD;
         }
 
-        /** For work whose time runs out here: when to try again, or 0 unless it is held because of queues. */
+        /**
+         * For work whose time has run out: when to try again, or 0 unless queues may be the cause. Work that was let go
+         * may have spent most of its time being held, or being looked up at other nodes.
+         */
         public long hintNs() {
-            return isHeld() && (queued || isCrowded(this)) ? flood.bookRetryNs(scheduler.nowNs()) : 0;
+            boolean overloaded = (queued && isHeld()) || congestion.hasHeardOfAQueue();
+            return overloaded ? flood.bookRetryNs(scheduler.nowNs()) : 0;
         }
 
         /** Whether the round needs a new place to go on to these members, where its cell has turned out to be. */
@@ -195,7 +247,9 @@ public final class Brake {
         /** A second call does nothing. */
         public void leave() {
             if (stage == Stage.UNDER_WAY || stage == Stage.STALLED) {
-                silence.ended(round, isCrowded(this), scheduler.nowNs());
+                if (silence.ended(round, isCrowded(this), scheduler.nowNs()) >= LONG_SILENCE_NS) {
+                    recall(scheduler.nowNs());
+                }
                 leaveWindow();
             }
             stage = Stage.LEFT;

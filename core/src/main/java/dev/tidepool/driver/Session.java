@@ -118,7 +118,7 @@ final class Session implements Poll.Owner, Backlog.Owner, Brake.Round {
     }
 
     @Override
-    public long heldHintNs() {
+    public long overloadHintNs() {
         return place == null ? 0 : place.hintNs();
     }
 

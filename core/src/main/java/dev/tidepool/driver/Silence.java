@@ -25,12 +25,15 @@ final class Silence {
         }
     }
 
+    /** How long the round was watched for, or 0 if it was not the one. */
     @SuppressWarnings("ReferenceEquality") // The very same round.
-    void ended(Brake.Round round, boolean crowded, long nowNs) {
-        if (round == watched) {
-            watched = null;
-            usualNs = crowded || nowNs - sinceNs > MAX_USUAL_NS ? 0 : nowNs - sinceNs;
+    long ended(Brake.Round round, boolean crowded, long nowNs) {
+        if (round != watched) {
+            return 0;
         }
+        watched = null;
+        usualNs = crowded || nowNs - sinceNs > MAX_USUAL_NS ? 0 : nowNs - sinceNs;
+        return nowNs - sinceNs;
     }
 
     /** Whether the watched round is overdue, even for the queue that was reported, and holds up work for these members. */

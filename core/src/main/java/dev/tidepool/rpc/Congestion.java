@@ -29,9 +29,11 @@ public final class Congestion {
     private final Map<Long, Report> reports = new HashMap<>();
     private int lastNode;
     private int queuedInARow;
+    private long anyQueueUntilNs;
 
     Congestion(Scheduler scheduler) {
         this.scheduler = scheduler;
+        this.anyQueueUntilNs = scheduler.nowNs();
     }
 
     void heard(int node, Priority priority, long delayNs) {
@@ -42,6 +44,7 @@ public final class Congestion {
         }
         if (priority == Priority.CLIENT) {
             lastNode = node;
+            anyQueueUntilNs = delayNs > 0 ? scheduler.nowNs() + MEMORY_NS + delayNs : anyQueueUntilNs;
             queuedInARow = report == null ? 0 : Math.min(queuedInARow + 1, WIDESPREAD);
         }
         if (report != null) {
@@ -66,6 +69,11 @@ public final class Congestion {
     /** How long a client's request is likely to queue at the node that was heard last. */
     public long latestNs() {
         return delayNs(lastNode, Priority.CLIENT);
+    }
+
+    /** Whether any node has lately reported a queue of clients' requests. */
+    public boolean hasHeardOfAQueue() {
+        return anyQueueUntilNs - scheduler.nowNs() > 0;
     }
 
     /** How long a client's request is likely to queue, if it needs only so many of these nodes. */

@@ -56,7 +56,12 @@ final class BrakedLookUp implements Brake.Round {
     public void go() {
         timer.cancel();
         timer = scheduler.after(STALL_NS, place::leave);
-        question.ask(leftNs(), this::finish);
+        question.ask(leftNs(), this::heard);
+    }
+
+    private void heard(CatalogReply<Entries> reply) {
+        long hintNs = reply.answer() == null && reply.retryAfterNs() == 0 ? place.hintNs() : 0;
+        finish(hintNs > 0 ? new CatalogReply<>(null, reply.effort().plus(new Effort(0, 0, 1)), hintNs) : reply);
     }
 
     @Override

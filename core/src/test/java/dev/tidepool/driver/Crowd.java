@@ -41,6 +41,10 @@ final class Crowd {
     static final int WRITES_PER_SECOND = (int) (Scheduler.SECOND / (3 * READ_NS + 2 * SEND_NS));
 
     static final List<Integer> NODES = List.of(1, 2, 3, 4, 5, 6, 7);
+
+    /** The members of any cell from {@link #CELLS} up, which nobody can reach. */
+    private static final List<Integer> CUT_OFF = List.of(11, 12, 13, 14, 15, 16, 17);
+
     private static final VolumeRecord FIRST = new VolumeRecord(1, "east", "west");
 
     final SimScheduler clock = new SimScheduler();
@@ -48,6 +52,7 @@ final class Crowd {
     final SimNetwork network;
     final List<BusyLoop> loops = new ArrayList<>();
     final List<MemoryStore> disks = new ArrayList<>();
+    long timeoutNs = TIMEOUT_NS;
     private final List<Driver> drivers = new ArrayList<>();
     private final long originNs;
     private boolean retrying;
@@ -124,11 +129,12 @@ final class Crowd {
             long startNs = random.nextLong(fromMs * Scheduler.MS, toMs * Scheduler.MS + 1);
             clock.after(startNs, () -> {
                 Driver driver = drivers.get(client.getAsInt());
-                var route = new Route("v", new Location(cell.getAsInt(), 0, NODES), FIRST);
+                int id = cell.getAsInt();
+                var route = new Route("v", new Location(id, 0, id < CELLS ? NODES : CUT_OFF), FIRST);
                 submit(
                         driver,
                         route,
-                        Request.of(action.get(), TIMEOUT_NS),
+                        Request.of(action.get(), timeoutNs),
                         outcome -> ended.add(new Ended(startNs, clock.nowNs() - originNs, outcome)));
             });
         }

@@ -85,6 +85,18 @@ class OverloadTest {
     }
 
     @Test
+    void workThatRunsOutOfTimeInAQueueIsToldWhenToRetry() {
+        var crowd = new Crowd(15, 300);
+        crowd.timeoutNs = 300 * Scheduler.MS;
+        int count = FLOOD_SECONDS * 2 * Crowd.CAPACITY_PER_SECOND;
+        List<Ended> flood = crowd.stream(0, FLOOD_MS, count, crowd::anyClient, crowd::anyCell, () -> Transaction.READ);
+        crowd.run();
+
+        assertThat(flood).hasSize(count).allMatch(each -> each.answered() || isRefusedWithHint(each));
+        assertThat(flood).anyMatch(OverloadTest::isRefusedWithHint);
+    }
+
+    @Test
     void aCutIsWaitedOutAndNotTakenForAFlood() {
         var crowd = new Crowd(10, 1);
         crowd.loops.forEach(loop -> loop.deaf = true);
@@ -93,6 +105,52 @@ class OverloadTest {
         crowd.run();
 
         assertThat(reads).hasSize(300).allMatch(each -> each.answered() && each.endNs() < 9 * Scheduler.SECOND);
+    }
+
+    @Test
+    void cellsThatAreCutOffDoNotHoldUpABurstToOthers() {
+        var crowd = new Crowd(12, 40);
+        readCutOffCells(crowd);
+        int count = Crowd.CAPACITY_PER_SECOND;
+        List<Ended> burst = crowd.stream(1_000, 1_300, count, crowd::anyClient, crowd::anyCell, () -> Transaction.READ);
+        crowd.run();
+
+        assertThat(burst).hasSize(count);
+        assertThat(Crowd.percentileMs(burst, 100)).isLessThan(2_000);
+    }
+
+    @Test
+    void aFloodDuringACutLeavesNobodyBraked() {
+        var crowd = new Crowd(13, 40);
+        readCutOffCells(crowd);
+        int count = FLOOD_SECONDS * 2 * Crowd.CAPACITY_PER_SECOND;
+        List<Ended> flood = crowd.stream(
+                0,
+                FLOOD_MS,
+                count,
+                crowd::anyClient,
+                () -> crowd.random.nextInt(FLOODED_CELLS),
+                () -> Transaction.READ);
+        List<Ended> after = reads(crowd, FLOOD_MS + 2_000, FLOOD_MS + 3_000, crowd::anyClient);
+        crowd.run();
+
+        assertThat(Crowd.goodput(flood, FLOOD_SECONDS)).isGreaterThan(Crowd.CAPACITY_PER_SECOND * 8L / 10);
+        assertThat(flood).hasSize(count).allMatch(each -> each.endNs() < (FLOOD_SECONDS + 2) * Scheduler.SECOND);
+        assertThat(Crowd.percentileMs(after, 100)).isLessThan(10);
+    }
+
+    @Test
+    void aPromoteDoesNotWaitForTheHeldReadsOfItsVolume() {
+        var crowd = new Crowd(14, 1);
+        crowd.loops.forEach(loop -> loop.deaf = true);
+        crowd.clock.after(3 * Scheduler.SECOND, () -> crowd.loops.forEach(loop -> loop.deaf = false));
+        crowd.stream(0, 2_900, 2_000, crowd::anyClient, () -> crowd.random.nextInt(50), () -> Transaction.READ);
+        List<Ended> promotes =
+                crowd.stream(3_001, 3_010, 50, crowd::anyClient, () -> promoted++, () -> new Action.Promote("west", 1));
+        crowd.run();
+
+        assertThat(promotes).hasSize(50);
+        assertThat(Crowd.percentileMs(promotes, 100)).isLessThan(50);
     }
 
     @Test
@@ -219,6 +277,16 @@ class OverloadTest {
         assertThat(others).allMatch(Ended::answered);
         // A promote is a query and a decision.
         assertThat(crowd.loops).allMatch(loop -> loop.dropped == 0 && loop.received < 2 * Crowd.CELLS * 12 / 10);
+    }
+
+    private static void readCutOffCells(Crowd crowd) {
+        crowd.stream(
+                0,
+                8_000,
+                8_000,
+                crowd::anyClient,
+                () -> Crowd.CELLS + crowd.random.nextInt(1_000),
+                () -> Transaction.READ);
     }
 
     private List<Ended> promotes(Crowd crowd, int withinMs, int count, int firstCell) {

@@ -101,6 +101,15 @@ test("the page asks for a token if its link brings none, and then sends it", asy
   assert.equal(await page.locator("#sign-in").isVisible(), false);
 });
 
+test("lost cells are in the headline, with the command that recovers them", async () => {
+  const json = await (await get("v1/status")).json();
+  json.cells.without_quorum = 3;
+  Object.assign(json.stuck, { need_recovery: 2, recover_command: "tidepool recover catalog" });
+  const page = await open((page) => page.route("**/v1/status", (route) => route.fulfill({ json })));
+  await page.getByText("3 cells cannot commit, 2 lost").waitFor();
+  await page.getByText("tidepool recover catalog").waitFor();
+});
+
 test("3,000 nodes fit about two screens, and a refresh keeps the focus", async (t) => {
   const report = await (await get("v1/status")).json();
   const nodes = Array.from({ length: 3_000 }, (_, n) => {

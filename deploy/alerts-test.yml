@@ -16,7 +16,22 @@ tests:
           - exp_labels: {severity: page}
             exp_annotations:
               summary: 7 cells have fewer than 4 healthy members
-              action: "`tidepool status` names the nodes that they wait for, and says if a vouch would free them."
+              action: "`tidepool status` names the nodes that they wait for, and says if they need a vouch or a recovery."
+
+  - name: lost cells page, summed over nodes
+    interval: 1m
+    input_series:
+      - {series: 'tidepool_cells_lost{instance="a"}', values: 0 0 1x10}
+      - {series: 'tidepool_cells_lost{instance="b"}', values: 0 0 2x10}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: TidepoolCellsLost}
+      - eval_time: 4m
+        alertname: TidepoolCellsLost
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations:
+              summary: "3 cells are lost: their members were wiped or removed"
+              action: "`tidepool recover catalog && tidepool recover volumes --plan plan.csv` lists them. Then follow docs/runbooks.md."
 
   - name: one node that is cut off does not make the others look held
     interval: 1m

@@ -10,7 +10,14 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $value }} cells have fewer than 4 healthy members"
-          action: "`tidepool status` names the nodes that they wait for, and says if a vouch would free them."
+          action: "`tidepool status` names the nodes that they wait for, and says if they need a vouch or a recovery."
+      - alert: TidepoolCellsLost
+        expr: sum(tidepool_cells_lost) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} cells are lost: their members were wiped or removed"
+          action: "`tidepool recover catalog && tidepool recover volumes --plan plan.csv` lists them. Then follow docs/runbooks.md."
       - alert: TidepoolCellsWithoutSlack
         expr: sum(tidepool_cells{healthy_members="4"}) > 0
         for: 5m

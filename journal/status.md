@@ -20,6 +20,29 @@ With 3,000 whole simulated nodes a survey took 753 simulated ms, and 2,739 ms wi
 dead nodes would fill it, and each windowful costs a whole timeout. A tree was too: a cut would hide live nodes behind
 a dead parent. Neither was measured.
 
+## Cells that nobody holds
+
+Every count came from seats. So when a cell's last seat was wiped it left the counts, the alert ended, and `status` said
+"0 have no quorum" with volumes lost. Only the catalog still knows of such a cell.
+
+| option | verdict |
+| --- | --- |
+| The asker lists the catalog, as `recover` does | 2 million entries through one process for each `status` |
+| Prometheus compares listed names with counted cells | No state, but scrapes are not simultaneous, a steady stream of deletions looks like a loss, and it names nothing |
+| Each node sums names less cells by hash bucket, and the asker opens the buckets in surplus | Built, and dropped in review. It ran only when somebody looked, so no alert could fire. A cell that lost the race for its name cancels a lost one in its bucket. Any move cost every node two more scans, and one 0.1.0 node disabled it |
+| One member of each shard looks for a seat of each entry | Kept |
+
+A seat vanishes only when its node changes, so after one whole audit a node looks only at entries that list a changed node. It
+waits for repair first, by when few still do. It asks with the request that `recover` uses, which 0.1.0 answers. The findings are
+added to the node's reply to a survey, so no message changed, and the `status` of 0.1.0 shows them too.
+
+Three things could raise a false alarm. A cell that has moved is followed through its former members' pointers. A member whose
+copy of the shard is stale reads the shard linearizably before it reports, unless the shard has no quorum. And silence from a
+node that is thought to be up proves nothing, so that shard is audited again.
+
+On 14 node processes with 6,386 volumes, a rolling upgrade from 0.1.0 with creations and deletions showed no loss after any of
+its 14 steps. Then all seven members of one cell were wiped. The nodes found 88 cells with no seat, and the total stayed at 6,450.
+
 ## Failover waits come from the client
 
 The client drives the round, so a node sees one vote and its sync. It cannot see the look-up, the retries, or a promote

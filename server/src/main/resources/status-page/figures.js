@@ -11,9 +11,10 @@ export function showFigures(report) {
   byId("waits-window").textContent = `last ${report.failovers.minutes} minutes`;
 }
 
-function showVerdict({ healthy, cells, nodes }) {
+function showVerdict({ healthy, cells, stuck, nodes }) {
+  const lost = stuck.need_recovery > 0 ? `, ${number(stuck.need_recovery)} lost` : "";
   const [tone, headline] =
-    cells.without_quorum > 0 ? ["bad", `${count(cells.without_quorum, "cell")} cannot commit`]
+    cells.without_quorum > 0 ? ["bad", `${count(cells.without_quorum, "cell")} cannot commit${lost}`]
     : healthy ? ["good", "All is well"]
     : ["warn", "Degraded, but every cell in sight can commit"];
   const answering = nodes.filter((node) => node.seats !== null).length;
@@ -31,7 +32,7 @@ function notices([stuck, divergent, cannotSee]) {
     notice(stuck.command, "bad", `Too many members have rebooted in ${count(stuck.need_vouch, "cell")}.`,
       "If those nodes’ disks were not restored or copied, this frees them:", el("pre", stuck.command)),
     notice(stuck.need_recovery > 0, "bad", `Fewer than 4 seats are left of ${count(stuck.need_recovery, "cell")}.`,
-      "Only a recovery, which may lose data, helps there."),
+      "Only a recovery, which may lose data, helps there. This lists them, and changes nothing:", el("pre", stuck.recover_command)),
     notice(stuck.examples.length > 0, "bad", "Among the volumes that cannot commit:", `${some(stuck.examples)}.`),
     notice(cannotSee.length > 0, "warn", "Out of sight.", cannotSee.join(" ")),
   ];

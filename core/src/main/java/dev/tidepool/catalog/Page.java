@@ -30,17 +30,26 @@ public record Page(int shards, List<Volume> volumes, boolean more) implements Wr
         }
     }
 
-    static Page of(int shards, Keys shard, String after) {
-        Bytes last = Bytes.utf8(after);
+    /** Every volume that a shard's keys list. */
+    public static List<Volume> allOf(Keys shard) {
+        return listed(shard, Bytes.EMPTY, Integer.MAX_VALUE);
+    }
+
+    private static List<Volume> listed(Keys shard, Bytes after, int most) {
         var volumes = new ArrayList<Volume>();
         shard.forEach((key, value) -> {
-            if (volumes.size() <= MAX_VOLUMES && key.compareTo(last) > 0) {
+            if (volumes.size() < most && key.compareTo(after) > 0) {
                 Location location = CatalogEntry.decode(value).location();
                 if (location != null) {
                     volumes.add(new Volume(new String(key.toArray(), StandardCharsets.UTF_8), location));
                 }
             }
         });
+        return volumes;
+    }
+
+    static Page of(int shards, Keys shard, String after) {
+        List<Volume> volumes = listed(shard, Bytes.utf8(after), MAX_VOLUMES + 1);
         boolean more = volumes.size() > MAX_VOLUMES;
         return new Page(shards, more ? volumes.subList(0, MAX_VOLUMES) : volumes, more);
     }

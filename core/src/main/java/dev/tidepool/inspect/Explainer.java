@@ -9,6 +9,7 @@ import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.inspect.Explanation.Copy;
 import dev.tidepool.inspect.Explanation.Finding;
 import dev.tidepool.inspect.Explanation.Member;
+import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
@@ -102,7 +103,11 @@ final class Explainer {
                 state == null ? List.of() : copies(state.record()),
                 members,
                 commits ? Prognosis.slack(presences) : null,
-                prognosis == Prognosis.NEEDS_VOUCH ? Words.vouchCommand(named(members, Presence.SUSPECT)) : null);
+                switch (prognosis) {
+                    case NEEDS_VOUCH -> Words.vouchCommand(named(members, Presence.SUSPECT));
+                    case NEEDS_RECOVERY -> Words.RECOVER_COMMAND;
+                    case COMMITS, NEEDS_NODES -> null;
+                });
     }
 
     private List<Copy> copies(VolumeRecord record) {
@@ -115,7 +120,10 @@ final class Explainer {
 
     private Member member(int node, @Nullable CellState state, @Nullable Holding holding) {
         Seat seat = state == null ? null : state.membership().seatOf(node);
-        Presence presence = holding == null ? Presence.ABSENT : seat == null ? Presence.LOST : holding.presence(seat);
+        boolean removed = roster.role(node) == NodeRole.REMOVED;
+        Presence presence = removed
+                ? Presence.LOST
+                : holding == null ? Presence.ABSENT : seat == null ? Presence.LOST : holding.presence(seat);
         String detail = switch (presence) {
             case VOTING ->
                 lag(
@@ -123,7 +131,7 @@ final class Explainer {
                         Objects.requireNonNull(holding).replica().state());
             case SUSPECT -> "rebooted, so its disk may be an old copy";
             case ABSENT -> holding == null ? "does not answer" : "disk fault: " + holding.diskFault();
-            case LOST -> "answers, but no longer has this seat";
+            case LOST -> removed ? "removed from the cluster" : "answers, but no longer has this seat";
         };
         NodeInfo info = roster.node(node);
         return info == null

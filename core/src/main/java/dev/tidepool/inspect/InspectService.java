@@ -29,6 +29,7 @@ public final class InspectService {
     private final Repair repair;
     private final Scheduler scheduler;
     private final Scanner scanner;
+    private final CatalogWatch watch;
     private final WaitLog waits;
     private final Inspector inspector;
     private final ArrayDeque<Consumer<Sighting>> surveyWaiters = new ArrayDeque<>();
@@ -42,6 +43,7 @@ public final class InspectService {
         scheduler = parts.rpc().scheduler();
         scanner = new Scanner(
                 parts.replicas().node(), parts.store(), parts.roster().view(), scheduler);
+        watch = new CatalogWatch(parts, repair);
         waits = new WaitLog(scheduler);
         inspector = new Inspector(parts.rpc(), parts.roster().view(), volumes.catalog());
         parts.replicas().listen(scanner);
@@ -50,7 +52,7 @@ public final class InspectService {
         Dispatcher dispatcher = parts.dispatcher();
         dispatcher.serve(InspectMethods.VITALS, (nothing, responder) -> vitals(responder::answer));
         dispatcher.serve(InspectMethods.OPINION, (nothing, responder) -> responder.answer(opinion()));
-        dispatcher.serve(InspectMethods.SCAN, scanner::assess);
+        dispatcher.serve(InspectMethods.SCAN, this::count);
         dispatcher.serve(InspectMethods.HOLDING, (id, responder) -> responder.answer(holding(id.cell())));
         dispatcher.serve(InspectMethods.SURVEY, (nothing, responder) -> survey(responder::answer));
         dispatcher.serve(InspectMethods.VOUCH, this::vouch);
@@ -76,6 +78,11 @@ public final class InspectService {
     /** The failover waits that this node has seen, or been told of, since it started. */
     public Waits waits() {
         return waits.sinceStart();
+    }
+
+    /** This node's share of the cells that have no seat in sight, and so are in no node's census. */
+    public Impact unseatedCells() {
+        return watch.found();
     }
 
     public Opinion opinion() {
@@ -113,6 +120,15 @@ public final class InspectService {
                 }
             });
         }
+    }
+
+    private void count(Scenario scenario, Responder<Impact> responder) {
+        Consumer<Impact> addUnseated = seated -> {
+            Impact all = watch.found();
+            all.add(seated);
+            responder.answer(all);
+        };
+        watch.whenCurrent(() -> scanner.assess(scenario, addUnseated, responder::busy));
     }
 
     private Holding holding(long cell) {

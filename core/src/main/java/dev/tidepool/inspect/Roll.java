@@ -38,7 +38,7 @@ public record Roll(List<NodeInfo> nodes, Set<Integer> draining, boolean repairSt
                     + ". They are counted as gone, but may be running beyond a cut.");
         }
         if (silent.size() >= Seat.PER_CELL) {
-            spots.add("Cells whose members are all among the silent nodes are missing from the counts.");
+            spots.add("Cells whose members are all among the silent nodes may be missing from the counts.");
         }
         if (!sighting.uncounted().isEmpty()) {
             spots.add(

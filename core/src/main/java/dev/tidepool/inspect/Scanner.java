@@ -6,7 +6,6 @@ import dev.tidepool.env.Scheduler;
 import dev.tidepool.member.Replica;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.roster.RosterView;
-import dev.tidepool.rpc.Responder;
 import dev.tidepool.store.Store;
 import dev.tidepool.store.Table;
 import java.util.ArrayDeque;
@@ -17,6 +16,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Passes over a node's cells for whoever asks, in slices between which the loop serves everything else. */
@@ -69,17 +69,17 @@ final class Scanner implements Replicas.Listener {
     }
 
     /** A status page asks the same again and again, which costs no pass while no seat and no node has changed. */
-    void assess(Scenario scenario, Responder<Impact> responder) {
+    void assess(Scenario scenario, Consumer<Impact> done, IntConsumer busy) {
         long changes = reseatings + roster.changes();
         if (last != null && last.changes() == changes && last.scenario().equals(scenario)) {
-            responder.answer(last.impact());
+            done.accept(last.impact());
         } else if (scans.containsKey(scenario)) {
-            join(scans.get(scenario), responder::answer);
+            join(scans.get(scenario), done);
         } else if (scans.size() == MAX_SCANS) {
-            responder.busy(BUSY_RETRY_MS);
+            busy.accept(BUSY_RETRY_MS);
         } else {
             var waiters = new ArrayDeque<Consumer<Impact>>();
-            waiters.add(responder::answer);
+            waiters.add(done);
             scans.put(scenario, waiters);
             var assessment = new Assessment(self, roster, scenario);
             pass(0, (state, seat) -> assessment.judge(state), () -> {
@@ -120,7 +120,7 @@ final class Scanner implements Replicas.Listener {
                 .toList();
     }
 
-    private static <T> void join(ArrayDeque<Consumer<T>> waiters, Consumer<T> waiter) {
+    static <T> void join(ArrayDeque<T> waiters, T waiter) {
         if (waiters.size() == MAX_WAITERS) {
             waiters.remove();
         }

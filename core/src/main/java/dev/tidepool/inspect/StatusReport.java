@@ -70,6 +70,7 @@ public record StatusReport(
      * What the cells without a quorum wait for.
      *
      * @param command frees those that {@code needVouch} counts
+     * @param recoverCommand begins the recovery of those that {@code needRecovery} counts
      */
     public record Stuck(
             long needNodes,
@@ -77,6 +78,7 @@ public record StatusReport(
             long needRecovery,
             List<String> awaitedNodes,
             @Nullable String command,
+            @Nullable String recoverCommand,
             List<String> examples) {}
 
     /**
@@ -117,6 +119,7 @@ public record StatusReport(
                 impact.get(Count.NEEDS_RECOVERY),
                 roll.names(impact.awaited),
                 impact.toVouchFor.isEmpty() ? null : Words.vouchCommand(roll.names(impact.toVouchFor)),
+                impact.get(Count.NEEDS_RECOVERY) == 0 ? null : Words.RECOVER_COMMAND,
                 impact.examples());
         RepairProgress repair = repair(roll, sighting, nodes, total - impact.get(Count.SLACK_3));
         List<String> cannotSee = roll.blindSpots(sighting);

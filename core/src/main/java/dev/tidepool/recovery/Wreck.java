@@ -89,6 +89,11 @@ public final class Wreck {
         return new Page.Volume(name, listed);
     }
 
+    /** Where it is listed, unless a remnant knows better. */
+    Location lastLocation() {
+        return newest != null && newest.generation() > listed.generation() ? newest.location() : listed;
+    }
+
     List<Integer> holders() {
         return holders;
     }

@@ -88,6 +88,11 @@ public final class Repair {
         }
     }
 
+    /** Whether this node sees a storm of failovers, which other background work should wait out too. */
+    public boolean inStorm() {
+        return budget.storm();
+    }
+
     public Census census() {
         RowCounts counts = stocktake.counts();
         return new Census(

@@ -185,17 +185,17 @@ class InspectTest {
         return Roll.of(pool.at(node).node().roster().view());
     }
 
-    private static StatusReport status(Pool pool, int node) {
+    static StatusReport status(Pool pool, int node) {
         Sighting sighting = pool.await(
                 done -> inspector(pool, node).surveyFrom(node, seen -> done.accept(Objects.requireNonNull(seen))));
         return StatusReport.of(null, roll(pool, node), sighting);
     }
 
-    private static Explanation explain(Pool pool, int node, String volume) {
+    static Explanation explain(Pool pool, int node, String volume) {
         return pool.await(done -> inspector(pool, node).explain(volume, done));
     }
 
-    private static Forecast whatIf(Pool pool, String part) {
+    static Forecast whatIf(Pool pool, String part) {
         List<Scope> stopping = List.of(Scope.parse(part));
         return Forecast.of(
                 stopping,

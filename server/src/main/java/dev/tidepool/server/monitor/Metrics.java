@@ -2,6 +2,7 @@ package dev.tidepool.server.monitor;
 
 import dev.tidepool.cell.Seat;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.inspect.Impact.Count;
 import dev.tidepool.repair.Census;
 import dev.tidepool.rpc.RequestCount;
 import dev.tidepool.topology.NodeInfo;
@@ -106,9 +107,14 @@ final class Metrics {
                 reading.vitals().suspectSeats());
         var cells = new HashMap<Labels, Long>();
         for (int healthy = 0; healthy <= Seat.PER_CELL; healthy++) {
-            cells.put(Labels.of("healthy_members", String.valueOf(healthy)), census.cellsWith(healthy));
+            long unseated = healthy == 0 ? reading.unseated().get(Count.STUCK_ALREADY) : 0;
+            cells.put(Labels.of("healthy_members", String.valueOf(healthy)), census.cellsWith(healthy) + unseated);
         }
         out.gauge("cells", "This node's share of all cells. The sum over nodes counts each once.", cells);
+        out.gauge(
+                "cells_lost",
+                "Those with no seat in sight, which only a recovery brings back.",
+                reading.unseated().get(Count.NEEDS_RECOVERY));
         out.flag("repair_stopped", "Whether an operator has stopped repair.", reading.repairStopped());
         out.gauge(
                 "repair_queued",

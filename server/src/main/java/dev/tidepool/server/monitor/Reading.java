@@ -1,5 +1,6 @@
 package dev.tidepool.server.monitor;
 
+import dev.tidepool.inspect.Impact;
 import dev.tidepool.inspect.Opinion;
 import dev.tidepool.inspect.Vitals;
 import dev.tidepool.inspect.Waits;
@@ -20,6 +21,7 @@ record Reading(
         NodeInfo self,
         @Nullable String notReady,
         Vitals vitals,
+        Impact unseated,
         int nodes,
         Opinion opinion,
         boolean repairStopped,
@@ -37,6 +39,7 @@ record Reading(
                         node.roster().self(),
                         whyNotReady(process),
                         vitals,
+                        node.inspection().unseatedCells(),
                         node.roster().view().nodeIds().size(),
                         node.inspection().opinion(),
                         node.roster().view().repairStopped(),

@@ -131,9 +131,10 @@ public final class StatusCommand implements Callable<Integer> {
                     + ", enough members answer but too many have rebooted.");
             text.line("If those nodes' disks were not restored or copied, this frees them:\n\n    " + stuck.command());
         }
-        if (stuck.needRecovery() > 0) {
-            text.line("\nFewer than 4 seats are left of " + Words.count(stuck.needRecovery(), "cell")
+        if (stuck.recoverCommand() != null) {
+            text.line("\nLOST: fewer than 4 seats are left of " + Words.count(stuck.needRecovery(), "cell")
                     + ". Only a recovery, which may lose data, helps there.");
+            text.line("This lists them, and changes nothing:\n\n    " + stuck.recoverCommand());
         }
     }
 }

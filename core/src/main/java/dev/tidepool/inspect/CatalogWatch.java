@@ -1,0 +1,258 @@
+package dev.tidepool.inspect;
+
+import dev.tidepool.catalog.Page;
+import dev.tidepool.catalog.Shards;
+import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Location;
+import dev.tidepool.env.Scheduler;
+import dev.tidepool.inspect.Impact.Count;
+import dev.tidepool.member.Replica;
+import dev.tidepool.recovery.SeatSearch;
+import dev.tidepool.recovery.SeatSearch.Unseated;
+import dev.tidepool.repair.Parts;
+import dev.tidepool.repair.Repair;
+import dev.tidepool.roster.RosterListener;
+import dev.tidepool.roster.RosterView;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Counts the cells that no member can, because none is left. Only the catalog still knows of those, so each node keeps
+ * a {@link ShardAudit} of its share of the shards. A seat vanishes only with a change to its node, so a shard is audited
+ * whole once, and after that only for the volumes that list a node that has changed.
+ */
+final class CatalogWatch {
+    /** With the wait for repair, this lets most entries drop a dead node before they are looked at. */
+    private static final long DELAY_NS = 10 * Scheduler.SECOND;
+
+    private static final long MAX_REPAIR_WAIT_NS = 60 * Scheduler.SECOND;
+
+    /** While cells are unseated, since this member may miss the write that ends that. */
+    private static final long RECHECK_NS = 60 * Scheduler.SECOND;
+
+    /** An entry that was out of date did not list the node whose change mattered. */
+    private static final long WHOLE_AUDIT_NS = 3_600 * Scheduler.SECOND;
+
+    /** After each shard, unless somebody waits. */
+    private static final long PAUSE_NS = 100 * Scheduler.MS;
+
+    private static final long HURRIED_PAUSE_NS = Scheduler.MS;
+
+    /** Shards that need no audit, passed over in one turn of the loop. */
+    private static final int SLICE_SHARDS = 128;
+
+    private final Parts parts;
+    private final Repair repair;
+    private final RosterView roster;
+    private final Scheduler scheduler;
+    private final BitSet audited = new BitSet();
+    private final Map<Integer, List<Unseated>> unseatedByShard = new TreeMap<>();
+    private final Set<Integer> changedNodes = new HashSet<>();
+    private final ArrayDeque<Runnable> awaitingNextPass = new ArrayDeque<>();
+    private @Nullable Pass pass;
+    private boolean outdated;
+    private boolean passPlanned;
+    private boolean recheckPlanned;
+
+    CatalogWatch(Parts parts, Repair repair) {
+        this.parts = parts;
+        this.repair = repair;
+        roster = parts.roster().view();
+        scheduler = parts.rpc().scheduler();
+        parts.health().onChange(node -> {
+            changedNodes.add(node);
+            outdate();
+        });
+        roster.listen(new RosterListener() {
+            @Override
+            public void shardMoved(int shard) {
+                Location location = Objects.requireNonNull(roster.shard(shard));
+                if (audited.get(shard)
+                        || unseatedByShard.containsKey(shard)
+                        || location.nodes().contains(parts.replicas().node())) {
+                    outdate();
+                }
+            }
+        });
+        parts.replicas().listen(this::learned);
+        auditWhole();
+    }
+
+    /** The cells that were last found to have no seat in sight. */
+    Impact found() {
+        var impact = new Impact();
+        unseatedByShard.values().forEach(cells -> cells.forEach(cell -> count(cell, impact)));
+        return impact;
+    }
+
+    /** Runs the task once {@link #found} takes in every change so far, or at once in a storm. */
+    void whenCurrent(Runnable task) {
+        if (repair.inStorm() || (pass == null && !outdated)) {
+            task.run();
+        } else if (pass != null && !outdated) {
+            Scanner.join(pass.waiters, task);
+        } else {
+            Scanner.join(awaitingNextPass, task);
+            begin();
+        }
+    }
+
+    private static void count(Unseated cell, Impact impact) {
+        impact.count(Count.STUCK_ALREADY);
+        impact.count(cell.isLost() ? Count.NEEDS_RECOVERY : Count.NEEDS_NODES);
+        impact.awaited.addAll(cell.silent());
+        if (cell.name().startsWith(CellState.SYSTEM_PREFIX)) {
+            impact.count(Count.SHARDS_LOSE_QUORUM);
+        } else {
+            impact.count(Count.VOLUMES);
+            impact.count(Count.LOSE_QUORUM);
+            impact.example(cell.name());
+        }
+    }
+
+    /** A shard that has moved may be another node's to audit, and one that is written may tell of a recovery. */
+    private void learned(Replica before, Replica after) {
+        CellState old = before.state();
+        CellState state = Objects.requireNonNull(after.state());
+        int shard = Shards.numberOf(state);
+        if (shard >= 0
+                && (old == null || old.generation() != state.generation() || unseatedByShard.containsKey(shard))) {
+            outdate();
+        }
+    }
+
+    private void auditWhole() {
+        audited.clear();
+        outdate();
+        scheduler.after(WHOLE_AUDIT_NS, this::auditWhole);
+    }
+
+    private void outdate() {
+        outdated = true;
+        if (!passPlanned) {
+            passPlanned = true;
+            scheduler.after(
+                    DELAY_NS,
+                    () -> repair.whenSettled(MAX_REPAIR_WAIT_NS, () -> {
+                        passPlanned = false;
+                        begin();
+                    }));
+        }
+    }
+
+    private void begin() {
+        if (pass == null && outdated) {
+            outdated = false;
+            pass = new Pass();
+            scheduler.after(HURRIED_PAUSE_NS, pass::step);
+        }
+    }
+
+    /** One look at each shard. */
+    private final class Pass {
+        final ArrayDeque<Runnable> waiters = new ArrayDeque<>(awaitingNextPass);
+        private final Set<Integer> changed = new HashSet<>(changedNodes);
+        private final SeatSearch seats = new SeatSearch(parts.rpc(), roster, parts.health());
+        private int next;
+
+        Pass() {
+            awaitingNextPass.clear();
+            changedNodes.clear();
+        }
+
+        void step() {
+            if (repair.inStorm()) {
+                release(waiters);
+                release(awaitingNextPass);
+                scheduler.after(PAUSE_NS, this::step);
+                return;
+            }
+            int shards = Shards.count(roster);
+            for (int end = Math.min(shards, next + SLICE_SHARDS); next < end; ) {
+                if (audit(next++)) {
+                    return;
+                }
+            }
+            if (next < shards) {
+                scheduler.after(HURRIED_PAUSE_NS, this::step);
+            } else {
+                finish();
+            }
+        }
+
+        /** False if there is nothing to do. */
+        private boolean audit(int shard) {
+            Location location = parts.health().cutOff() ? null : roster.shard(shard);
+            ShardAudit audit = location == null ? null : new ShardAudit(parts, seats, shard, location);
+            if (audit == null || !audit.isMine()) {
+                audited.clear(shard);
+                unseatedByShard.remove(shard);
+                return false;
+            }
+            if (audited.get(shard) && changed.isEmpty() && !unseatedByShard.containsKey(shard)) {
+                return false;
+            }
+            audit.run(inDoubt(shard), found -> {
+                audited.set(shard, found != null && audit.hasEntries());
+                note(shard, found);
+                boolean hurried = !waiters.isEmpty() || !awaitingNextPass.isEmpty();
+                scheduler.after(hurried ? HURRIED_PAUSE_NS : PAUSE_NS, this::step);
+            });
+            return true;
+        }
+
+        private Predicate<Page.Volume> inDoubt(int shard) {
+            boolean all = !audited.get(shard);
+            Set<String> unseated = unseatedByShard.getOrDefault(shard, List.of()).stream()
+                    .map(Unseated::name)
+                    .collect(Collectors.toSet());
+            return volume -> all
+                    || unseated.contains(volume.name())
+                    || !Collections.disjoint(changed, volume.location().nodes());
+        }
+
+        private void note(int shard, @Nullable List<Unseated> found) {
+            if (found == null) {
+                outdate();
+            } else if (found.isEmpty()) {
+                unseatedByShard.remove(shard);
+            } else {
+                unseatedByShard.put(shard, found);
+            }
+        }
+
+        private void finish() {
+            pass = null;
+            if (outdated) {
+                outdate(); // The pass that was planned for it may have found this one in its way.
+            } else if (!unseatedByShard.isEmpty() && !recheckPlanned) {
+                recheckPlanned = true;
+                scheduler.after(RECHECK_NS, () -> {
+                    recheckPlanned = false;
+                    outdate();
+                });
+            }
+            release(waiters);
+            if (!awaitingNextPass.isEmpty()) {
+                begin();
+            }
+        }
+
+        private static void release(ArrayDeque<Runnable> waiting) {
+            var tasks = new ArrayList<>(waiting);
+            waiting.clear();
+            tasks.forEach(Runnable::run);
+        }
+    }
+}

@@ -1,0 +1,133 @@
+package dev.tidepool.inspect;
+
+import dev.tidepool.catalog.Page;
+import dev.tidepool.catalog.Shards;
+import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Location;
+import dev.tidepool.cell.Seat;
+import dev.tidepool.cell.Transaction;
+import dev.tidepool.driver.Outcome;
+import dev.tidepool.driver.Request;
+import dev.tidepool.driver.Route;
+import dev.tidepool.health.NodeState;
+import dev.tidepool.member.Replica;
+import dev.tidepool.recovery.SeatSearch;
+import dev.tidepool.recovery.SeatSearch.Unseated;
+import dev.tidepool.repair.Parts;
+import dev.tidepool.rpc.Priority;
+import dev.tidepool.store.Standing;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the cells that one catalog shard lists and that no node holds, or finds that none holds the shard itself. */
+final class ShardAudit {
+    private final Parts parts;
+    private final SeatSearch seats;
+    private final int shard;
+    private final Location location;
+    private final @Nullable CellState state;
+
+    ShardAudit(Parts parts, SeatSearch seats, int shard, Location location) {
+        this.parts = parts;
+        this.seats = seats;
+        this.shard = shard;
+        this.location = location;
+        state = location.nodes().contains(self()) ? stateIfSeated(location.cell()) : null;
+    }
+
+    /** One node answers for each shard: its first fit member, or its first that is up, or else any node that is. */
+    boolean isMine() {
+        List<Integer> fit = state == null ? List.of() : fitMembers(state);
+        for (int node : fit.isEmpty() ? location.nodes() : fit) {
+            if (isUp(node)) {
+                return node == self();
+            }
+        }
+        List<Integer> all = parts.roster().view().nodeIds();
+        for (int i = 0; i < all.size(); i++) {
+            int node = all.get((shard + i) % all.size());
+            if (isUp(node)) {
+                return node == self();
+            }
+        }
+        return false;
+    }
+
+    /** If not, it can look for the shard, but not at its volumes. */
+    boolean hasEntries() {
+        return state != null;
+    }
+
+    /** Looks only at the volumes in doubt. Gives null if it could not tell. */
+    void run(Predicate<Page.Volume> inDoubt, Consumer<@Nullable List<Unseated>> done) {
+        if (state == null) {
+            seats.search(List.of(new Page.Volume(Shards.cellName(shard), location)), found -> conclude(found, done));
+            return;
+        }
+        CellState own = state;
+        search(own, inDoubt, found -> {
+            // Without a quorum, this member's word for the shard is the best there is.
+            if (found.isEmpty() || fitMembers(own).size() < Seat.MAJORITY) {
+                conclude(found, done);
+            } else {
+                confirm(own, found.stream().map(Unseated::name).collect(Collectors.toSet()), done);
+            }
+        });
+    }
+
+    /** This member may have missed a deletion, a move or a recovery. */
+    private void confirm(CellState own, Set<String> names, Consumer<@Nullable List<Unseated>> done) {
+        var read = new Request(Transaction.READ, Priority.BACKGROUND, Inspector.PATIENCE_NS);
+        parts.driver().submit(new Route(own), read, outcome -> {
+            if (outcome instanceof Outcome.Answered fresh) {
+                search(fresh.state(), volume -> names.contains(volume.name()), found -> conclude(found, done));
+            } else {
+                done.accept(null);
+            }
+        });
+    }
+
+    private void search(CellState listing, Predicate<Page.Volume> wanted, Consumer<List<Unseated>> done) {
+        seats.search(
+                Page.allOf(listing.keys()).stream()
+                        .filter(wanted)
+                        .filter(volume -> stateIfSeated(volume.location().cell()) == null)
+                        .toList(),
+                done);
+    }
+
+    /** A node that is up and did not answer may just be busy. */
+    private void conclude(List<Unseated> found, Consumer<@Nullable List<Unseated>> done) {
+        boolean sure = found.stream()
+                .allMatch(cell -> cell.isLost() || cell.silent().stream().noneMatch(this::isUp));
+        done.accept(sure ? found : null);
+    }
+
+    private List<Integer> fitMembers(CellState cell) {
+        return cell.membership().seats().stream()
+                .filter(seat -> isUp(seat.node()) && parts.health().incarnation(seat.node()) == seat.incarnation())
+                .map(Seat::node)
+                .toList();
+    }
+
+    private @Nullable CellState stateIfSeated(long cell) {
+        Replica replica = parts.replicas().get(cell);
+        if (replica == null) {
+            return null;
+        }
+        Seat seat = replica.seat(self());
+        return seat == null || parts.store().standing(seat.incarnation()) == Standing.VOID ? null : replica.state();
+    }
+
+    private boolean isUp(int node) {
+        return parts.health().state(node) == NodeState.UP;
+    }
+
+    private int self() {
+        return parts.replicas().node();
+    }
+}

@@ -1,0 +1,131 @@
+package dev.tidepool.recovery;
+
+import dev.tidepool.catalog.Page;
+import dev.tidepool.cell.Seat;
+import dev.tidepool.env.Scheduler;
+import dev.tidepool.health.Health;
+import dev.tidepool.health.NodeState;
+import dev.tidepool.roster.NodeRole;
+import dev.tidepool.roster.RosterView;
+import dev.tidepool.rpc.Priority;
+import dev.tidepool.rpc.Rpc;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/**
+ * Looks for one seat of each of some cells, on the nodes that should have one. It asks a single member first, then all
+ * the others, and follows former members' pointers. It changes nothing, and remembers who did not answer.
+ */
+public final class SeatSearch {
+    private static final long PATIENCE_NS = Scheduler.SECOND;
+    private static final int NODES_AT_ONCE = 16;
+
+    private final Rpc rpc;
+    private final RosterView roster;
+    private final Health health;
+    private final Set<Integer> unanswering = new HashSet<>();
+
+    /**
+     * A cell in which no seat was found.
+     *
+     * @param silent the members that may still have one
+     */
+    public record Unseated(String name, List<Integer> silent) {
+        /** Whether it would have no majority even with all of those. */
+        public boolean isLost() {
+            return silent.size() < Seat.MAJORITY;
+        }
+    }
+
+    public SeatSearch(Rpc rpc, RosterView roster, Health health) {
+        this.rpc = rpc;
+        this.roster = roster;
+        this.health = health;
+    }
+
+    public void search(List<Page.Volume> cells, Consumer<List<Unseated>> done) {
+        askNext(cells.stream().map(Trail::new).toList(), done);
+    }
+
+    private void askNext(List<Trail> open, Consumer<List<Unseated>> done) {
+        var byNode = new TreeMap<Integer, Map<Long, Trail>>();
+        for (Trail trail : open) {
+            for (int node : trail.next()) {
+                byNode.computeIfAbsent(node, first -> new TreeMap<>()).put(trail.wreck.cell(), trail);
+            }
+        }
+        if (byNode.isEmpty()) {
+            done.accept(open.stream().map(Trail::unseated).toList());
+            return;
+        }
+        BoundedWork.over(
+                List.copyOf(byNode.entrySet()),
+                NODES_AT_ONCE,
+                (each, next) -> ask(each.getKey(), each.getValue(), 0, next),
+                () -> askNext(open.stream().filter(Trail::isOpen).toList(), done));
+    }
+
+    private void ask(int node, Map<Long, Trail> trails, long cursor, Runnable done) {
+        var search = new RemnantService.Search(List.copyOf(trails.keySet()), cursor);
+        rpc.ask(List.of(node), RemnantService.BY_CELL, Priority.BACKGROUND, search, PATIENCE_NS, finds -> {
+            if (finds == null) {
+                unanswering.add(node);
+                done.run();
+                return;
+            }
+            for (Remnant remnant : finds.remnants()) {
+                Trail trail = trails.get(remnant.cell());
+                if (trail != null) {
+                    trail.wreck.add(remnant);
+                }
+            }
+            if (finds.cursor() == 0) {
+                trails.values().forEach(trail -> trail.answered.add(node));
+                done.run();
+            } else {
+                ask(node, trails, finds.cursor(), done);
+            }
+        });
+    }
+
+    private final class Trail {
+        final Wreck wreck;
+        final List<Integer> answered = new ArrayList<>();
+        private boolean begun;
+
+        Trail(Page.Volume cell) {
+            wreck = new Wreck(cell.name(), cell.location());
+        }
+
+        /** A held node may only be starting, so it is asked too, but not first. */
+        List<Integer> next() {
+            int most = begun ? Seat.PER_CELL : 1;
+            begun = true;
+            return unheard().stream()
+                    .filter(node -> health.state(node) != NodeState.DOWN && !unanswering.contains(node))
+                    .sorted(Comparator.comparing(node -> health.state(node) != NodeState.UP))
+                    .limit(most)
+                    .toList();
+        }
+
+        boolean isOpen() {
+            return wreck.survivors() == 0 && !wreck.deleted();
+        }
+
+        Unseated unseated() {
+            return new Unseated(wreck.name(), unheard());
+        }
+
+        private List<Integer> unheard() {
+            return wreck.lastLocation().nodes().stream()
+                    .filter(node -> !answered.contains(node) && roster.role(node) != NodeRole.REMOVED)
+                    .toList();
+        }
+    }
+}

@@ -1,0 +1,189 @@
+package dev.tidepool.inspect;
+
+import static dev.tidepool.env.Scheduler.SECOND;
+import static dev.tidepool.inspect.InspectTest.explain;
+import static dev.tidepool.inspect.InspectTest.status;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidepool.cell.Action;
+import dev.tidepool.creation.Creator;
+import dev.tidepool.creation.NewVolume;
+import dev.tidepool.driver.Outcome;
+import dev.tidepool.inspect.Impact.Count;
+import dev.tidepool.node.Node;
+import dev.tidepool.repair.Pool;
+import dev.tidepool.roster.NodeRole;
+import dev.tidepool.roster.RosterChange;
+import dev.tidepool.rpc.RequestCount;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Cells of which no seat is left stay in the counts, and nothing else is added to them. */
+class CatalogWatchTest {
+    private static final int NODES = 42;
+    private static final int VOLUMES = 60;
+
+    @Test
+    void aVolumeIsCountedAsLostAfterItsLastSeatIsWiped() {
+        var pool = new Pool(1, NODES, 6, 1, VOLUMES);
+        List<Integer> members = pool.members(0);
+        long doomed = volumesWithAtLeast(4, pool, members);
+        wipe(pool, members);
+        pool.clock.runFor(120 * SECOND);
+        assertThat(watched(pool, all(pool), Count.NEEDS_RECOVERY))
+                .as("before anybody looks")
+                .isPositive();
+
+        StatusReport status = status(pool, members.get(0));
+        assertThat(status.healthy()).isFalse();
+        assertThat(status.cells().volumes()).isEqualTo(VOLUMES);
+        assertThat(status.cells().total()).isEqualTo(pool.cells());
+        assertThat(status.stuck().needRecovery())
+                .isGreaterThanOrEqualTo(doomed)
+                .isEqualTo(status.cells().withoutQuorum());
+        assertThat(status.stuck().examples()).contains("v0");
+        assertThat(status.stuck().recoverCommand()).isEqualTo(Words.RECOVER_COMMAND);
+        assertThat(explain(pool, pool.id(0), "v0").command()).isEqualTo(Words.RECOVER_COMMAND);
+    }
+
+    @Test
+    void aSurveyDoesNotWaitForTheNextRoutineAudit() {
+        var pool = new Pool(1, NODES, 6, 1, VOLUMES);
+        pool.clock.runFor(60 * SECOND);
+        List<Integer> members = pool.members(0);
+        wipe(pool, members);
+        pool.clock.runFor(3 * SECOND);
+        assertThat(watched(pool, all(pool), Count.NEEDS_RECOVERY)).isZero();
+        assertThat(status(pool, others(pool, members).get(0)).stuck().examples())
+                .contains("v0");
+    }
+
+    @Test
+    void aWipedShardIsCounted() {
+        var pool = new Pool(2, NODES, 6, 1, 0);
+        wipe(
+                pool,
+                Objects.requireNonNull(node(pool, pool.id(0)).roster().view().shard(1))
+                        .nodes());
+        pool.clock.runFor(120 * SECOND);
+        StatusReport status = status(pool, pool.id(0));
+        assertThat(status.cells().total()).isEqualTo(pool.cells());
+        assertThat(watched(pool, all(pool), Count.SHARDS_LOSE_QUORUM)).isEqualTo(1);
+    }
+
+    @Test
+    void silentMembersAreAwaitedUntilTheyComeBack() {
+        var pool = new Pool(3, NODES, 6, 1, VOLUMES);
+        List<Integer> members = pool.members(0);
+        members.forEach(pool::kill);
+        pool.clock.runFor(30 * SECOND);
+        StatusReport status = status(pool, others(pool, members).get(0));
+        assertThat(status.cells().volumes()).isEqualTo(VOLUMES);
+        assertThat(status.stuck().examples()).contains("v0");
+        assertThat(status.stuck().awaitedNodes()).hasSize(7);
+        assertThat(status.stuck().needRecovery()).isZero();
+
+        members.forEach(pool::start);
+        pool.becomesWholeWithin(120 * SECOND);
+        assertThat(status(pool, pool.id(0)).healthy()).isTrue();
+    }
+
+    @Test
+    void removingTheSilentMembersMakesItALoss() {
+        var pool = new Pool(3, NODES, 6, 1, VOLUMES);
+        List<Integer> members = pool.members(0);
+        int survivor = others(pool, members).get(0);
+        members.forEach(pool::kill);
+        pool.clock.runFor(30 * SECOND);
+        var removal = new RosterChange();
+        for (int member : members) {
+            removal.setRole(
+                    Objects.requireNonNull(node(pool, survivor).roster().view().node(member))
+                            .name(),
+                    NodeRole.REMOVED);
+        }
+        pool.change(removal);
+        pool.clock.runFor(120 * SECOND);
+        StatusReport status = status(pool, survivor);
+        assertThat(status.cells().volumes()).isEqualTo(VOLUMES);
+        assertThat(status.stuck().needNodes()).isZero();
+        assertThat(status.stuck().examples()).contains("v0");
+        assertThat(explain(pool, survivor, "v0").command()).isEqualTo(Words.RECOVER_COMMAND);
+    }
+
+    @Test
+    void volumesThatAreCreatedDeletedOrMovedAreNoLoss() {
+        var pool = new Pool(5, 18, 6, 1, 1_000);
+        var creator = new Creator(pool.client, node(pool, pool.id(0)).roster().view());
+        var drain = new RosterChange();
+        IntStream.range(3, 10).forEach(n -> drain.setRole("n" + n, NodeRole.DRAINING));
+        pool.change(drain);
+        for (int round = 0; round < 100; round++) {
+            var fresh = List.of(new NewVolume("new" + round, "s0", "s1"));
+            creator.createAll(fresh, Creator.Share.ALL, (position, creation) -> {}, () -> {});
+            assertThat(pool.run(round, new Action.Delete())).isInstanceOf(Outcome.Answered.class);
+            // A change of role puts the volumes of that node in doubt.
+            pool.change(new RosterChange().setRole("n12", round % 2 == 0 ? NodeRole.DRAINING : NodeRole.ACTIVE));
+            Sighting sighting = pool.await(
+                    done -> node(pool, pool.id(0)).inspection().inspector().survey(List.of(), done));
+            assertThat(sighting.uncounted()).isEmpty();
+            assertThat(sighting.impact().get(Count.STUCK_ALREADY)).isZero();
+            pool.clock.runFor(SECOND / 2);
+        }
+        assertThat(searches(pool)).isGreaterThan(100);
+        assertThat(status(pool, pool.id(0)).repair().swapped()).isGreaterThan(100);
+    }
+
+    @Test
+    void nothingIsAskedWhileNothingChanges() {
+        var pool = new Pool(6, 18, 6, 1, VOLUMES);
+        pool.clock.runFor(60 * SECOND);
+        long before = searches(pool);
+        pool.clock.runFor(600 * SECOND);
+        assertThat(status(pool, pool.id(0)).healthy()).isTrue();
+        assertThat(searches(pool)).isEqualTo(before);
+    }
+
+    private static void wipe(Pool pool, List<Integer> nodes) {
+        nodes.forEach(pool::kill);
+        nodes.forEach(pool::startEmpty);
+    }
+
+    private static long volumesWithAtLeast(int seats, Pool pool, List<Integer> nodes) {
+        return IntStream.range(0, VOLUMES)
+                .filter(volume ->
+                        pool.members(volume).stream().filter(nodes::contains).count() >= seats)
+                .count();
+    }
+
+    private static long watched(Pool pool, List<Integer> nodes, Count count) {
+        return nodes.stream()
+                .mapToLong(id -> node(pool, id).inspection().unseatedCells().get(count))
+                .sum();
+    }
+
+    private static long searches(Pool pool) {
+        return all(pool).stream()
+                .flatMap(id -> node(pool, id).requestCounts().stream())
+                .filter(count -> count.method().equals("recovery.by-cell"))
+                .mapToLong(RequestCount::served)
+                .sum();
+    }
+
+    private static List<Integer> all(Pool pool) {
+        return node(pool, pool.id(0)).roster().view().nodeIds();
+    }
+
+    private static List<Integer> others(Pool pool, List<Integer> members) {
+        return IntStream.range(0, NODES)
+                .mapToObj(pool::id)
+                .filter(id -> !members.contains(id))
+                .toList();
+    }
+
+    private static Node node(Pool pool, int id) {
+        return pool.at(id).node();
+    }
+}

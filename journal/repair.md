@@ -24,7 +24,7 @@ The alternatives here were not built or measured.
 - **A seat with no state has no name**, so the catalog cannot be asked about it. Dropping it after a timeout would be
   deleting what merely looks empty. The node asks all others instead: a listed cell has at least four holders.
 
-## Yielding to failovers took three tries
+## Yielding to failovers took six tries
 
 Retry hints alone come too late: a node refuses only when its queue is full, and by then failovers have shared the disk and
 the cores with repair for a while. So a node that sees failovers slows down by itself.
@@ -41,6 +41,67 @@ the cores with repair for a while. So a node that sees failovers slows down by i
    second. The run with 172,000 volumes still counts as one. Its promotes' p99 was 21 ms, against 97 ms in the first try,
    and the seats were whole in 20.8 s, which misses the limit by 1.1 s. Both are single runs on a machine busy with other
    work, so the gain is uncertain. It was kept, since the wait of a failover ranks higher.
+4. In the full storm even that trickle showed in the p99, so repair came to [wait a storm out](speed.md), for up to 12 s.
+   That held small repairs and cells with no slack too, and they were then let through. Nodes outside the dead rack's zone get
+   about a quarter of their share of the failovers and missed the storm, so the threshold fell to 400 promotes a second.
+5. Now the 516 promotes a second were waited out like 6,000: 100,000 seats were whole in 20.8 to 24 s.
+6. So storms have two strengths. A heavy one is waited out. In a light one repair runs at just the rate that its aim needs.
+   A node that has seen one heavy quarter second stays put until the storm ends, which keeps the other zones still: at 3,750
+   promotes a second on 36 nodes, all 35 live ones called it heavy within the first half second.
+
+| `node-death --volumes 172000`, 8 cores, one run each | Machine's load | Whole after, s | Promote p99, ms |
+| --- | --- | --- | --- |
+| Every storm waited out | about 40 | 20.8 | 4 |
+| Heavy from 6,400 requests a second | 70 | 21.8 | 28 |
+| That, with a quick pass and no ramp after a light storm | 90 | over 25 | 30 |
+| **Heavy from 10,000** | 105 | 19.9 | 51 |
+
+The middle two rest on a wrong guess, that a promote is 7 requests. It is about 10, so half of the nodes still waited. The price
+of the choice is plain: beside a large repair, a light storm's promotes wait tens of milliseconds and not four. We paid it
+because the aim for repair has no exception for a few hundred failovers, and the aim for waits is set for a rack's thousands.
+
+## Why the soak lost cells
+
+Thirty minutes of `chaos` (seed 90417) wipe or roll back 79 disks and cut a rack's power 44 times. On 0.1.0, with 8 cores,
+1,534 of 20,064 cells ended with no quorum, and 7,497 operations went unanswered. No answer was wrong.
+
+A cell is stuck for good when one seat is void and three more are void or suspect. The workload does not wait for repair: 23
+times, a fourth node loses its disk or its power within 22 s of the first one's return, and once within 7.7 s. Cuts take part
+of those seconds away. So it never exceeds the promises by itself, but only a repair that wastes no time stays within them.
+These wasted it:
+
+| Cause | Change |
+| --- | --- |
+| A retry ranked behind all first tries, even for a cell with no slack | It keeps its rank |
+| One silent newcomer failed a whole swap | A repair goes on with the seats that were granted |
+| Tries that would time out filled the window | They have lanes of their own |
+| Deaths that came one by one added up to an outage, which is held for a minute | A node that has been down for 2.5 s counts towards none |
+| A storm held every cell | Cells with no slack are never held |
+| Each swap left a receipt, so rows and messages grew until a cell had 64 | A Reseat leaves none. It is known by its generation |
+| A node took itself for cut off for 4 s after the cut healed, which is most of a gap between faults | It asks again at the first heartbeat |
+| Offers that a dead node had missed limited it to one swap at a time on its return, and its renewals went round the retry queue | A node that returns starts afresh |
+
+With the first six, 56 cells had still lost their quorum by minute 12. The results since are in the
+[independent check](independent-check.md). The margin is thin: in an excerpt of the three hardest stretches, 36 cells fell to 3
+healthy members until a crashed node returned. On 8 cores the 15 nodes make 4,000 to 7,000 swaps a second, and a slower
+machine would lose the race.
+
+## A zone that could not return from a power cut
+
+On few cores, rebooted nodes warmed up their code, compared their cells and were offered thousands of seats at once. Offers
+timed out, each failure was retried at full rate, and the nodes missed heartbeats and were replaced, which added more work.
+A rate cannot prevent that, as it goes on starting swaps however few end. What did:
+
+- **A window on the swaps under way**, narrowed when they queue. Latency alone was our wrong first sign: a jittery network
+  halved the speed of renewal in the simulator. It now takes a member's own report, or a busy loop as well. A tighter
+  window cost a large repair a sixth of its rate, and gained clients nothing that showed.
+- **A limit for each node that misses offers**, so that only the cells which need that node slow down.
+- **Cells with slack yield to rebooted nodes.** Idle nodes had filled their queues with renewals that could wait.
+- **Renewal before the warm-up**, and [a wait](failure-detection.md) for a node that keeps coming back.
+
+Retry hints had a throttle of their own, which halved the rate. A node reports its queue well before it refuses, so a hint
+now only halves the window. Three controls are left, each with one job: the rate yields to storms, the window to queues, and
+the limit to one silent node.
 
 ## What the tests found
 

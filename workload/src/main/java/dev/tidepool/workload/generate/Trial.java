@@ -105,6 +105,7 @@ final class Trial {
                 Math.max(trouble.fromMs(), asking.fromMs() - 1000),
                 FaultAction.KILL,
                 Episodes.selector(drained.subList(0, Math.min(MINORITY, drained.size()))));
+        script.fault(asking.fromMs(), FaultAction.FORGET, episodes.anyRack());
         List<Server> servers = script.fleet.servers();
         double wanted = script.settings.loadRate() * asking.lengthMs() / 1000 / script.volumes.size();
         for (int volume = 0; volume < script.volumes.size(); volume++) {

@@ -66,6 +66,10 @@ final class Backlog {
         return waiting.isEmpty();
     }
 
+    int size() {
+        return waiting.size();
+    }
+
     boolean any(Predicate<Operation> test) {
         for (Operation operation : waiting) {
             if (test.test(operation)) {

@@ -41,6 +41,9 @@ public final class Brake {
         /** Whether work for these members waits for the same replies as this round, and could not end before it. */
         boolean holdsUp(List<Integer> others);
 
+        /** How many would be refused with it. */
+        int operations();
+
         /** It was held, and now has a place in the window. */
         void go();
 
@@ -185,7 +188,7 @@ public final class Brake {
             Place oldest = held.removeFirst();
             if (oldest.isHeld()) {
                 oldest.stage = Stage.LEFT;
-                oldest.round.refuse(flood.bookRetryNs(nowNs));
+                oldest.round.refuse(flood.bookRetryNs(oldest.round.operations(), nowNs));
             }
         }
         planReview();
@@ -227,7 +230,7 @@ public final class Brake {
          */
         public long hintNs() {
             boolean overloaded = (queued && isHeld()) || congestion.hasHeardOfAQueue();
-            return overloaded ? flood.bookRetryNs(scheduler.nowNs()) : 0;
+            return overloaded ? flood.bookRetryNs(1, scheduler.nowNs()) : 0;
         }
 
         /** Whether the round needs a new place to go on to these members, where its cell has turned out to be. */

@@ -52,14 +52,14 @@ final class Flood {
         return untilNs - nowNs > 0 && nowNs - sinceNs >= LONGEST_BURST_NS && nowNs - heldSinceNs >= MAX_HOLD_NS;
     }
 
-    /** How long until a retry has its turn. It is jittered. */
-    long bookRetryNs(long nowNs) {
+    /** How long until these operations have their turns. Each is booked, as their retries may not share a round. */
+    long bookRetryNs(int operations, long nowNs) {
         long startNs = Math.max(LEAST_HINT_NS, bookedUntilNs - nowNs);
         if (startNs >= BOOKED_AHEAD_NS) {
             return BOOKED_AHEAD_NS + random.nextLong(BOOKED_AHEAD_NS);
         }
         long turnNs = untilNs - nowNs > 0 ? (nowNs - sinceNs) / (served + 1) : 0;
-        long lengthNs = Math.min(TURNS_PER_RETRY * turnNs, BOOKED_AHEAD_NS);
+        long lengthNs = Math.min(TURNS_PER_RETRY * turnNs * operations, BOOKED_AHEAD_NS);
         bookedUntilNs = nowNs + startNs + lengthNs;
         return startNs + random.nextLong(Math.max(LEAST_HINT_NS, lengthNs));
     }

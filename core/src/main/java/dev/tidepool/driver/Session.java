@@ -118,6 +118,11 @@ final class Session implements Poll.Owner, Backlog.Owner, Brake.Round {
     }
 
     @Override
+    public int operations() {
+        return backlog.size();
+    }
+
+    @Override
     public long overloadHintNs() {
         return place == null ? 0 : place.hintNs();
     }

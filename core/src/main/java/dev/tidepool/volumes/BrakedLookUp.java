@@ -53,6 +53,11 @@ final class BrakedLookUp implements Brake.Round {
     }
 
     @Override
+    public int operations() {
+        return 1;
+    }
+
+    @Override
     public void go() {
         timer.cancel();
         timer = scheduler.after(STALL_NS, place::leave);

@@ -56,6 +56,7 @@ final class Crowd {
     private final List<Driver> drivers = new ArrayList<>();
     private final long originNs;
     private boolean retrying;
+    private long lateNs;
 
     /** How one operation ended. Times count from the end of the set-up. */
     record Ended(long startNs, long endNs, Outcome outcome) {
@@ -143,13 +144,20 @@ final class Crowd {
 
     /** From now on, whoever is refused asks again when the hint says, however often that takes. */
     void retryAsHinted() {
+        retryWithin(0);
+    }
+
+    /** As {@link #retryAsHinted}, but each caller is late by up to so much, so that retries seldom share a round. */
+    void retryWithin(long lateNs) {
+        this.lateNs = lateNs;
         retrying = true;
     }
 
     private void submit(Driver driver, Route route, Request request, Consumer<Outcome> done) {
         driver.submit(route, request, outcome -> {
             if (retrying && outcome instanceof Outcome.NotApplied refused && refused.retryAfterNs() > 0) {
-                clock.after(refused.retryAfterNs(), () -> submit(driver, route, request, done));
+                long waitNs = refused.retryAfterNs() + (lateNs == 0 ? 0 : random.nextLong(lateNs));
+                clock.after(waitNs, () -> submit(driver, route, request, done));
             } else {
                 done.accept(outcome);
             }

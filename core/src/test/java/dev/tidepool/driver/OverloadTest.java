@@ -85,6 +85,18 @@ class OverloadTest {
     }
 
     @Test
+    void operationsThatWereRefusedTogetherMayRetryApart() {
+        var crowd = new Crowd(16, 300);
+        crowd.retryWithin(Scheduler.SECOND);
+        int count = FLOOD_SECONDS * 10 * Crowd.CAPACITY_PER_SECOND;
+        crowd.stream(0, FLOOD_MS, count, crowd::anyClient, () -> crowd.random.nextInt(40), () -> Transaction.READ);
+        List<Ended> after = reads(crowd, FLOOD_MS + 2_000, FLOOD_MS + 3_000, crowd::anyClient);
+        crowd.run();
+
+        assertThat(Crowd.percentileMs(after, 99)).isLessThan(50);
+    }
+
+    @Test
     void workThatRunsOutOfTimeInAQueueIsToldWhenToRetry() {
         var crowd = new Crowd(15, 300);
         crowd.timeoutNs = 300 * Scheduler.MS;

@@ -1,10 +1,13 @@
 package dev.tidepool.placement;
 
+import java.util.function.IntPredicate;
+
 /** Fills one cell's seats: each time the cheapest usable node, and of equals the one that hashes highest with the cell. */
 final class Draw {
     private final Fleet fleet;
     private final Shape shape;
     private final long seed;
+    private final IntPredicate welcome;
 
     /** For each rack, 1 + its highest-hashing node, or 0 until that is needed. Most racks never are. */
     private final int[] favourite;
@@ -15,7 +18,9 @@ final class Draw {
     private long bestCost;
     private long bestScore;
 
-    Draw(Fleet fleet, Shape shape, long cell) {
+    /** Nodes whose ids are not welcome are passed over. */
+    Draw(Fleet fleet, Shape shape, long cell, IntPredicate welcome) {
+        this.welcome = welcome;
         this.fleet = fleet;
         this.shape = shape;
         this.seed = mix(mix(cell) + 1);
@@ -24,7 +29,7 @@ final class Draw {
         zoneCosts = new long[fleet.zones];
     }
 
-    /** Adds a node to the shape and returns it, or NONE if every usable node is a member. */
+    /** Adds a node to the shape and returns it, or NONE if every usable and welcome node is a member. */
     int next() {
         for (int zone = 0; zone < zoneCosts.length; zone++) {
             zoneCosts[zone] = shape.zoneCost(zone);
@@ -70,7 +75,7 @@ final class Draw {
         if (rackCost == bestCost && score < bestScore) {
             return true;
         }
-        if (shape.has(node)) {
+        if (shape.has(node) || !welcome.test(fleet.idOfNode[node])) {
             return false;
         }
         long cost = rackCost + shape.machineCost(node);

@@ -7,6 +7,7 @@ import dev.tidepool.topology.Site;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +31,7 @@ public final class Placement {
     /** The ids of the best nodes for a volume's cell, whichever copy is the primary. Needs {@link #canPlace}. */
     public List<Integer> place(long cell, @Nullable Site primary, @Nullable Site secondary) {
         Invariant.check(canPlace(), "there are too few usable nodes for a cell");
-        var draw = new Draw(fleet, new Shape(fleet, Homes.of(fleet, primary, secondary)), cell);
+        var draw = new Draw(fleet, new Shape(fleet, Homes.of(fleet, primary, secondary)), cell, id -> true);
         var ids = new Integer[Seat.PER_CELL];
         for (int seat = 0; seat < ids.length; seat++) {
             ids[seat] = fleet.idOfNode[draw.next()];
@@ -49,11 +50,22 @@ public final class Placement {
      */
     public List<Integer> replace(
             long cell, @Nullable Site primary, @Nullable Site secondary, List<Integer> members, List<Integer> mustGo) {
+        return replace(cell, primary, secondary, members, mustGo, id -> true);
+    }
+
+    /** The same, with newcomers from among the welcome nodes only. */
+    public List<Integer> replace(
+            long cell,
+            @Nullable Site primary,
+            @Nullable Site secondary,
+            List<Integer> members,
+            List<Integer> mustGo,
+            IntPredicate welcome) {
         Site only = primary == null ? secondary : secondary == null ? primary : null;
         Homes homes = only == null ? Homes.of(fleet, primary, secondary) : Homes.inferred(fleet, only, members);
         var staying = new ArrayList<>(members);
         staying.removeAll(mustGo);
-        var draw = new Draw(fleet, shapeOf(homes, staying), cell);
+        var draw = new Draw(fleet, shapeOf(homes, staying), cell, welcome);
         var replaced = new ArrayList<>(members);
         for (Integer leaving : mustGo) {
             int node = draw.next();

@@ -10,8 +10,8 @@ enum Chore {
     /** The same, after a swap that failed or did only a part. */
     MEND_NO_SLACK_AGAIN,
     MEND_TWO,
-    /** The same, for a cell that still has slack. */
-    MEND_AGAIN,
+    MEND_TWO_AGAIN,
+    MEND_ONE_AGAIN,
     MEND_ONE,
     DRAIN,
     /** This node was offered a seat, or has left the cell, and has heard no more since. */
@@ -52,7 +52,7 @@ enum Chore {
     Lane lane() {
         return switch (this) {
             case MEND_NO_SLACK, MEND_TWO, MEND_ONE -> Lane.MENDING;
-            case MEND_NO_SLACK_AGAIN, MEND_AGAIN -> Lane.RETRYING;
+            case MEND_NO_SLACK_AGAIN, MEND_TWO_AGAIN, MEND_ONE_AGAIN -> Lane.RETRYING;
             case DRAIN, RENEW, FOLLOW, REBALANCE -> Lane.MOVING;
             case MEND_IN_DOUBT -> Lane.DOUBTING;
             case FOLLOW_UP, RETIRE, SCRUB -> Lane.TIDYING;
@@ -61,7 +61,12 @@ enum Chore {
 
     /** The chore for the next try. It waits a moment, and then keeps its rank over cells with more slack. */
     Chore again() {
-        return endangered() ? MEND_NO_SLACK_AGAIN : urgent() ? MEND_AGAIN : this;
+        return switch (this) {
+            case MEND_NO_SLACK -> MEND_NO_SLACK_AGAIN;
+            case MEND_TWO -> MEND_TWO_AGAIN;
+            case MEND_ONE -> MEND_ONE_AGAIN;
+            default -> this;
+        };
     }
 
     boolean changesSeats() {
@@ -72,7 +77,7 @@ enum Chore {
         return switch (this) {
             case MEND_NO_SLACK, MEND_TWO, MEND_ONE, DRAIN, RENEW, REBALANCE, SCRUB -> 0;
             case MEND_NO_SLACK_AGAIN -> Scheduler.SECOND / 5;
-            case MEND_AGAIN -> Scheduler.SECOND / 2;
+            case MEND_TWO_AGAIN, MEND_ONE_AGAIN -> Scheduler.SECOND / 2;
             case MEND_IN_DOUBT -> 2 * Scheduler.SECOND;
             // Longer than a swap can take, so that none under way is fenced.
             case FOLLOW_UP -> 5 * Scheduler.SECOND;

@@ -35,12 +35,15 @@ final class Mender {
     boolean mend(Chore chore, CellState state, Runnable done) {
         var checkup = new Checkup(state, outlook.now());
         Chore need = checkup.need();
-        Plan plan = planner.mend(state, outlook.now());
+        Plan plan = planner.mend(state, outlook.now(), node -> true);
         if (need == null || plan == null) {
             return false;
         }
         // A drain that began again at once would keep every other chore from a cell that can never be drained.
         Runnable again = () -> agenda.add(need.urgent() ? need.again() : Chore.MEND_IN_DOUBT, state.cell());
+        if (need.urgent() && plan.asked().stream().anyMatch(steps::isDoubtful)) {
+            plan = goRound(state, plan);
+        }
         Plan part = plan.askingOnly(steps::mayAsk);
         boolean needsAll = checkup.healthy() < Seat.MAJORITY;
         if (part == null || (needsAll && !part.equals(plan)) || (need == Chore.MEND_IN_DOUBT && chore != need)) {
@@ -48,6 +51,12 @@ final class Mender {
             return false;
         }
         return swap(state, part, done, again);
+    }
+
+    /** A second-best newcomer now is worth more than the best one later. The cell moves to its place afterwards. */
+    private Plan goRound(CellState state, Plan best) {
+        Plan other = planner.mend(state, outlook.now(), node -> !steps.isDoubtful(node));
+        return other != null && other.asked().size() == best.asked().size() ? other : best;
     }
 
     boolean move(CellState state, Runnable done) {

@@ -8,6 +8,7 @@ import dev.tidepool.topology.Site;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Works out a cell's next members. Members that believe the same of the nodes plan the same. */
@@ -20,7 +21,7 @@ final class Planner {
 
     /** Replaces dead seats and renews stale ones. A draining seat goes too, if the cell has slack and is then whole. */
     @Nullable
-    Plan mend(CellState state, Fitness fitness) {
+    Plan mend(CellState state, Fitness fitness, IntPredicate welcome) {
         var checkup = new Checkup(state, fitness);
         Chore need = checkup.need();
         if (need == null) {
@@ -38,7 +39,8 @@ final class Planner {
                         primary(state),
                         secondary(state),
                         state.membership().nodes(),
-                        mustGo);
+                        mustGo,
+                        welcome);
         return Plan.of(state, nodes, checkup.nodes(Condition.STALE), mustGo.size() == dead);
     }
 

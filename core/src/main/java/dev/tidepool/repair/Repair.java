@@ -10,8 +10,8 @@ import java.util.function.Consumer;
 
 /** A node's part in keeping cells whole and in place. */
 public final class Repair {
-    /** How long a member sees no cell mended before it takes on those of the driver ahead of it. */
-    private static final long STEP_IN_NS = 2 * Scheduler.SECOND;
+    /** How long a member sees no cell mended before it resolves to take on those of the driver ahead of it. */
+    private static final long STEP_IN_NS = 1_500 * Scheduler.MS;
 
     private static final long STEP_IN_CHECK_NS = Scheduler.SECOND / 2;
 
@@ -150,8 +150,14 @@ public final class Repair {
         }
         boolean seated = replica.seat(parts.replicas().node()) != null;
         return switch (chore) {
-            case MEND_NO_SLACK, MEND_NO_SLACK_AGAIN, MEND_TWO, MEND_ONE, MEND_AGAIN, MEND_IN_DOUBT, DRAIN ->
-                seated && mender.mend(chore, state, done);
+            case MEND_NO_SLACK,
+                    MEND_NO_SLACK_AGAIN,
+                    MEND_TWO,
+                    MEND_TWO_AGAIN,
+                    MEND_ONE,
+                    MEND_ONE_AGAIN,
+                    MEND_IN_DOUBT,
+                    DRAIN -> seated && mender.mend(chore, state, done);
             case FOLLOW, REBALANCE -> seated && !state.deleted() && mender.move(state, done);
             case RENEW -> seated && mender.renew(state, done);
             case FOLLOW_UP -> janitor.followUp(replica, state, done);

@@ -22,6 +22,11 @@ final class Responsiveness {
         return limits.isEmpty() || underWay.getOrDefault(node, 0) + 1 <= limits.getOrDefault(node, Double.MAX_VALUE);
     }
 
+    /** Whether a swap had better not wait for the node, if another would do. */
+    boolean isDoubtful(int node) {
+        return !hasRoom(node) || limits.getOrDefault(node, Double.MAX_VALUE) <= 1;
+    }
+
     void begin(List<Integer> nodes) {
         nodes.forEach(node -> underWay.merge(node, 1, Integer::sum));
     }

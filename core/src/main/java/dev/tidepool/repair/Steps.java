@@ -97,6 +97,10 @@ final class Steps {
         return responsiveness.hasRoom(node);
     }
 
+    boolean isDoubtful(int node) {
+        return responsiveness.isDoubtful(node);
+    }
+
     void nodesChanged(Fitness before, Fitness after) {
         after.returnedSince(before).forEach(responsiveness::returned);
     }

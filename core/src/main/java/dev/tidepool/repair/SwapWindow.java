@@ -50,7 +50,7 @@ final class SwapWindow {
     int sizeFor(Chore chore) {
         int least = chore.endangered()
                 ? LEAST_IF_ENDANGERED
-                : chore == Chore.MEND_TWO || chore == Chore.MEND_AGAIN ? LEAST_IF_TWO_ARE_MISSING : LEAST;
+                : chore == Chore.MEND_TWO || chore == Chore.MEND_TWO_AGAIN ? LEAST_IF_TWO_ARE_MISSING : LEAST;
         return Math.max(least, (int) size);
     }
 

@@ -18,6 +18,7 @@ final class Triage {
     private int lastTurn;
 
     private long progressNs;
+    private boolean stalled;
 
     Triage(int self, Scheduler scheduler, Outlook outlook, Planner planner, Agenda agenda) {
         this.self = self;
@@ -95,6 +96,7 @@ final class Triage {
     /** Leaves every cell to its first driver again. */
     void standBack() {
         lastTurn = 0;
+        stalled = false;
         progressNs = scheduler.nowNs();
     }
 
@@ -102,13 +104,18 @@ final class Triage {
         return lastTurn < Seat.PER_CELL - 1;
     }
 
-    /** Takes on the cells in which this node is one place further back, if none has been mended for this long. */
+    /**
+     * Takes on the cells in which this node is one place further back, one call after it finds that none has been mended
+     * for this long. All members have then found it, and the first one's swaps do not make the rest wait again.
+     */
     boolean stepInAfter(long patienceNs) {
-        boolean stalled = scheduler.nowNs() - progressNs >= patienceNs;
-        if (stalled) {
-            lastTurn++;
-            progressNs = scheduler.nowNs();
+        if (!stalled) {
+            stalled = scheduler.nowNs() - progressNs >= patienceNs;
+            return false;
         }
-        return stalled;
+        stalled = false;
+        lastTurn++;
+        progressNs = scheduler.nowNs();
+        return true;
     }
 }

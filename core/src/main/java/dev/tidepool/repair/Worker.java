@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class Worker {
     private static final long TICK_NS = 4 * Scheduler.MS;
 
-    /** For each chore. Bounds a tick's time on the loop when the cells turn out to need nothing. */
+    /** Looks that start nothing, for each chore. The budget bounds the others. */
     private static final int MAX_LOOKS_PER_TICK = 64;
 
     /** Cells that wait for an unresponsive node come round again and again. */
@@ -78,8 +78,8 @@ final class Worker {
         for (Chore chore : Chore.ALL) {
             boolean again = chore.lane() == Chore.Lane.RETRYING || chore.lane() == Chore.Lane.DOUBTING;
             int most = again ? MAX_SECOND_LOOKS_PER_TICK : MAX_LOOKS_PER_TICK;
-            for (int looks = 0; looks < most && agenda.dueInNs(chore) == 0 && budget.allows(chore); looks++) {
-                start(chore, agenda.take(chore));
+            for (int looks = 0; looks < most && agenda.dueInNs(chore) == 0 && budget.allows(chore); ) {
+                looks += start(chore, agenda.take(chore)) ? 0 : 1;
             }
             if (agenda.dueInNs(chore) != Long.MAX_VALUE) {
                 boolean held = !budget.inSeason(chore);
@@ -96,12 +96,12 @@ final class Worker {
         }
     }
 
-    private void start(Chore chore, long cell) {
+    private boolean start(Chore chore, long cell) {
         if (open.contains(cell)) {
             if (chore.urgent() || chore == Chore.SCRUB || nextInLine.putIfAbsent(cell, chore) != null) {
                 agenda.add(chore.again(), cell);
             }
-            return;
+            return false;
         }
         Runnable done = () -> {
             open.remove(cell);
@@ -111,9 +111,11 @@ final class Worker {
                 scheduler.soon(() -> startIfAllowed(next, cell));
             }
         };
-        if (handler.start(chore, cell, done)) {
+        boolean started = handler.start(chore, cell, done);
+        if (started) {
             open.add(cell);
             budget.begin(chore);
         }
+        return started;
     }
 }

@@ -71,6 +71,35 @@ class MendingTest {
     }
 
     @Test
+    void allWhoAreNextInLineStepInTogether() {
+        var pool = new Pool(1, 12, 6, 1, 3_000);
+        pool.network.cut(node -> node == pool.id(0), node -> node == pool.id(2) || node == pool.id(3));
+        for (int node : List.of(pool.id(2), pool.id(8))) {
+            pool.losePower(node);
+            pool.start(node);
+        }
+        pool.within(10 * SECOND, pool::whole);
+    }
+
+    /** Others step in only once their own work is done, and every change among the nodes makes them wait again. */
+    @Test
+    void aDriverThatCannotReachANewcomerTakesAnotherWhichLaterMovesOn() {
+        var pool = new Pool(2, 12, 6, 1, 3_000);
+        pool.network.cut(node -> node == pool.id(0), node -> node == pool.id(2) || node == pool.id(3));
+        pool.kill(pool.id(5));
+        pool.within(5 * SECOND, pool::whole);
+
+        pool.network.heal();
+        pool.clock.runFor(2 * Pool.SETTINGS.rebalanceNs());
+        var uncut = new Pool(2, 12, 6, 1, 3_000);
+        uncut.kill(uncut.id(5));
+        uncut.becomesWholeWithin(5 * SECOND);
+        for (int volume = 0; volume < 3_000; volume++) {
+            assertThat(pool.members(volume)).hasSameElementsAs(uncut.members(volume));
+        }
+    }
+
+    @Test
     void repairGetsThroughALossyNetwork() {
         var pool = new Pool(3, 12, 6, 1, 300);
         pool.network.loss(0.1).duplication(0.1);

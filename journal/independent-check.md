@@ -121,3 +121,61 @@ further.
 
 **Two tests had grown weaker.** The simulator counted every announcement as a second decision, and `BudgetTest` no longer
 tried a storm short of a surge. Both are mended.
+
+# The third check, for 0.2.0
+
+A third model, which wrote no product code, repeated the check while 0.2.0 was being finished. Each run had 8 cores of the
+shared 32-core machine, and each figure is one run. **No wrong answer and no lost write was found.**
+
+## The soak
+
+Seed 90417 is the one that lost most of its cells above. Its workload, limits and timing were never changed.
+
+| Commit | Seed | Operations | Unanswered | Of 20,064 cells, without a quorum at the end | Machine's load |
+| --- | --- | --- | --- | --- | --- |
+| `aee7104` (0.1.0) | 90417 | 591,739 | 7,497 | 1,534 | |
+| `628a9de` | 90417 | | | 56 by minute 12 | |
+| `78c1847` | 90417 | 591,739 | 4 | 2 | 50 to 418 |
+
+`verify` passed each finished run. The first two rows are from notes, as their records were lost. In 0.1.0, memory and disk
+levelled off from minute 15: a median of 185 MiB resident (most 229), 29 of heap (49), and 40 to 45 on disk (98).
+
+**At `78c1847`** the two cells stuck at about 1,750 s. Within 24 s disks had been wiped four times and a rack had lost power,
+and for 11 of those seconds nodes were cut off from each other. That led to a real fault in [repair](repair.md), which
+stalled behind a partial cut. One unanswered read was of such a cell. Two writes came from servers that were cut off for 7 of
+their 10 s, and were not answered in the other 3 s either, while a member was paused. The promote fell in a minute in which
+the checker's own build shared the cores. One node also missed a restart and stayed dead for 3.5 minutes, because another test
+cluster had taken its port; later soaks had a network namespace of their own.
+
+## Through HTTP, gRPC and the Java client
+
+No run under faults had ever sent a transaction, a `create` or a `delete`, and a wrong "no such volume" would only have been
+retried. The [callers](../docs/testing.md#real-processes-through-every-interface) now do all of these, and judge them.
+
+| Commit | Run | Operations | Result; every judge passed each |
+| --- | --- | --- | --- |
+| `49b5d74` | `upgrade rolling`, seed 61011 | 29,558 | All on the six lasting volumes answered; 3,000 volumes of 0.1.0 read back |
+| `49b5d74` | `upgrade cold`, 61012 | 1,809 | The same |
+| `49b5d74` | `faults 60 61013` | 8,465 | All on the six answered |
+| `49b5d74` | `chaos 180 61014` | 66,224, and the replay's 66,995 | 10 `unknown` on the six. **456 cells ended without a quorum, and 613 of the replay's operations went unanswered** |
+
+In that last run one disk was rolled back and two racks lost power within 6.5 s, and another disk 6 s earlier, at a
+load of over 120. Repair cannot make up for five nodes in that time, and the cells refused rather than guessed.
+
+## Lost cells in `status`
+
+0.1.0 stopped counting a cell when its last seat was wiped, so the worst loss looked like health. After the
+[fix](status.md), all 7 disks of one zone of 21 nodes were wiped. Within 3 s of their restart `status` and `what-if` counted exactly the 500
+lost volumes of 1,000, and exited with 5. The names could not be created again, and `recover volumes` brought them back.
+
+## Tests changed since 0.1.0
+
+Every change to an existing test was read. No check of safety was weakened. These moved:
+
+| Test | Change | Judgement |
+| --- | --- | --- |
+| `DispatcherTest` | A node sheds half of new requests at a delay of 1.5 s, not 225 ms | As exact as before, about a looser limit. [Clients refuse sooner](overload.md) |
+| `BudgetTest` | Rewritten for the new rates | As exact, with more cases |
+| `AccessTest` | No longer tries a foreign `Origin`, `Host` or proxy on the open loopback port | That port now needs a token, which is tested and stricter |
+| `RosterTest` | Adds a server instead of removing one | Removal had no caller, and is gone |
+| Workload `stale-crowd` | After a failure it killed 3 drained nodes instead of a quarter, and no rack forgot its locations | The first is right, as 4 deaths can take a majority. The second made it easier |

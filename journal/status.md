@@ -43,6 +43,14 @@ node that is thought to be up proves nothing, so that shard is audited again.
 On 14 node processes with 6,386 volumes, a rolling upgrade from 0.1.0 with creations and deletions showed no loss after any of
 its 14 steps. Then all seven members of one cell were wiped. The nodes found 88 cells with no seat, and the total stayed at 6,450.
 
+`recover` brought all back, as former members' pointers still had their records. So the wipe was repeated on a new cell. After
+`--trust-records` two volumes were left with no trace, and `status` named both. One came back by `--copies`, the other from a backup.
+
+With nobody looking, the metric had all 8 cells of a third wipe after 80 s. In the second it had none after 85 s, though
+`status` then found them. The cause was not traced; all 14 nodes shared two cores, and were repairing. With 100,000 seats each, an
+idle node took 0.42 to 0.51% of a core, everything included (five spells of 30 s, at 358112b).
+A survey of 3,000 simulated nodes takes as long as before. No loss was tried at that size, nor any audit of 2 million volumes.
+
 ## Failover waits come from the client
 
 The client drives the round, so a node sees one vote and its sync. It cannot see the look-up, the retries, or a promote
@@ -64,5 +72,7 @@ roster, membership and the disk.
 - The length of repair's queue is not its progress. The page said "under way" on a healthy cluster, and the log had not
   said that repair had ended a minute after every cell was whole, because routine checks wait in the same queue. Both
   now follow the cells that are short.
+- The first `status` on nodes of 100,000 seats called 4 of 14 silent: each first counted its old seats, for longer than the asker
+  waits. A node now does that soon after it starts.
 - The demo was over within six screenshots, too soon for a person to open the page. Hence `demo --slow`.
 - At 2 million cells the largest count wrapped in its column, which no assertion caught.

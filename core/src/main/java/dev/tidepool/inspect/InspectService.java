@@ -25,6 +25,8 @@ public final class InspectService {
     /** Most are repeats of one request, so the oldest is dropped. */
     private static final int MAX_SURVEY_WAITERS = 256;
 
+    private static final long FIRST_COUNT_WITHIN_NS = 60 * Scheduler.SECOND;
+
     private final Parts parts;
     private final Repair repair;
     private final Scheduler scheduler;
@@ -48,6 +50,8 @@ public final class InspectService {
         inspector = new Inspector(parts.rpc(), parts.roster().view(), volumes.catalog());
         parts.replicas().listen(scanner);
         volumes.onFailover(waits::record);
+        // Left to the first survey, this pass over a large table would outlast the asker's patience.
+        repair.whenSettled(FIRST_COUNT_WITHIN_NS, () -> scanner.countOldSeats(oldSeats -> {}));
 
         Dispatcher dispatcher = parts.dispatcher();
         dispatcher.serve(InspectMethods.VITALS, (nothing, responder) -> vitals(responder::answer));

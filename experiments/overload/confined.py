@@ -11,8 +11,10 @@ import contextlib
 import csv
 import math
 import os
+import signal
 import subprocess
 import sys
+import threading
 import time
 from pathlib import Path
 
@@ -22,8 +24,8 @@ CORES_PER_LOOP = 3
 
 
 def cores(text):
-    first, _, last = text.partition("-")
-    return set(range(int(first), int(last or first) + 1))
+    spans = [span.split("-") for span in text.split(",")]
+    return {core for span in spans for core in range(int(span[0]), int(span[-1]) + 1)}
 
 
 def threads(pid):
@@ -51,6 +53,16 @@ def confine(pid, allowed, for_compilers):
             os.sched_setaffinity(thread, for_compilers if compiles else allowed)
         except ProcessLookupError:
             pass
+
+
+def starve(pid, seconds):
+    """Lets a node run for 2 ms in each 100, so that it alone is overloaded."""
+    end = time.monotonic() + seconds
+    while time.monotonic() < end:
+        os.kill(pid, signal.SIGSTOP)
+        time.sleep(0.098)
+        os.kill(pid, signal.SIGCONT)
+        time.sleep(0.002)
 
 
 def resident_mib(pid):
@@ -96,6 +108,9 @@ def replay(options):
             confine(process.pid, options.generator_cores, options.generator_cores)
             for node in children(process.pid):
                 confine(node, options.node_cores, options.generator_cores)
+        if options.hot_node and len(samples) == options.hot_node[0]:
+            node = max(children(process.pid), key=resident_mib)
+            threading.Thread(target=starve, args=(node, options.hot_node[1])).start()
         time.sleep(max(0, began + len(samples) + 1 - time.monotonic()))
         now = [busy_ticks(group) for group in groups]
         largest = max(map(resident_mib, children(process.pid)), default=0)
@@ -151,6 +166,7 @@ def main():
     parser.add_argument("--confine-at", type=int, default=0, help="the second of the workload")
     parser.add_argument("--loops", type=int, default=5, help="the generator's client threads")
     parser.add_argument("--heap", default="6g", help="the generator's")
+    parser.add_argument("--hot-node", type=int, nargs=2, metavar=("AT", "SECONDS"), help="starves one node of CPU")
     parser.add_argument("--retry-seconds", default="10", help="passed on to the replay")
     options = parser.parse_args()
     report(options, replay(options))

@@ -229,8 +229,9 @@ public final class Brake {
          * may have spent most of its time being held, or being looked up at other nodes.
          */
         public long hintNs() {
-            boolean overloaded = (queued && isHeld()) || congestion.hasHeardOfAQueue();
-            return overloaded ? flood.bookRetryNs(1, scheduler.nowNs()) : 0;
+            long nowNs = scheduler.nowNs();
+            boolean overloaded = (queued && isHeld()) || flood.wasRecent(nowNs) || congestion.hasHeardOfAQueue();
+            return overloaded ? flood.bookRetryNs(1, nowNs) : 0;
         }
 
         /** Whether the round needs a new place to go on to these members, where its cell has turned out to be. */

@@ -17,6 +17,9 @@ final class Flood {
     /** A flood is over when nothing has been held for this long. */
     private static final long GAP_NS = Scheduler.SECOND;
 
+    /** The usual timeout: an operation that runs out this soon after a backlog may have been part of it. */
+    private static final long RECENT_NS = 10 * Scheduler.SECOND;
+
     /** Retries are booked this many turns apart, so they take half of what the nodes have been serving. */
     private static final int TURNS_PER_RETRY = 2;
 
@@ -33,7 +36,8 @@ final class Flood {
 
     Flood(long nowNs, RandomGenerator random) {
         this.random = random;
-        sinceNs = untilNs = bookedUntilNs = nowNs;
+        sinceNs = bookedUntilNs = nowNs;
+        untilNs = nowNs - RECENT_NS;
     }
 
     void backlogged(long nowNs) {
@@ -42,6 +46,10 @@ final class Flood {
             served = 0;
         }
         untilNs = nowNs + GAP_NS;
+    }
+
+    boolean wasRecent(long nowNs) {
+        return nowNs - untilNs < RECENT_NS - GAP_NS;
     }
 
     void served() {

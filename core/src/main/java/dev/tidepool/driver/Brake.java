@@ -8,9 +8,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -116,16 +113,15 @@ public final class Brake {
     /** Those whose silence has ended get back the places in the line that their ages give them. */
     private void recall(long nowNs) {
         recallAtNs = nowNs + REVIEW_EVERY_NS;
-        Map<Boolean, List<Place>> silenced = setAside.stream()
-                .filter(Place::isHeld)
-                .collect(Collectors.partitioningBy(place -> isSilenced(place, LONG_SILENCE_NS, nowNs)));
-        List<Place> line = Stream.concat(held.stream(), silenced.get(false).stream())
-                .sorted(Comparator.comparingLong(place -> place.sinceNs - nowNs))
-                .toList();
+        var line = new ArrayList<>(held);
+        List<Place> waiting = setAside.stream().filter(Place::isHeld).toList();
+        setAside.clear();
+        for (Place place : waiting) {
+            (isSilenced(place, LONG_SILENCE_NS, nowNs) ? setAside : line).add(place);
+        }
+        line.sort(Comparator.comparingLong(place -> place.sinceNs - nowNs));
         held.clear();
         held.addAll(line);
-        setAside.clear();
-        setAside.addAll(silenced.get(true));
     }
 
     /** Then even one crowded member brakes a round: the route may be stale, and lead on to more. */

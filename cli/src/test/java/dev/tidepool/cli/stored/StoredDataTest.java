@@ -51,10 +51,14 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.MethodSource;
 
-/** What version 1 wrote must open whole in every later one, and what a newer version wrote must be refused whole. */
+/** What a release wrote must open whole in every later one, and what a newer version wrote must be refused whole. */
+@ParameterizedClass
+@MethodSource("samples")
 class StoredDataTest {
-    private static final Path SAMPLE = Path.of("src/test/resources/stored/version-1.zip");
+    private final Path sample;
 
     @TempDir
     Path scratch;
@@ -62,10 +66,19 @@ class StoredDataTest {
     private Path folder;
     private List<Node> nodes;
 
+    StoredDataTest(Path sample) {
+        this.sample = sample;
+    }
+
+    @SuppressWarnings("StreamResourceLeak") // JUnit closes it.
+    static Stream<Path> samples() throws IOException {
+        return Files.list(Path.of("src/test/resources/stored")).sorted();
+    }
+
     @BeforeEach
     void unpack() throws IOException {
         folder = scratch.resolve("sample");
-        try (FileSystem zip = FileSystems.newFileSystem(SAMPLE)) {
+        try (FileSystem zip = FileSystems.newFileSystem(sample)) {
             WriteSample.copy(zip.getPath("/"), folder);
         }
         nodes = Shelf.nodesOn("127.0.0.1");

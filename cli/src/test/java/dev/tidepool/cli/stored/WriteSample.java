@@ -43,7 +43,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Writes a sample of everything that this version stores, as a zip file for {@link StoredDataTest}. Add one for each
- * release that changes a format, and never replace an old one.
+ * release, and never replace an old one.
  */
 public final class WriteSample {
     static final long TIMEOUT_NS = 10 * Scheduler.SECOND;

@@ -1,4 +1,4 @@
-# A second reading
+# Readings of the code and its caveats
 
 ## The problem
 
@@ -107,12 +107,48 @@ interface methods and the like, and one short sampling thread in the replay. Wha
 - `drain` was in another package than `remove`. All upkeep commands are now together.
 - A search for names that nothing uses found one, `RosterChange.removeServer`, which is gone.
 
+## A fourth reading, before 0.2.0
+
+This one covered all of `repair`, `recovery`, `inspect`, `workload` and `harborline`, and what had changed in `driver`,
+`health`, `rpc`, the event loop and the drill. It found no wrong answer in them. Each caveat was then asked one question: can
+someone who follows the runbook, and tells no lie, lose data?
+
+| caveat | answer | now |
+| --- | --- | --- |
+| `remove --lost` asked only the nodes that it removed | Yes. A cut-off operator sees just what a right one sees, and removing four running members ends their cell | Up to 15 other nodes try each. Most must answer, and none may reach it |
+| `--plan` overwrote its file (not known before) | Yes. Repeating the line from the shell's history undid the corrected primaries, and the next step applied the old ones | It refuses a file that exists |
+| A wrong `--take-over` can race a live recovery | Only on a false word. But the refusal named a process and no machine, so the word was hard to check | It names the host |
+| Nothing warned before a token expired | No; it stops a failover | `whoami` gives the time left |
+| A hand-mounted disk that is missing after a reboot | No. The node's old seats become void, and its files are set aside, not deleted | Left |
+
+**Who tries a lost node.** The nodes' diagnoses were the first idea, as `status` fetches them already. But a node that is cut
+off holds every other, and a bad disk counts as down, so neither verdict means "silent". The failure detector's probe asks the very
+question, at that moment, and 0.1.0 serves it too. Requiring every other node to answer would have let one sick node block a
+removal. Neither alternative was built.
+
+**Expiry.** An alert on the nodes was not built. They see a token only when it is used, and cannot tell a short one that is
+renewed daily from a long one that was forgotten.
+
+**Design.** No Java file is over 320 lines. Seven of the pairs of repeated runs added since 0.1.0 are the same to the letter: option
+declarations, a signature and the methods of `Network`. A search by name found no unused method or constant. The steps of
+[one promote](../docs/architecture.md#one-promote) still match the code. Two things are worth knowing:
+
+- `Glance` reads a row's first bytes by itself, for speed, and so repeats the layout of `Replica`. `GlanceTest` holds them together.
+- `Poll` has both the exchange and the rules for asking again, and `Judge.review` does several things in one pass. Neither was
+  split: both were still being tuned.
+
+**As a new user.** From a fresh clone on 2 cores, the demo passed on Java 17 and 25. So did the commands of the command line,
+API and integration pages, every runbook, and `packaging/check --quick`. The lines that install the systemd unit were not run.
+The only sample of stored data turned out to be 32 commits older than the release, so one was written by 0.1.0 itself.
+
 ## Left open
 
-- A single token cannot be revoked, and nothing warns before one expires.
+- A single token cannot be revoked.
 - A `create` without a key is still accepted. Its late retry makes an empty volume in a higher epoch, and loses nothing.
 - A disk that is mounted by hand, is not in `/etc/fstab`, and is missing after a reboot still looks wiped.
-- `remove --lost` asks only the nodes that it removes, so it cannot tell that the operator alone is cut off from them.
+- An operator who names every node beyond a cut as lost cannot be told from one who is right.
+- A bare `up` also starts removed nodes whose folders are still there. They vote until they hear of their removal.
+- After a false `--take-over`, a volume created in the one shard that both runs are making can be forgotten.
 - If most nodes' clocks are wrong together, a second restore of one backup could repeat an epoch.
 - A snapshot of a whole disk, restored on the same host across a reboot, is not noticed by `vouch`.
 - A storage server's token can send refused writes to any volume, which pushes out that volume's receipts. That can turn

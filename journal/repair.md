@@ -55,8 +55,12 @@ the cores with repair for a while. So a node that sees failovers slows down by i
 | Heavy from 6,400 requests a second | 70 | 21.8 | 28 |
 | That, with a quick pass and no ramp after a light storm | 90 | over 25 | 30 |
 | **Heavy from 10,000** | 105 | 19.9 | 51 |
+| That, later, on the same seed and twice on another | 40 | 23.3, over 25, over 25 | 50, 52, 56 |
+| Every storm waited out, in the same minutes, on that other seed | 40 | over 25, with 48,000 cells left against 9,000 | 5 |
 
-The middle two rest on a wrong guess, that a promote is 7 requests. It is about 10, so half of the nodes still waited. The price
+The second and third rest on a wrong guess, that a promote is 7 requests. It is about 10, so half of the nodes still waited.
+The last two show the machine more than the code: the same commit as in the first row now made 4,500 swaps a second, and not
+16,000. The cores were full, and a profile was flat: sending 13%, collection 8%, decoding rows 7%, the catalog about 6%. The price
 of the choice is plain: beside a large repair, a light storm's promotes wait tens of milliseconds and not four. We paid it
 because the aim for repair has no exception for a few hundred failovers, and the aim for waits is set for a rack's thousands.
 
@@ -81,10 +85,24 @@ These wasted it:
 | A node took itself for cut off for 4 s after the cut healed, which is most of a gap between faults | It asks again at the first heartbeat |
 | Offers that a dead node had missed limited it to one swap at a time on its return, and its renewals went round the retry queue | A node that returns starts afresh |
 
-With the first six, 56 cells had still lost their quorum by minute 12. The results since are in the
-[independent check](independent-check.md). The margin is thin: in an excerpt of the three hardest stretches, 36 cells fell to 3
-healthy members until a crashed node returned. On 8 cores the 15 nodes make 4,000 to 7,000 swaps a second, and a slower
-machine would lose the race.
+With the first six, 56 cells had still lost their quorum by minute 12. With the seventh, 2 had by the end, at a load of 400. We
+first took that for a lack of CPU, and it partly was. But they stuck while two racks had lost only each other, and the
+simulator, which has CPU for free, showed two faults there:
+
+| One node cannot reach two others; 3,000 cells, 3 seeds; seconds until whole | A node dies | One of the two is wiped | It and another reboot |
+| --- | --- | --- | --- |
+| As it was | 16 to 18 | | |
+| A driver takes another newcomer when the best has no room | 6 to 8.5 | | |
+| **And no repair probes a node that is silent** | 3.5 to 4 | 5 to 11 | 16 to 24 |
+| **And those next in line step in together** | 3.5 to 4 | 3 to 4 | 6 to 7.5 |
+
+Stand-ins had taken over one at a time, because each one's first swap was progress to the others, who then waited 2 s more. Now a
+member resolves to step in half a second before it does. Handing a failed cell to the next member by message was considered, and
+not built: under overload every try fails, and it would double the work.
+
+The full runs since are in the [independent check](independent-check.md). The margin stays thin. On 8 cores the 15 nodes make
+3,000 to 7,000 swaps a second, and a slower machine loses the race. Another seed, on which five nodes lost a disk or their power within
+6.5 s, left 456 cells waiting for an operator. That is faster than the 10 s that a repair is allowed.
 
 ## A zone that could not return from a power cut
 
@@ -113,4 +131,6 @@ one, ahead of the delay after an attach. Only the first driver starts moves now.
 - A cell whose volume has promoted and not yet attached is not rebalanced, as nothing records where the second copy was.
 - One or two silent nodes are replaced at once, even if they are a whole tiny rack that is only cut off. The seats go back
   20 s after it returns.
+- Four reboots and wipes that outrun repair leave a cell waiting for an operator. No rate can rule that out.
+- A crawling disk is given up only after 11 s, so its cells are whole later than a dead node's.
 - Divergence is reported, not mended: nothing says which of two states is the true one.

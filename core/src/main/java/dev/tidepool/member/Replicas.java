@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A node's rows for cells, and the one way that a newer decided state gets into them. */
@@ -20,6 +21,7 @@ public final class Replicas {
     private final Store store;
     private final List<Listener> listeners = new ArrayList<>();
     private BooleanSupplier abstains = () -> false;
+    private Consumer<String> onPromote = server -> {};
 
     public Replicas(int node, Store store) {
         this.node = node;
@@ -35,6 +37,15 @@ public final class Replicas {
 
     public void listen(Listener listener) {
         listeners.add(listener);
+    }
+
+    /** The listener hears the server whose copy each promote would leave out. It too must only take note. */
+    public void onPromote(Consumer<String> listener) {
+        onPromote = listener;
+    }
+
+    void promoteLeavesOut(String server) {
+        onPromote.accept(server);
     }
 
     /** While the condition holds, the node neither votes nor takes seats, and says nothing. */

@@ -3,6 +3,7 @@ package dev.tidepool.member;
 import dev.tidepool.cell.Batch;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
+import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.consensus.Accept;
 import dev.tidepool.consensus.Ballot;
 import dev.tidepool.consensus.Consensus;
@@ -50,6 +51,11 @@ public final class Voter {
         Post post = post(query.cell(), query.carried(), query.knownSlot(), responder);
         if (post == null) {
             return;
+        }
+        VolumeRecord copies = post.state().record();
+        String secondary = copies.secondary();
+        if (responder.priority() == Priority.FAILOVER && secondary != null) {
+            replicas.promoteLeavesOut(secondary.equals(query.claimant()) ? copies.primary() : secondary);
         }
         Pledge pledge = post.pledge();
         Ballot ballot = query.ballot();

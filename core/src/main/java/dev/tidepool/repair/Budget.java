@@ -1,9 +1,11 @@
 package dev.tidepool.repair;
 
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.topology.Site;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** How much work on cells a node may start: less when it slows others down, and little during a storm. */
 final class Budget {
@@ -32,6 +34,9 @@ final class Budget {
     private static final double SEATS_PER_FURTHER_SECOND = 10_000;
 
     private static final long SEATS_AIMED_AT = 5_000;
+
+    /** A larger repair waits. It is a third over what fits, since seats and work are not shared quite evenly. */
+    private static final long MOST_SEATS_IN_STORM = 16_000;
 
     private static final long MAX_WAIT_NS = 12 * Scheduler.SECOND;
 
@@ -81,6 +86,10 @@ final class Budget {
         storm.sawFailover(sharers);
     }
 
+    void sawPromote(@Nullable Site rackLeftOut) {
+        storm.sawPromote(rackLeftOut);
+    }
+
     boolean storm() {
         return storm.raging();
     }
@@ -91,10 +100,10 @@ final class Budget {
 
     /** Whether cells that have slack wait for the storm to pass. So large a repair would gain little, and has more time. */
     boolean waitsOutStorm() {
+        double mostBacklog = mostInStorm() * MOST_SEATS_IN_STORM / STORM_PER_SECOND;
         return storm.heavy()
                 && storm.ageNs() < MAX_WAIT_NS
-                && (seats.getAsLong() > STORM_SECONDS * STORM_PER_SECOND
-                        || backlog.getAsLong() > STORM_SECONDS * mostInStorm());
+                && (seats.getAsLong() > MOST_SEATS_IN_STORM || backlog.getAsLong() > mostBacklog);
     }
 
     SwapWindow window() {

@@ -65,6 +65,7 @@ public final class Repair {
             }
         });
         parts.dispatcher().onFailover(budget::sawFailover);
+        replicas.onPromote(server -> budget.sawPromote(view.server(server)));
         parts.dispatcher().serve(Census.METHOD, (nothing, responder) -> responder.answer(census()));
         scrub.start(settings.scrubNs());
     }

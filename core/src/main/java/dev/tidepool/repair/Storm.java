@@ -1,8 +1,10 @@
 package dev.tidepool.repair;
 
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.topology.Site;
+import org.jspecify.annotations.Nullable;
 
-/** Whether the cluster is in a storm of failovers, judged by this node's share of them. */
+/** Whether the cluster is in a storm of failovers, judged by those that this node gets. */
 final class Storm {
     /** Failover requests in one window over all nodes: about 400 promotes a second. */
     private static final int REQUESTS = 1_000;
@@ -13,6 +15,9 @@ final class Storm {
     /** In a large cluster, so that one promote is not taken for a storm. */
     private static final int MIN_SHARE = 5;
 
+    /** So many promotes in a row and in a second that leave out one rack's copies are no chance, even of 3 racks. */
+    private static final int ONE_RACK_IN_A_ROW = 16;
+
     private static final long WINDOW_NS = 250 * Scheduler.MS;
     private static final long TAIL_NS = Scheduler.SECOND;
 
@@ -22,6 +27,9 @@ final class Storm {
     private long fromNs;
     private long untilNs;
     private boolean heavy;
+    private @Nullable Site rack;
+    private long rowFromNs;
+    private int inARow;
 
     Storm(Scheduler scheduler) {
         this.scheduler = scheduler;
@@ -35,10 +43,27 @@ final class Storm {
             failoversInWindow = 0;
         }
         if (++failoversInWindow >= Math.max(MIN_SHARE, REQUESTS / nodes)) {
-            heavy = heavy() || failoversInWindow >= Math.max(MIN_SHARE, REQUESTS_IF_HEAVY / nodes);
-            fromNs = raging() ? fromNs : nowNs;
-            untilNs = nowNs + TAIL_NS;
+            rage(failoversInWindow >= Math.max(MIN_SHARE, REQUESTS_IF_HEAVY / nodes));
         }
+    }
+
+    /** The waits of a dead rack's volumes rank above repair, so its storm is heavy even when it is small. */
+    void sawPromote(@Nullable Site rackLeftOut) {
+        if (rackLeftOut == null || !rackLeftOut.equals(rack) || scheduler.nowNs() - rowFromNs > TAIL_NS) {
+            rack = rackLeftOut;
+            rowFromNs = scheduler.nowNs();
+            inARow = 0;
+        }
+        if (++inARow == ONE_RACK_IN_A_ROW) {
+            rack = null;
+            rage(true);
+        }
+    }
+
+    private void rage(boolean heavily) {
+        heavy = heavily || heavy();
+        fromNs = raging() ? fromNs : scheduler.nowNs();
+        untilNs = scheduler.nowNs() + TAIL_NS;
     }
 
     boolean raging() {

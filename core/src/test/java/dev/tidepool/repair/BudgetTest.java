@@ -5,7 +5,9 @@ import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.testing.SimScheduler;
+import dev.tidepool.topology.Site;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 
 class BudgetTest {
@@ -43,6 +45,22 @@ class BudgetTest {
         startedInASecond(Chore.MEND_ONE, this::failoverEveryTwoMs);
         assertThat(startedInASecond(Chore.MEND_ONE, this::failoverEveryTwoMs)).isBetween(950, 1_050);
         assertThat(startedInASecond(Chore.FOLLOW, this::failoverEveryTwoMs)).isZero();
+    }
+
+    @Test
+    void aSmallStormIsHeavyIfItIsOneRacks() {
+        seats = 100_000;
+        budget.shareWith(10);
+        IntFunction<Runnable> fromRacks = racks -> () -> {
+            long ms = clock.nowNs() / MS;
+            if (ms % 20 == 0) {
+                budget.sawPromote(new Site("z", "r" + ms / 100 % racks));
+            }
+        };
+        startedInASecond(Chore.MEND_ONE, fromRacks.apply(3));
+        assertThat(startedInASecond(Chore.MEND_ONE, fromRacks.apply(3))).isPositive();
+        startedInASecond(Chore.MEND_ONE, fromRacks.apply(1));
+        assertThat(startedInASecond(Chore.MEND_ONE, fromRacks.apply(1))).isZero();
     }
 
     @Test

@@ -28,6 +28,7 @@ public final class Health {
     private final Judge judge;
     private final Observer observer;
     private final DiskWatch disk;
+    private final Starvation starvation = new Starvation();
     private final List<IntConsumer> listeners = new ArrayList<>();
     private long ringBuiltAt = -1;
 
@@ -53,6 +54,7 @@ public final class Health {
                 prober.testify(suspect.node(), responder);
             }
         });
+        dispatcher.delayBackgroundBy(starvation::restNs);
         view.listen(new RosterChanges());
     }
 
@@ -84,6 +86,11 @@ public final class Health {
         return judge.cutOff();
     }
 
+    /** 0, unless this node has been short of CPU for seconds. Then background work should rest this long between steps. */
+    public long restNs() {
+        return starvation.restNs();
+    }
+
     /** The listener hears the id of a node whose state, role or incarnation may have changed. */
     public void onChange(IntConsumer listener) {
         listeners.add(listener);
@@ -95,6 +102,7 @@ public final class Health {
         if (lateNs > LONG_PAUSE_NS) {
             judge.resumed();
         }
+        starvation.sample(Math.max(0, lateNs));
         Diagnosis own = disk.sample(Math.max(0, lateNs)) ? Diagnosis.BAD_DISK : Diagnosis.FIT;
         if (!roster.ready() || roster.refusal() != null) {
             return;

@@ -57,6 +57,7 @@ final class Budget {
     private final Scheduler scheduler;
     private final LongSupplier seats;
     private final LongSupplier backlog;
+    private final LongSupplier restNs;
     private final Storm storm;
     private final SwapWindow window;
     private final Map<Chore.Lane, Integer> open = new EnumMap<>(Chore.Lane.class);
@@ -68,11 +69,13 @@ final class Budget {
     /**
      * @param seats this node's, which is about as many as a dead one had
      * @param backlog the cells that wait for this node to mend them
+     * @param restNs how long this node should rest between steps, for lack of CPU
      */
-    Budget(Scheduler scheduler, LongSupplier seats, LongSupplier backlog) {
+    Budget(Scheduler scheduler, LongSupplier seats, LongSupplier backlog, LongSupplier restNs) {
         this.scheduler = scheduler;
         this.seats = seats;
         this.backlog = backlog;
+        this.restNs = restNs;
         storm = new Storm(scheduler);
         window = new SwapWindow(scheduler);
         spentUntilNs = scheduler.nowNs();
@@ -106,6 +109,10 @@ final class Budget {
                 && (seats.getAsLong() > MOST_SEATS_IN_STORM || backlog.getAsLong() > mostBacklog);
     }
 
+    long restNs() {
+        return restNs.getAsLong();
+    }
+
     SwapWindow window() {
         return window;
     }
@@ -136,7 +143,7 @@ final class Budget {
 
     private boolean hasRoomFor(Chore chore) {
         int underWay = open.getOrDefault(chore.lane(), 0);
-        if (window.swamped()) {
+        if (window.swamped() || restNs() > 0) {
             return underWay == 0;
         }
         return switch (chore.lane()) {

@@ -24,7 +24,7 @@ final class CatchUp {
     private static final int SLICE_ROWS = 512;
     private static final long SLICE_PAUSE_NS = 10 * Scheduler.MS;
 
-    /** In a storm, and while this node has cells with no slack to mend: a renewal brings their newest states anyway. */
+    /** In a storm, when short of CPU, and while cells with no slack are mended, which brings their newest states anyway. */
     private static final long BUSY_SLICE_PAUSE_NS = 200 * Scheduler.MS;
 
     /** A pass that left a cell with no member to ask is repeated, after 1, 2, 4 and 8 s. The scrub finds the rest. */

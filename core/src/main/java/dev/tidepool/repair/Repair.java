@@ -42,7 +42,7 @@ public final class Repair {
         RosterView view = parts.roster().view();
         outlook = new Outlook(parts.roster(), parts.health(), parts.store(), scheduler);
         agenda = new Agenda(scheduler, settings);
-        budget = new Budget(scheduler, this::seats, () -> agenda.count(Chore::urgent));
+        budget = new Budget(scheduler, this::seats, () -> agenda.count(Chore::urgent), parts.health()::restNs);
         var planner = new Planner(view);
         var steps = new Steps(parts.rpc(), parts.driver(), replicas, budget);
         triage = new Triage(replicas.node(), scheduler, outlook, planner, agenda);
@@ -51,7 +51,8 @@ public final class Repair {
         janitor = new Janitor(replicas, steps, mender, agenda, parts.catalog().client());
         strays = new Strays(parts);
         scrub = new Scrub(parts, steps, mender, outlook, agenda);
-        catchUp = new CatchUp(parts, outlook, () -> budget.storm() || agenda.count(Chore::endangered) > 0);
+        catchUp = new CatchUp(
+                parts, outlook, () -> budget.storm() || budget.restNs() > 0 || agenda.count(Chore::endangered) > 0);
         worker = new Worker(scheduler, agenda, budget, view::repairStopped, this::start);
 
         replicas.listen(stocktake);

@@ -40,7 +40,13 @@ final class Steps {
     /** A shorter queue at a member is an ordinary batch. */
     private static final long QUEUE_NS = 20 * Scheduler.MS;
 
+    /** A node that reports this delay is about to miss offers. Hundreds may be asking it, so even one at a time is too many. */
+    private static final long SWAMPED_NS = ASK_NS / 2;
+
+    private static final int MOST_DELAYS_PER_REST = 8;
+
     private final Responsiveness responsiveness = new Responsiveness();
+    private final Map<Integer, Long> restingUntilNs = new HashMap<>();
     private final Rpc rpc;
     private final Driver driver;
     private final Replicas replicas;
@@ -67,6 +73,7 @@ final class Steps {
     void swap(CellState known, Plan plan, Consumer<@Nullable CellState> done) {
         long startNs = rpc.scheduler().nowNs();
         responsiveness.begin(plan.asked());
+        plan.asked().forEach(this::restIfSwamped);
         Consumer<@Nullable CellState> end = after -> {
             responsiveness.end(plan.asked());
             done.accept(after);
@@ -92,9 +99,9 @@ final class Steps {
         });
     }
 
-    /** False for a node that has missed offers lately, and has as many as it may be given. */
+    /** False for a node that has missed offers lately, and has as many as it may be given, or that is left to rest. */
     boolean mayAsk(int node) {
-        return responsiveness.hasRoom(node);
+        return responsiveness.hasRoom(node) && !resting(node);
     }
 
     boolean isDoubtful(int node) {
@@ -103,6 +110,19 @@ final class Steps {
 
     void nodesChanged(Fitness before, Fitness after) {
         after.returnedSince(before).forEach(responsiveness::returned);
+    }
+
+    private void restIfSwamped(int node) {
+        long delayNs = rpc.congestion().delayNs(node, Priority.BACKGROUND);
+        if (delayNs >= SWAMPED_NS) {
+            restingUntilNs.put(node, rpc.scheduler().nowNs() + rpc.random().nextLong(MOST_DELAYS_PER_REST * delayNs));
+        }
+    }
+
+    private boolean resting(int node) {
+        return restingUntilNs.computeIfPresent(
+                        node, (id, untilNs) -> untilNs - rpc.scheduler().nowNs() > 0 ? untilNs : null)
+                != null;
     }
 
     private boolean anyHasAQueue(List<Integer> nodes) {

@@ -24,6 +24,9 @@ final class Stocktake implements Replicas.Listener {
     /** In a heavy storm, on a busy loop, and in a pass that also works out where each cell belongs. */
     private static final long SLOW_SLICE_PAUSE_NS = 10 * Scheduler.MS;
 
+    /** A slice costs far less than a swap, so a starved node rests less after it. */
+    private static final int SLICES_PER_REST = 5;
+
     private static final long WAITING_PAUSE_NS = 200 * Scheduler.MS;
 
     private final Store store;
@@ -127,7 +130,8 @@ final class Stocktake implements Replicas.Listener {
             cursor = store.scan(Table.REPLICAS, cursor, SLICE_ROWS, this::visit);
             if (cursor != 0) {
                 boolean slow = budget.heavyStorm() || lookForMoves || loopIsBusy;
-                dueNs = scheduler.nowNs() + (slow ? SLOW_SLICE_PAUSE_NS : SLICE_PAUSE_NS);
+                dueNs = scheduler.nowNs()
+                        + Math.max(slow ? SLOW_SLICE_PAUSE_NS : SLICE_PAUSE_NS, budget.restNs() / SLICES_PER_REST);
                 scheduler.after(dueNs - scheduler.nowNs(), this::slice);
                 return;
             }

@@ -58,7 +58,7 @@ final class Worker {
     }
 
     private void wakeIn(long delayNs) {
-        long waitNs = Math.max(delayNs, TICK_NS);
+        long waitNs = Math.max(delayNs, Math.max(TICK_NS, budget.restNs()));
         if (timer != null && wakeNs - scheduler.nowNs() <= waitNs) {
             return;
         }

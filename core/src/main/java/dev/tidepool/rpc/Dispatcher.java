@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 
@@ -51,6 +52,7 @@ public final class Dispatcher {
     private final Admission admission = new Admission();
     private final Runnable drain = this::drain;
     private Runnable onFailover = () -> {};
+    private LongSupplier backgroundDelayNs = () -> 0;
     private boolean draining;
     private int heardSinceTurn;
 
@@ -80,6 +82,11 @@ public final class Dispatcher {
     /** The listener is run for every failover request that arrives, so that other work can make way. */
     public void onFailover(Runnable listener) {
         onFailover = listener;
+    }
+
+    /** Replies to background work report at least this delay, for a wait that no lane shows. */
+    public void delayBackgroundBy(LongSupplier delayNs) {
+        backgroundDelayNs = delayNs;
     }
 
     /** Since the start, for each method and priority that has been asked for. */
@@ -168,6 +175,9 @@ public final class Dispatcher {
     int delayMs(Priority priority) {
         Lane lane = laneOf(priority);
         long delayNs = lane.isEmpty() ? 0 : lane.delayNs(scheduler.nowNs());
+        if (lane == background) {
+            delayNs = Math.max(delayNs, backgroundDelayNs.getAsLong());
+        }
         return delayNs < Congestion.NOTICEABLE_NS ? 0 : (int) Math.min(delayNs / Scheduler.MS, MAX_HINT_MS);
     }
 

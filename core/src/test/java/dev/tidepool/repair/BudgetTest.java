@@ -14,7 +14,8 @@ class BudgetTest {
     private final SimScheduler clock = new SimScheduler();
     private long seats = 5_000;
     private long backlog = 500;
-    private final Budget budget = new Budget(clock, () -> seats, () -> backlog);
+    private long restNs;
+    private final Budget budget = new Budget(clock, () -> seats, () -> backlog, () -> restNs);
 
     @Test
     void aSmallRepairIsSpreadOverSixSecondsOfAStorm() {
@@ -156,6 +157,12 @@ class BudgetTest {
         }
         assertThat(mostUnderWay(Chore.MEND_NO_SLACK)).isOne();
         assertThat(mostUnderWay(Chore.MEND_IN_DOUBT)).isOne();
+    }
+
+    @Test
+    void aStarvedNodeDoesOneThingAtATime() {
+        restNs = SECOND;
+        assertThat(mostUnderWay(Chore.MEND_NO_SLACK)).isOne();
     }
 
     @Test

@@ -18,7 +18,7 @@ import java.util.stream.Collectors;
 /** Waits for nodes to start, and makes a cluster of them. */
 public final class Founding {
     /** A try fails if one node stalls for a second, which among hundreds that have just started is usual. */
-    private static final int MAX_TRIES = 6;
+    private static final int MAX_TRIES = 30;
 
     private final Connection connection;
 

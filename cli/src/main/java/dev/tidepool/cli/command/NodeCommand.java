@@ -33,7 +33,7 @@ import picocli.CommandLine.Option;
                 "It logs to standard error, and stops on SIGTERM. With an empty folder it joins the cluster of the cluster file; it never founds one.",
         sortOptions = false)
 public final class NodeCommand implements Callable<Integer> {
-    private static final long MAX_REHEARSAL_DELAY_NS = 30 * Scheduler.SECOND;
+    private static final long MAX_REHEARSAL_DELAY_NS = 300 * Scheduler.SECOND;
 
     @Option(
             names = "--name",

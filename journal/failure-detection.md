@@ -37,6 +37,12 @@ could skip one as the set changed, and news was lost on dead peers. Both were ch
 so I don't know each one's share. At 2,800 nodes it is still 4.0 s, against 2.1 s for one node. That costs nothing, as
 repair would hold back anyway.
 
+## Starved machines
+
+With ten or more nodes to a core, live nodes are found silent and come back, over and over. The detector was not made slower
+for that, as a real death must still be found in 2 s. What a verdict costs was cut instead, and so was the load that
+starves them: see [scale.md](scale.md).
+
 ## Known weaknesses
 
 - A node that any witness can reach is up, even if most storage servers cannot reach it.

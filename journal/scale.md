@@ -56,3 +56,35 @@ Each row is a single run on machines of 2 cores, with a 1,500-byte MTU and a net
 | 85, 2,800 | `init` hung: to ask whether a node runs, it copied that node's roster, 2,800 times at once. `up` did the same | It only asks (42d641b) |
 | the same | 2,000,000 volumes were created and a history verified, but with 16 nodes to a core the machines were starved | |
 | 85 and 137, 2,800 | Both fell into a collapse that outlasted the load. Starved nodes made the verdicts on them flap, and each verdict cost every node a pass over its table, and swaps | A slow sync is forgiven on a late loop, and changes are taken in at most every 1.4 s (e2e1fef). A node that keeps coming back is waited for (018bcc2) |
+
+## Repair still collapsed on starved machines
+
+The last two fixes had never met a real cluster. 120 nodes on 4 cores of one machine showed that they were not enough: a
+zone was killed and restarted without its marks, and five minutes later, with no load, all four cores were still full.
+
+- **First guess: the warm-up.** Forty restarted nodes each begin 7 s of it after 30 s. Without it the cluster was as stuck.
+- **Second guess: passes and flapping feed each other.** A profile gave passes 5 to 17%, and the rest to packets. And
+  `repair stop` ended the flapping within a minute. So swaps were the load.
+
+Repair's windows had a floor of one swap in each lane, started again at once. With 3% of a core for each node, that alone took
+longer than the timeouts of 1 and 2 s, so nearly all the work was resending and failing. No node reported a queue either,
+because a starved node's requests wait in its socket.
+
+| option | why not, or what it gave |
+| --- | --- |
+| Back off after any missed offer | Not built. A cut looks the same, and renewal after a heal would start late |
+| Back off when offers are answered late | Not built. So they are with a slow disk, where a wide window is right |
+| **A node whose timers have run 50 ms late for seconds rests between chores, and reports its rest as a queue** | kept (de54a6d). The warm-up also waits up to 5 minutes for renewal, where it waited 30 s |
+
+It was tried on 12 machines of 2 cores, with 360 nodes and 86,000 volumes, and a real power cut of one zone at 15 s. The nodes
+were restarted at 20 s. Each column is one run on 2635801, read from `status`. The two changes were not tried apart.
+
+| | without | with |
+| --- | --- | --- |
+| at 215 s: swaps done, nodes that did not answer | 12,514, 84 | 74,921, 1 |
+| the end | at 349 s, 36,655 of 46,000 cells were still short, and the run was stopped | whole at 250 s, and no swap in the next 145 s |
+
+Neither history was judged: this compared only the recovery. Players left from a false start also wrote to the volumes before
+the second column's cut.
+
+That false start was `init` giving up after its 6 tries, with 15 nodes to a core. Run again, it finished in 3 s. It now tries 30 times.

@@ -136,6 +136,7 @@ Seed 90417 is the one that lost most of its cells above. Its workload, limits an
 | `aee7104` (0.1.0) | 90417 | 591,739 | 7,497 | 1,534 | |
 | `628a9de` | 90417 | | | 56 by minute 12 | |
 | `78c1847` | 90417 | 591,739 | 4 | 2 | 50 to 418 |
+| `21aefc3` | 27183 | 591,654 | 255 | 27 | 36 to 408 |
 
 `verify` passed each finished run. The first two rows are from notes, as their records were lost. In 0.1.0, memory and disk
 levelled off from minute 15: a median of 185 MiB resident (most 229), 29 of heap (49), and 40 to 45 on disk (98).
@@ -146,6 +147,11 @@ stalled behind a partial cut. One unanswered read was of such a cell. Two writes
 their 10 s, and were not answered in the other 3 s either, while a member was paused. The promote fell in a minute in which
 the checker's own build shared the cores. One node also missed a restart and stayed dead for 3.5 minutes, because another test
 cluster had taken its port; later soaks had a network namespace of their own.
+
+**At `21aefc3`**, with a new seed, every unanswered operation was for a stuck cell, and none was a promote. 24 cells stuck
+at 88 s: two racks had lost power and a disk was rolled back within 16 s, under cuts that left about 1 s for renewal. 3 more
+stuck at 1,337 s, after three power cuts and a wipe in 16 s. For the 24, `status` at once gave the `vouch` command that would
+have freed them. A waiting cell is not repaired, so with no operator later wipes had taken their majorities within 4 minutes.
 
 ## Through HTTP, gRPC and the Java client
 
@@ -167,6 +173,7 @@ load of over 120. Repair cannot make up for five nodes in that time, and the cel
 0.1.0 stopped counting a cell when its last seat was wiped, so the worst loss looked like health. After the
 [fix](status.md), all 7 disks of one zone of 21 nodes were wiped. Within 3 s of their restart `status` and `what-if` counted exactly the 500
 lost volumes of 1,000, and exited with 5. The names could not be created again, and `recover volumes` brought them back.
+In the soak of seed 27183 `status` counted all 27 lost cells, but the replay's `run.health.csv` only the 3 that still had a seat.
 
 ## Tests changed since 0.1.0
 
@@ -178,4 +185,4 @@ Every change to an existing test was read. No check of safety was weakened. Thes
 | `BudgetTest` | Rewritten for the new rates | As exact, with more cases |
 | `AccessTest` | No longer tries a foreign `Origin`, `Host` or proxy on the open loopback port | That port now needs a token, which is tested and stricter |
 | `RosterTest` | Adds a server instead of removing one | Removal had no caller, and is gone |
-| Workload `stale-crowd` | After a failure it killed 3 drained nodes instead of a quarter, and no rack forgot its locations | The first is right, as 4 deaths can take a majority. The second made it easier |
+| Workload `stale-crowd` | After a failure it killed 3 drained nodes instead of a quarter, and no rack forgot its locations | The first is right, as 4 deaths can take a majority. The second made it easier, and was put back |

@@ -35,6 +35,10 @@ final class Footprint {
 
     private static final Duration QUIET_BEFORE = Duration.ofSeconds(15);
     private static final Duration IDLE_SPAN = Duration.ofSeconds(15);
+
+    /** Long enough for the nodes' first audit of the catalog to end. */
+    private static final Duration QUIET_BEFORE_SETTLED = Duration.ofSeconds(90);
+
     private static final Duration RESTART_PATIENCE = Duration.ofSeconds(60);
 
     /** A new write this often, so that no client's back-off is counted as the node's time. */
@@ -74,6 +78,9 @@ final class Footprint {
             int added = (GROWTH - 1) * replicas;
             card.headline(Case.FOOTPRINT, "heap_B/replica", (after.heapBytes - before.heapBytes) / added);
             card.headline(Case.FOOTPRINT, "rss_B/replica", (after.residentBytes - before.residentBytes) / added);
+
+            Thread.sleep(QUIET_BEFORE_SETTLED.toMillis());
+            card.headline(Case.FOOTPRINT, "settled_idle_%core", idlePercent());
         }
     }
 

@@ -139,7 +139,8 @@ declarations, a signature and the methods of `Network`. A search by name found n
 
 **As a new user.** From a fresh clone on 2 cores, the demo passed on Java 17 and 25. So did the commands of the command line,
 API and integration pages, every runbook, and `packaging/check --quick`. The lines that install the systemd unit were not run.
-The only sample of stored data turned out to be 32 commits older than the release, so one was written by 0.1.0 itself.
+The only sample of stored data turned out to be 32 commits older than the release, so one was written by 0.1.0 itself, and one by 0.2.0.
+No format differs between them. The recovery turn is kept only in memory.
 
 ## Left open
 

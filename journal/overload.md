@@ -123,7 +123,54 @@ knew, which had given up their seats and were idle, and then let it go on to the
 
 The first full run had 500,000 volumes, each read by both copies. Only 43% of the cells had moved when four nodes were
 killed, so 960 cells lost their majority, and 2,236 operations failed. That was the workload's fault. It now kills three,
-and gets its million pairs from 100,000 volumes and more servers for each.
+and gets its million pairs from fewer volumes and more servers for each. That change also dropped the step in which a rack
+forgets its locations, for no good reason, and it is back. Many deaths are fair once the drain has ended, which a workload
+cannot know. So the runs in the docs use a drain that ends in about 20 s, and widen the kill to half of the drained nodes.
+
+## What a second look found
+
+**The brake had a head of the line.** It let rounds go in order, and stopped at the first that could not go. We had argued
+that silence holds only rounds that need the same members, but such a round also blocked all behind it. In a new test, 40
+clients read cut-off cells and then sent a one-second burst to healthy ones: some of the burst was never answered. A flood
+during a cut kept 74% of capacity. Rounds behind a long silence are now set aside, and both tests pass.
+
+Setting aside must not touch a crowd, whose silence is a queue. Simulated writes from 3,000 clients at ten times the load:
+
+| set aside | goodput | p50 2 s afterwards, ms |
+| --- | --- | --- |
+| never | 97% | 29 |
+| after 100 ms of silence | 87% | 196 |
+| after 500 ms | 91% | 179 |
+| **after 500 ms, and recalled as soon as the silence ends** | 95% | 67 |
+
+Skipping blocked rounds in place was not built: each finished round would scan up to 16,384 of them. Promotes never
+entered the line, and a test now holds that for a volume whose reads are held.
+
+**"All are answered in the end" could not be seen**, as a replay gave up after 10 s. With `--retry-seconds 600`, a million
+stale reads in 20 s showed operations that were never told to retry.
+
+| a timeout gets a hint when | never answered, of about 1,020,000 |
+| --- | --- |
+| the round is still held | 3,057 |
+| or a node has just reported a queue | 12 |
+| **or the client had a backlog in the last 10 s** | 0 and 0, in two seeds |
+
+The first row had three dead hosts and the others eight. We take the last 12 for look-ups that were held for most of their
+time and then answered by an idle, drained node. The price is that a cut during a flood is first reported as overload.
+
+**Bookings counted rounds, and callers retry operations.** At 100,500 a second, real nodes stayed saturated for 5 s after
+the flood. We suspected the window's pauses, but the history showed that nearly all answers were to retries from the
+flood's first 3 s. Each round refused then held about a dozen operations, and had booked one turn. The simulation hid this,
+since its callers all came back in the same instant and shared a round again.
+
+| booked | p50 in the first, second and third second afterwards, ms | p99 in the third | writes `unknown` |
+| --- | --- | --- | --- |
+| a turn for each round | 279, 314, 116 | unanswered | 746 |
+| **for each operation** | 84, 1.5, 1.6 | 13 ms | 7 |
+
+One run each, same seed. The price is longer hints: with a limit of 10 s, 887,000 of a million operations failed, not 804,000.
+
+**Still open.** With 3,000 servers, a few operations wait seconds for up to 5 s after a flood. We have not found why.
 
 ## Storms
 
@@ -168,5 +215,7 @@ A few writers are the likely case, so the short limit stayed.
 ## Measuring on a shared machine
 
 Nine JVMs on two cores spent 2.2 of a hot client's first 4 core-seconds compiling, so later runs moved the compiler threads
-to other cores. Promotes that seemed to take 2 s had waited 2.0 s in the starved generator and 46 ms for the cluster. In one `hot-client` run the
+to other cores. Promotes that seemed to take 2 s had waited 2.0 s in the starved generator and 46 ms for the cluster. A hot node made with `nice` and a spinning rival was
+not starved at all, as its empty socket showed, so it is now stopped and continued. With 20,000 volumes, goodput seemed to
+rise by half under a tenfold flood, because operations shared rounds. The floods now use 100,000. In one `hot-client` run the
 generator's thread fell 7 s behind, and the promotes of the 120 clients that share it did too.

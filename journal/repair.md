@@ -24,7 +24,7 @@ The alternatives here were not built or measured.
 - **A seat with no state has no name**, so the catalog cannot be asked about it. Dropping it after a timeout would be
   deleting what merely looks empty. The node asks all others instead: a listed cell has at least four holders.
 
-## Yielding to failovers took six tries
+## Yielding to failovers took seven tries
 
 Retry hints alone come too late: a node refuses only when its queue is full, and by then failovers have shared the disk and
 the cores with repair for a while. So a node that sees failovers slows down by itself.
@@ -48,6 +48,17 @@ the cores with repair for a while. So a node that sees failovers slows down by i
 6. So storms have two strengths. A heavy one is waited out. In a light one repair runs at just the rate that its aim needs.
    A node that has seen one heavy quarter second stays put until the storm ends, which keeps the other zones still: at 3,750
    promotes a second on 36 nodes, all 35 live ones called it heavy within the first half second.
+7. That left a small rack's storm to share the machine with the repair of the rack's own node. The rate cannot tell such a storm
+   from scattered failovers, but the promotes can: they all leave out copies of one rack. Sixteen in a row make a storm heavy.
+   We first looked at the deposed primary's rack, to no effect: in half of the promotes it is the secondary that died.
+
+| `storm --volumes 60000 --failovers 4000`, 12 nodes | Promote p99, ms |
+| --- | --- |
+| Judged by rate, or by the primary's rack | 35, 41, 74, 80 |
+| **By the rack that is left out** | 4, 5 |
+
+The default `storm` then took 13.3 s to replace its 11,600 seats, as the busier drivers crossed the line for waiting. So the line
+went from 12,000 to 16,000 seats: whole in 9.8 s, for a promote p99 of 31 ms in place of 13. The next table is for scattered failovers.
 
 | `node-death --volumes 172000`, 8 cores, one run each | Machine's load | Whole after, s | Promote p99, ms |
 | --- | --- | --- | --- |
@@ -56,10 +67,11 @@ the cores with repair for a while. So a node that sees failovers slows down by i
 | That, with a quick pass and no ramp after a light storm | 90 | over 25 | 30 |
 | **Heavy from 10,000** | 105 | 19.9 | 51 |
 | That, later, on the same seed and twice on another | 40 | 23.3, over 25, over 25 | 50, 52, 56 |
-| Every storm waited out, in the same minutes, on that other seed | 40 | over 25, with 48,000 cells left against 9,000 | 5 |
+| That, on a third seed, with step 7 | 40 | 21.8 | 42 |
+| Every storm waited out, in the minutes of the slowest runs and on their seed | 40 | over 25, with 48,000 cells left against 9,000 | 5 |
 
 The second and third rest on a wrong guess, that a promote is 7 requests. It is about 10, so half of the nodes still waited.
-The last two show the machine more than the code: the same commit as in the first row now made 4,500 swaps a second, and not
+The later rows show the machine more than the code: the same commit as in the first row now made 4,500 swaps a second, and not
 16,000. The cores were full, and a profile was flat: sending 13%, collection 8%, decoding rows 7%, the catalog about 6%. The price
 of the choice is plain: beside a large repair, a light storm's promotes wait tens of milliseconds and not four. We paid it
 because the aim for repair has no exception for a few hundred failovers, and the aim for waits is set for a rack's thousands.
@@ -118,13 +130,16 @@ A rate cannot prevent that, as it goes on starting swaps however few end. What d
 - **Renewal before the warm-up**, and [a wait](failure-detection.md) for a node that keeps coming back.
 
 Retry hints had a throttle of their own, which halved the rate. A node reports its queue well before it refuses, so a hint
-now only halves the window. Three controls are left, each with one job: the rate yields to storms, the window to queues, and
-the limit to one silent node.
+now only halves the window. Each control that is left has one job: the rate yields to storms, the window to queues, the
+limit to one silent node, and [rests](scale.md) to a machine that has no CPU to spare.
 
 ## What the tests found
 
 The scrub let whichever member visited a cell also start its move. A test that counts swaps saw two members drive the same
 one, ahead of the delay after an attach. Only the first driver starts moves now.
+
+A first check that a cell follows its copies counted its members in the new zone, and failed on a cell that had two there from the
+start. Eight cells, one of them like it, all took the right shape, so the check now asks for that shape.
 
 ## Known limits
 
@@ -133,4 +148,6 @@ one, ahead of the delay after an attach. Only the first driver starts moves now.
   20 s after it returns.
 - Four reboots and wipes that outrun repair leave a cell waiting for an operator. No rate can rule that out.
 - A crawling disk is given up only after 11 s, so its cells are whole later than a dead node's.
+- In one rolling power cut 24 cells were not yet counted whole when the workload ended. A longer run did not show it again, so we
+  do not know whether they were waiting for a stand-in or miscounted.
 - Divergence is reported, not mended: nothing says which of two states is the true one.

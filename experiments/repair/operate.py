@@ -10,6 +10,7 @@ import random
 import subprocess
 import sys
 import time
+from collections import Counter
 from datetime import datetime, timedelta, timezone
 from pathlib import Path
 
@@ -100,14 +101,14 @@ def drain_and_undo():
 def follow(servers):
     primary, first, second = (next(s["server"] for s in servers if s["rack"] == r) for r in ("z1-r1", "z1-r2", "z2-r1"))
 
-    def members_in_z2():
+    def zones():
         members = json.loads(tidepool("explain", "follower", "--json"))["members"]
-        return sum(member["site"]["zone"] == "z2" for member in members)
+        return Counter(member["site"]["zone"] for member in members)
 
     tidepool("create", "follower", primary, first)
-    before = members_in_z2()
+    assert zones()["z1"] >= 4
     tidepool("attach", "follower", second, "--server", primary, "--epoch", 1)
-    timed("a cell has followed its secondary to another zone", lambda: members_in_z2() > before)
+    timed("a cell has followed its secondary to another zone", lambda: zones() == {"z1": 2, "z2": 2, "z3": 3})
 
 
 def main(work, seed):

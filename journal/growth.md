@@ -35,13 +35,14 @@ were kept, with 59,797. The run had a watchdog to keep it within its share of th
 39,079 MiB, and I had left too little for the storm's writes. The watchdog ended the replay after at least 77,695 of 94,936
 operations had ended, with outcomes unknown. The run was not repeated.
 
-That showed two weaknesses of `replay`, and both remain:
+That showed two weaknesses of `replay`:
 
 - It keeps the history in memory until the end, so one that is stopped leaves none.
-- It removes the nodes' data before it writes the history. Removing 38 GiB of 1 MiB segments took over two minutes.
+- It removed the nodes' data before it wrote the history, and removing 38 GiB took over two minutes. It now writes first.
 
 ## A million stale clients
 
+With 2,000,000 volumes on 36 nodes, `stale-discovery` had 65% of 1,045,224 reads answered, and none wrongly.
 The reads came at 50,000 a second, during a drain and a repair, and 363,098 failed. Every promote was granted, the slowest
-after 8.5 s. One run cannot say how much of that was the busy machine, the load generator or Tidepool. The next things to
-try are a quiet machine, a longer `--spread-ms`, and a longer drain, so that most cells have moved before they are asked.
+after 8.5 s. One run cannot say how much of that was the busy machine, the load generator or Tidepool. What was done about
+it is in [overload.md](overload.md), and the run on many machines in [scale.md](scale.md).

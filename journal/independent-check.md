@@ -137,6 +137,7 @@ Seed 90417 is the one that lost most of its cells above. Its workload, limits an
 | `628a9de` | 90417 | | | 56 by minute 12 | |
 | `78c1847` | 90417 | 591,739 | 4 | 2 | 50 to 418 |
 | `21aefc3` | 27183 | 591,654 | 255 | 27 | 36 to 408 |
+| **`820cf0e`, the code of 0.2.0** | 90417 | 591,739 | 2 | 4 | 36 to 107 |
 
 `verify` passed each finished run. The first two rows are from notes, as their records were lost. In 0.1.0, memory and disk
 levelled off from minute 15: a median of 185 MiB resident (most 229), 29 of heap (49), and 40 to 45 on disk (98).
@@ -153,10 +154,24 @@ at 88 s: two racks had lost power and a disk was rolled back within 16 s, under 
 stuck at 1,337 s, after three power cuts and a wipe in 16 s. For the 24, `status` at once gave the `vouch` command that would
 have freed them. A waiting cell is not repaired, so with no operator later wipes had taken their majorities within 4 minutes.
 
+**On the code of 0.2.0**, seed 90417 again got through 29 minutes, and again lost cells in the same 24 s: 4 this time. They waited
+for `vouch`, and a later lost disk took their majority. One unanswered write was for such a cell; the other, an `attach` due at 1,757 s, was for one that
+recovered. The repair fix had made two replayed excerpts of that stretch end whole, but not the full run. Memory and disk were level:
+
+| From minute | 0 | 5 | 10 | 15 | 20 | 25 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Resident, median and most, MiB | 149, 172 | 152, 181 | 151, 174 | 152, 183 | 151, 183 | 151, 174 |
+| Live heap | 14, 16 | 15, 19 | 15, 18 | 15, 18 | 15, 18 | 15, 18 |
+| Disk | 9, 21 | 12, 26 | 14, 28 | 14, 31 | 14, 32 | 12, 35 |
+
+Nodes are killed every few minutes and disks wiped, so this says little about a slow leak. The promotes' p99 was 3.2 s: that
+counts servers that were themselves cut off, for up to 8 s.
+
 ## Through HTTP, gRPC and the Java client
 
 No run under faults had ever sent a transaction, a `create` or a `delete`, and a wrong "no such volume" would only have been
 retried. The [callers](../docs/testing.md#real-processes-through-every-interface) now do all of these, and judge them.
+When they were made to leave out one key of 2% of their transactions, the judge failed the run, as it should.
 
 | Commit | Run | Operations | Result; every judge passed each |
 | --- | --- | --- | --- |
@@ -164,8 +179,11 @@ retried. The [callers](../docs/testing.md#real-processes-through-every-interface
 | `49b5d74` | `upgrade cold`, 61012 | 1,809 | The same |
 | `49b5d74` | `faults 60 61013` | 8,465 | All on the six answered |
 | `49b5d74` | `chaos 180 61014` | 66,224, and the replay's 66,995 | 10 `unknown` on the six. **456 cells ended without a quorum, and 613 of the replay's operations went unanswered** |
+| 0.2.0 | `upgrade rolling`, 72021 | 46,759 | All on the six answered; 3,000 volumes of 0.1.0 read back |
+| 0.2.0 | `upgrade cold`, 72022 | 2,760 | The same |
+| 0.2.0 | `faults 120 72023` | 20,408 | 18 faults; 3 `unknown` on the six |
 
-In that last run one disk was rolled back and two racks lost power within 6.5 s, and another disk 6 s earlier, at a
+In the run of seed 61014 one disk was rolled back and two racks lost power within 6.5 s, and another disk 6 s earlier, at a
 load of over 120. Repair cannot make up for five nodes in that time, and the cells refused rather than guessed.
 
 ## Lost cells in `status`
@@ -182,7 +200,7 @@ Every change to an existing test was read. No check of safety was weakened. Thes
 | Test | Change | Judgement |
 | --- | --- | --- |
 | `DispatcherTest` | A node sheds half of new requests at a delay of 1.5 s, not 225 ms | As exact as before, about a looser limit. [Clients refuse sooner](overload.md) |
-| `BudgetTest` | Rewritten for the new rates | As exact, with more cases |
+| `BudgetTest` | Rewritten for the new rates. A refusal now halves the window, not the rate | As exact, with more cases |
 | `AccessTest` | No longer tries a foreign `Origin`, `Host` or proxy on the open loopback port | That port now needs a token, which is tested and stricter |
 | `RosterTest` | Adds a server instead of removing one | Removal had no caller, and is gone |
 | Workload `stale-crowd` | After a failure it killed 3 drained nodes instead of a quarter, and no rack forgot its locations | The first is right, as 4 deaths can take a majority. The second made it easier, and was put back |

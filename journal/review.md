@@ -131,11 +131,13 @@ renewed daily from a long one that was forgotten.
 
 **Design.** No Java file is over 320 lines. Seven of the pairs of repeated runs added since 0.1.0 are the same to the letter: option
 declarations, a signature and the methods of `Network`. A search by name found no unused method or constant. The steps of
-[one promote](../docs/architecture.md#one-promote) still match the code. Two things are worth knowing:
+[one promote](../docs/architecture.md#one-promote) still match the code. Three things are worth knowing:
 
 - `Glance` reads a row's first bytes by itself, for speed, and so repeats the layout of `Replica`. `GlanceTest` holds them together.
 - `Poll` has both the exchange and the rules for asking again, and `Judge.review` does several things in one pass. Neither was
   split: both were still being tuned.
+- "Short of CPU" is judged twice, each time by timers that run 50 ms late: `SwapWindow` over a few ticks of repair, and `Starvation`
+  over seconds. One gauge with two averages would do.
 
 **As a new user.** From a fresh clone on 2 cores, the demo passed on Java 17 and 25. So did the commands of the command line,
 API and integration pages, every runbook, and `packaging/check --quick`. The lines that install the systemd unit were not run.
@@ -150,6 +152,7 @@ No format differs between them. The recovery turn is kept only in memory.
 - An operator who names every node beyond a cut as lost cannot be told from one who is right.
 - A bare `up` also starts removed nodes whose folders are still there. They vote until they hear of their removal.
 - After a false `--take-over`, a volume created in the one shard that both runs are making can be forgotten.
+- By reasoning: a starved node reads 256 rows in 0.1 to 0.5 s, so one with 400,000 takes minutes to find all its cells in need.
 - If most nodes' clocks are wrong together, a second restore of one backup could repeat an epoch.
 - A snapshot of a whole disk, restored on the same host across a reboot, is not noticed by `vouch`.
 - A storage server's token can send refused writes to any volume, which pushes out that volume's receipts. That can turn

@@ -76,6 +76,12 @@ The later rows show the machine more than the code: the same commit as in the fi
 of the choice is plain: beside a large repair, a light storm's promotes wait tens of milliseconds and not four. We paid it
 because the aim for repair has no exception for a few hundred failovers, and the aim for waits is set for a rack's thousands.
 
+**A storm with no end.** Knowing a storm by its rack made `UpkeepTest` fail: its client fails 20 volumes over without a pause, all
+between the same two servers, and a drain made no progress for 60 s. We reproduced that, with 84 replicas left. Any steady 400
+promotes a second could always have done the same, as only urgent repair had a limit to its wait. A storm now ends after 30 s, three
+times a rack's. Letting only drains trickle would have left hand-overs and the catalog's audit waiting. The price: a real storm
+that falls into such a load gets no room made for it.
+
 ## Why the soak lost cells
 
 Thirty minutes of `chaos` (seed 90417) wipe or roll back 79 disks and cut a rack's power 44 times. On 0.1.0, with 8 cores,

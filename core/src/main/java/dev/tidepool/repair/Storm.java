@@ -21,11 +21,15 @@ final class Storm {
     private static final long WINDOW_NS = 250 * Scheduler.MS;
     private static final long TAIL_NS = Scheduler.SECOND;
 
+    /** Failovers that go on for longer are the ordinary load, and would otherwise hold up a drain for ever. */
+    private static final long LONGEST_NS = 30 * Scheduler.SECOND;
+
     private final Scheduler scheduler;
     private long windowStartNs;
     private int failoversInWindow;
     private long fromNs;
     private long untilNs;
+    private long signsUntilNs;
     private boolean heavy;
     private @Nullable Site rack;
     private long rowFromNs;
@@ -33,7 +37,7 @@ final class Storm {
 
     Storm(Scheduler scheduler) {
         this.scheduler = scheduler;
-        windowStartNs = fromNs = untilNs = scheduler.nowNs();
+        windowStartNs = fromNs = untilNs = signsUntilNs = scheduler.nowNs();
     }
 
     void sawFailover(int nodes) {
@@ -61,9 +65,12 @@ final class Storm {
     }
 
     private void rage(boolean heavily) {
-        heavy = heavily || heavy();
-        fromNs = raging() ? fromNs : scheduler.nowNs();
-        untilNs = scheduler.nowNs() + TAIL_NS;
+        long nowNs = scheduler.nowNs();
+        boolean goesOn = signsUntilNs - nowNs > 0;
+        heavy = heavily || (heavy && goesOn);
+        fromNs = goesOn ? fromNs : nowNs;
+        signsUntilNs = nowNs + TAIL_NS;
+        untilNs = fromNs + Math.min(signsUntilNs - fromNs, LONGEST_NS);
     }
 
     boolean raging() {

@@ -65,6 +65,23 @@ class BudgetTest {
     }
 
     @Test
+    void promotesThatNeverStopHoldADrainForOnlyThirtySeconds() {
+        Runnable oneRack = () -> budget.sawPromote(new Site("z", "r"));
+        startedInASecond(Chore.DRAIN, oneRack);
+        for (int second = 1; second < 29; second++) {
+            assertThat(startedInASecond(Chore.DRAIN, oneRack)).isZero();
+        }
+        for (int second = 29; second < 35; second++) {
+            startedInASecond(Chore.DRAIN, oneRack);
+        }
+        assertThat(startedInASecond(Chore.DRAIN, oneRack)).isBetween(950, 1_050);
+
+        clock.runFor(2 * SECOND);
+        startedInASecond(Chore.DRAIN, oneRack);
+        assertThat(startedInASecond(Chore.DRAIN, oneRack)).as("in a new storm").isZero();
+    }
+
+    @Test
     void aHeavyStormStaysHeavyUntilItEnds() {
         seats = 100_000;
         budget.shareWith(10);

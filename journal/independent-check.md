@@ -146,7 +146,7 @@ levelled off from minute 15: a median of 185 MiB resident (most 229), 29 of heap
 and for 11 of those seconds nodes were cut off from each other. That led to a real fault in [repair](repair.md), which
 stalled behind a partial cut. One unanswered read was of such a cell. Two writes came from servers that were cut off for 7 of
 their 10 s, and were not answered in the other 3 s either, while a member was paused. The promote fell in a minute in which
-the checker's own build shared the cores. One node also missed a restart and stayed dead for 3.5 minutes, because another test
+another build and test shared the cores. One node also missed a restart and stayed dead for 3.5 minutes, because another test
 cluster had taken its port; later soaks had a network namespace of their own.
 
 **At `21aefc3`**, with a new seed, every unanswered operation was for a stuck cell, and none was a promote. 24 cells stuck

@@ -11,7 +11,7 @@ const GATEWAY_PORT_OFFSETS = [0, 2, 4];
 /** The workload's last faults are undone within this time of its duration, and it reads back for longer. */
 const LAST_FAULT_MS = 5000;
 
-export async function start(work) {
+export async function start(work, seconds) {
   const args = ['replay', `${work}/workload`, '--history', `${work}/run.csv`, '--scratch', `${work}/scratch`];
   const replay = spawn(`${root}tidepool`, args, { stdio: ['ignore', 'inherit', 'pipe'] });
   process.on('exit', () => replay.kill());
@@ -25,14 +25,15 @@ export async function start(work) {
       if (line.startsWith('created')) resolve();
     });
   });
+  // Counted from the replay's start, since it stops its nodes on time however long the callers took to set up.
+  const faultsEnd = sleep(seconds * 1000 + LAST_FAULT_MS);
   process.env.TIDEPOOL_CLUSTER = `${work}/scratch/${readdirSync(`${work}/scratch`)[0]}/cluster`;
   return {
     api: GATEWAY_PORT_OFFSETS.map((offset) => `${page.hostname}:${Number(page.port) + offset}`),
     nodesFile: `${work}/workload/nodes.csv`,
     clientCheckouts: [root],
-    async disturb(_, stop) {
-      await once(stop, 'abort');
-      await sleep(LAST_FAULT_MS);
+    async disturb() {
+      await faultsEnd;
       return ["the workload's"];
     },
     async finish() {

@@ -46,6 +46,7 @@ starves them: see [scale.md](scale.md).
 ## Known weaknesses
 
 - A node that any witness can reach is up, even if most storage servers cannot reach it.
+- A node that keeps failing and returning is never taken out for good, and each turn costs every node a pass.
 - Holds are timed on each node's own clock, so a restarted node waits the full time again.
 - A crawling disk is seen only while something waits for it. Once emptied, its node looks fit again after 10 s.
 

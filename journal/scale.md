@@ -2,7 +2,7 @@
 
 The plan was 30 machines, 100, then 2,800 nodes on 252 and on 1,000. The tools were first tried in 30 network namespaces on
 one overloaded machine, which finds bugs and says little about speed. Virtual machines came later, and only as many as could
-be had at the time.
+be had at the time. The most was 242, and no time was left to try 1,000.
 
 ## Splitting a replay
 
@@ -88,3 +88,24 @@ Neither history was judged: this compared only the recovery. Players left from a
 the second column's cut.
 
 That false start was `init` giving up after its 6 tries, with 15 nodes to a core. Run again, it finished in 3 s. It now tries 30 times.
+
+## The full size
+
+The figures are in [docs/scale.md](../docs/scale.md). Starting 2,800 nodes, founding and creation needed no change. The
+machines came in two sizes, so racks were given machines, and machines nodes, in proportion to their cores. Each rack's servers were
+still dealt evenly, which put as many senders on 2 cores as on 6. That made `at-once` and `stale` worse than they need be.
+
+Four things showed that no smaller run had. None is fixed.
+
+| what happened | how we know | what to try |
+| --- | --- | --- |
+| **News of a silent rack costs the storm its p99.** Every node rebuilds its view of all 2,800 and passes over its table, and they all do so at once, several to a core | By the second, the promotes' p99 was 15, 116, 48, and then 10 to 14 ms. In the worst second, the two zones without the rack went from 23% busy to 45%. Which of gossip, view and pass costs most was not measured | Put the pass off by a random few seconds while the silent nodes are only held, since no repair follows |
+| **Hundreds of drivers can keep one slow machine swamped.** Its rest holds back only swaps that ask it for a seat. In the stalled cells it was a plain voter | It went from 100% busy to 23% on `repair stop`, and back on `repair start`. `explain` showed two such cells. That their failed tries were the load is inferred | Let every try back off by the cell's failures, and rest for any swamped member that the cell needs |
+| **A drain does not yield enough to clients.** It gave 5,000 swaps a second while 11% of the reads ran out of time | The census. With the drain over, at 96 nodes, all were answered | Stop moves while a member reports a queue of clients |
+| **Cells that need all seven are renewed last**, in spite of 628a9de. Their drivers are the rebooted nodes, which also serve every other zone's renewals, and report no queue until they are 50 ms late | The census at 96, 144 and 2,800 nodes: their number held until the cells with more slack were nearly done | Have a rebooted node refuse offers for cells with slack while it has cells without |
+
+At 96 nodes the restarted ones also began to warm up in mid-renewal, with their cores already full. That was the second reason
+for letting the warm-up wait.
+
+Two faults were not planned. After the zone's cut had healed, two machines stayed without links to about half of it for some eight
+minutes. And a share that had to look its volumes up from a slow machine started 114 s late. Both runs are reported as they were.

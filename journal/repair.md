@@ -118,8 +118,10 @@ Stand-ins had taken over one at a time, because each one's first swap was progre
 member resolves to step in half a second before it does. Handing a failed cell to the next member by message was considered, and
 not built: under overload every try fails, and it would double the work.
 
-The full runs since are in the [independent check](independent-check.md). The margin stays thin. On 8 cores the 15 nodes make
-3,000 to 7,000 swaps a second, and a slower machine loses the race. Another seed, on which five nodes lost a disk or their power within
+That did not win the race. Two excerpts of the same stretch ended whole, but the next [full run](independent-check.md) left 4
+cells stuck in it, and 2 operations unanswered. There four nodes lose a disk or their power in 10 s, and about 1,000 cells were
+still short when the third did. On 8 cores the 15 nodes made some 3,000 swaps a second there, and 5,000 in the excerpts. A cheaper
+swap is what is left to try: it takes 31 requests, and the profile has no one hot spot. Another seed, on which five nodes lost a disk or their power within
 6.5 s, left 456 cells waiting for an operator. That is faster than the 10 s that a repair is allowed.
 
 ## A zone that could not return from a power cut

@@ -124,8 +124,9 @@ tried a storm short of a surge. Both are mended.
 
 # The third check, for 0.2.0
 
-A third model, which wrote no product code, repeated the check while 0.2.0 was being finished. Each run had 8 cores of the
-shared 32-core machine, and each figure is one run. **No wrong answer and no lost write was found.**
+A third model, which wrote no product code, repeated the check while 0.2.0 was being finished. Each soak had 8 cores of the
+shared 32-core machine, and the other runs 6 or 8. Each figure is one run. `768a703` is the last change to the product; `820cf0e`
+and `b67c4fc` differ from it only in how long a storm may hold back repair. **No wrong answer and no lost write was found.**
 
 ## The soak
 
@@ -137,7 +138,7 @@ Seed 90417 is the one that lost most of its cells above. Its workload, limits an
 | `628a9de` | 90417 | | | 56 by minute 12 | |
 | `78c1847` | 90417 | 591,739 | 4 | 2 | 50 to 418 |
 | `21aefc3` | 27183 | 591,654 | 255 | 27 | 36 to 408 |
-| **`820cf0e`, the code of 0.2.0** | 90417 | 591,739 | 2 | 4 | 36 to 107 |
+| `820cf0e` | 90417 | 591,739 | 2 | 4 | 36 to 107 |
 
 `verify` passed each finished run. The first two rows are from notes, as their records were lost. In 0.1.0, memory and disk
 levelled off from minute 15: a median of 185 MiB resident (most 229), 29 of heap (49), and 40 to 45 on disk (98).
@@ -154,7 +155,7 @@ at 88 s: two racks had lost power and a disk was rolled back within 16 s, under 
 stuck at 1,337 s, after three power cuts and a wipe in 16 s. For the 24, `status` at once gave the `vouch` command that would
 have freed them. A waiting cell is not repaired, so with no operator later wipes had taken their majorities within 4 minutes.
 
-**On the code of 0.2.0**, seed 90417 again got through 29 minutes, and again lost cells in the same 24 s: 4 this time. They waited
+**At `820cf0e`**, seed 90417 again got through 29 minutes, and again lost cells in the same 24 s: 4 this time. They waited
 for `vouch`, and a later lost disk took their majority. One unanswered write was for such a cell; the other, an `attach` due at 1,757 s, was for one that
 recovered. The repair fix had made two replayed excerpts of that stretch end whole, but not the full run. Memory and disk were level:
 
@@ -173,18 +174,24 @@ No run under faults had ever sent a transaction, a `create` or a `delete`, and a
 retried. The [callers](../docs/testing.md#real-processes-through-every-interface) now do all of these, and judge them.
 When they were made to leave out one key of 2% of their transactions, the judge failed the run, as it should.
 
-| Commit | Run | Operations | Result; every judge passed each |
+| Commit | Run | Operations | Result; no judge found a wrong answer |
 | --- | --- | --- | --- |
 | `49b5d74` | `upgrade rolling`, seed 61011 | 29,558 | All on the six lasting volumes answered; 3,000 volumes of 0.1.0 read back |
 | `49b5d74` | `upgrade cold`, 61012 | 1,809 | The same |
 | `49b5d74` | `faults 60 61013` | 8,465 | All on the six answered |
 | `49b5d74` | `chaos 180 61014` | 66,224, and the replay's 66,995 | 10 `unknown` on the six. **456 cells ended without a quorum, and 613 of the replay's operations went unanswered** |
-| 0.2.0 | `upgrade rolling`, 72021 | 46,759 | All on the six answered; 3,000 volumes of 0.1.0 read back |
-| 0.2.0 | `upgrade cold`, 72022 | 2,760 | The same |
-| 0.2.0 | `faults 120 72023` | 20,408 | 18 faults; 3 `unknown` on the six |
+| `b67c4fc` | `upgrade rolling`, 72021 | 46,759 | All on the six answered; 3,000 volumes of 0.1.0 read back |
+| `b67c4fc` | `upgrade cold`, 72022 | 2,760 | The same |
+| `b67c4fc` | `faults 120 72023` | 20,408 | 18 faults; 3 `unknown` on the six |
+| `b67c4fc` | `chaos 180 72024` | 34,229, and 66,822 | **Failed, by a fault of the check**: the callers' clock began after their set-up, so their last 60 operations came after the replay had stopped its nodes |
+| `b67c4fc` | The same, timed from the replay's start | 49,037, and 66,822 | 4 `unknown` on the six; the replay's all answered |
+| `768a703` | `upgrade rolling`, 83031; `cold`, 83032 | 31,814; 3,235 | All on the six answered; 3,000 volumes of 0.1.0 read back in each |
+| `768a703` | `faults 120 83033` | 16,487 | 4 `unknown` on the six |
+| `768a703` | `chaos 180 83034` | 45,638, and 67,042 | 9 `unknown` on the six. 5 of the replay's unanswered, and 1 cell without a quorum |
+| `768a703` | `chaos 180 61014`, on 6 cores instead of 8 | 36,395, and 66,995 | 6 `unknown` on the six. **1,034 cells without a quorum, and 1,652 of the replay's unanswered** |
 
-In the run of seed 61014 one disk was rolled back and two racks lost power within 6.5 s, and another disk 6 s earlier, at a
-load of over 120. Repair cannot make up for five nodes in that time, and the cells refused rather than guessed.
+Seed 61014 rolls back one disk and cuts the power of two racks within 6.5 s, and rolls back another disk 6 s earlier.
+Repair cannot make up for five nodes in that time, and the cells refused rather than guessed.
 
 ## Lost cells in `status`
 

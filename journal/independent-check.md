@@ -139,6 +139,7 @@ Seed 90417 is the one that lost most of its cells above. Its workload, limits an
 | `78c1847` | 90417 | 591,739 | 4 | 2 | 50 to 418 |
 | `21aefc3` | 27183 | 591,654 | 255 | 27 | 36 to 408 |
 | `820cf0e` | 90417 | 591,739 | 2 | 4 | 36 to 107 |
+| `820cf0e` | 58269, new | 591,573 | 0 | 0 | 39 to 83 |
 
 `verify` passed each finished run. The first two rows are from notes, as their records were lost. In 0.1.0, memory and disk
 levelled off from minute 15: a median of 185 MiB resident (most 229), 29 of heap (49), and 40 to 45 on disk (98).

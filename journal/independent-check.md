@@ -140,6 +140,7 @@ Seed 90417 is the one that lost most of its cells above. Its workload, limits an
 | `21aefc3` | 27183 | 591,654 | 255 | 27 | 36 to 408 |
 | `820cf0e` | 90417 | 591,739 | 2 | 4 | 36 to 107 |
 | `820cf0e` | 58269, new | 591,573 | 0 | 0 | 39 to 83 |
+| **`768a703`** | 90417 | 591,739 | 2 | 0 | 23 to 81 |
 
 `verify` passed each finished run. The first two rows are from notes, as their records were lost. In 0.1.0, memory and disk
 levelled off from minute 15: a median of 185 MiB resident (most 229), 29 of heap (49), and 40 to 45 on disk (98).
@@ -168,6 +169,10 @@ recovered. The repair fix had made two replayed excerpts of that stretch end who
 
 Nodes are killed every few minutes and disks wiped, so this says little about a slow leak. The promotes' p99 was 3.2 s: that
 counts servers that were themselves cut off, for up to 8 s.
+
+**At `768a703`** the same seed ended with every cell whole, and with memory and disk as above. Two reads of one volume went unanswered
+at about 1,305 s; the cause was not isolated. That commit did not aim at the stretch that lost cells, and the machine was quieter
+during it, so take that stretch as a race that repair sometimes wins.
 
 ## Through HTTP, gRPC and the Java client
 

@@ -146,6 +146,23 @@ wrecks a storm, and saves a fifth of the nodes' user time. We had expected half.
 A cipher for each of 128 sessions changed nothing that we could measure. The directives, and patches for the other trials (against
 `aee7104`), are in [experiments/speed](../experiments/speed).
 
+## The attaches double the datagrams
+
+With attaches the storm's p99 was 16 to 21 ms, where 0.1.0 had once shown 9.6 on another host. We suspected a regression, and let
+both take turns on one host at full size. All runs were *noisy*. The unprofiled ones were verified.
+
+| during the 10 s | p50 | p99 | reads' p50 | datagrams | nodes' loops, CPU s | loops waiting for a core, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0.1.0, with attaches | 8.2, 4.7 | 44, 18 | 2.3, 1.1 | 3.1 million | 122, 130 | 78, 64 |
+| **0.2.0, with attaches** | 5.8, 5.9 | 19, 15 | 2.4, 2.4 | 3.1 million | 118, 116 | 21, 24 |
+| that, profiled | 6.4 | 20 | 2.5 | 3.1 million | 121 | 26 |
+| no attaches, profiled | 3.6 | 15 | 1.1 | 1.4 million | 92 | 24 |
+
+So the tail did not regress, though 0.1.0's quieter run had the better median. The last row's p99 is raised by its final half second,
+when the profiler was stopped; its others had 6 to 11 ms. The two profiles have the same shape, with no new hot spot: sending 12%, sleeping
+and waking 13%, setting up the cipher 9%, the log 10%, receiving 7%. There is just twice as much of it, for a disk that made no more
+writes than without attaches. Reads, which need no sync, took twice as long too, so we suspect the naps, but did not try without them.
+
 ## All at once
 
 | 60,000 promotes due at one moment | last answer, s | sent again |

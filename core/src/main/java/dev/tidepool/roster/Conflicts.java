@@ -17,7 +17,7 @@ final class Conflicts {
 
     private Conflicts() {}
 
-    /** Says what is wrong with adding or relabelling these, or returns null. A server with no site is removed. */
+    /** Says what is wrong with adding or relabelling these, or returns null. */
     static @Nullable String find(RosterView view, List<NodeInfo> nodes, Map<String, Site> servers) {
         var conflicts = new Conflicts();
         conflicts.checkNodes(view, nodes);

@@ -70,13 +70,7 @@ class OverloadTest {
         var crowd = new Crowd(9, 300);
         crowd.retryAsHinted();
         int count = FLOOD_SECONDS * 10 * Crowd.CAPACITY_PER_SECOND;
-        List<Ended> flood = crowd.stream(
-                0,
-                FLOOD_MS,
-                count,
-                crowd::anyClient,
-                () -> crowd.random.nextInt(FLOODED_CELLS),
-                () -> Transaction.READ);
+        List<Ended> flood = floodOfReads(crowd, count);
         List<Ended> after = reads(crowd, FLOOD_MS + 2_000, FLOOD_MS + 3_000, crowd::anyClient);
         crowd.run();
 
@@ -136,13 +130,7 @@ class OverloadTest {
         var crowd = new Crowd(13, 40);
         readCutOffCells(crowd);
         int count = FLOOD_SECONDS * 2 * Crowd.CAPACITY_PER_SECOND;
-        List<Ended> flood = crowd.stream(
-                0,
-                FLOOD_MS,
-                count,
-                crowd::anyClient,
-                () -> crowd.random.nextInt(FLOODED_CELLS),
-                () -> Transaction.READ);
+        List<Ended> flood = floodOfReads(crowd, count);
         List<Ended> after = reads(crowd, FLOOD_MS + 2_000, FLOOD_MS + 3_000, crowd::anyClient);
         crowd.run();
 
@@ -309,6 +297,16 @@ class OverloadTest {
                 crowd::anyClient,
                 () -> firstCell + promoted++,
                 () -> new Action.Promote("west", 1));
+    }
+
+    private static List<Ended> floodOfReads(Crowd crowd, int count) {
+        return crowd.stream(
+                0,
+                FLOOD_MS,
+                count,
+                crowd::anyClient,
+                () -> crowd.random.nextInt(FLOODED_CELLS),
+                () -> Transaction.READ);
     }
 
     private static List<Ended> reads(Crowd crowd, int fromMs, int toMs, IntSupplier client) {

@@ -18,6 +18,11 @@ import sys
 FAILOVER_SHARE = 0.03
 BACKGROUND_PER_VOLUME_S = 0.001
 CUT_PERIOD_MS = 24_000
+DEATH_PERIOD_MS = 15_000
+
+# A death is known after about 2 s, and repaired within 1 s more. So the first two gaps put the second death into the
+# first one's repair, and the last makes the two repairs overlap.
+DEATH_GAPS_MS = (2_400, 2_800, 400)
 
 
 def read(path):
@@ -150,13 +155,14 @@ def cuts(case, fleet):
 
 
 def deaths(case, fleet):
-    """Two nodes of one rack, on different machines, with writes to that rack's volumes throughout."""
-    rack = fleet.racks_of("z2")[2]
-    first, second = [node[0] for node in fleet.nodes if node[2] == rack][:2]
-    case.add(5_000, "kill", f"node:{first}")
-    case.add(8_000, "kill", f"node:{second}")
-    for volume, primary, _ in case.take(case.failovers // 3, lambda a, b: rack in (fleet.rack[a], fleet.rack[b])):
-        case.add(case.between(0, 35_000), "put", volume, primary, 1, "k", "x")
+    """In each of three racks, two nodes on different machines, with writes to those racks' volumes throughout."""
+    racks = fleet.racks_of("z2")[: len(DEATH_GAPS_MS)]
+    for turn, (rack, gap_ms) in enumerate(zip(racks, DEATH_GAPS_MS)):
+        first, second = [node[0] for node in fleet.nodes if node[2] == rack][:2]
+        case.add(3_000 + turn * DEATH_PERIOD_MS, "kill", f"node:{first}")
+        case.add(3_000 + turn * DEATH_PERIOD_MS + gap_ms, "kill", f"node:{second}")
+    for volume, primary, _ in case.take(case.failovers // 2, lambda a, b: fleet.rack[a] in racks or fleet.rack[b] in racks):
+        case.add(case.between(0, 3_000 + len(racks) * DEATH_PERIOD_MS), "put", volume, primary, 1, "k", "x")
 
 
 def stale(case, fleet):

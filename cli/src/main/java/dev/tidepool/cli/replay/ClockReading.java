@@ -13,6 +13,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -23,18 +24,30 @@ import org.jspecify.annotations.Nullable;
  * @param localNs this JVM's monotonic time, halfway through the exchange
  */
 record ClockReading(long localNs, long referenceUs, long errorUs) {
-    private static final int EXCHANGES = 40;
+    static final int EXCHANGES = 20;
+
     private static final long NS_PER_US = 1_000;
     private static final long EXCHANGE_TIMEOUT_NS = Scheduler.SECOND;
 
     /** Spreads the exchanges, so that one busy moment does not spoil them all. */
-    private static final long PAUSE_MS = 25;
+    private static final long LEAST_PAUSE_MS = 50;
+
+    /** From all shares together. A queue at the clock node would widen every share's error. */
+    private static final long MOST_EXCHANGES_PER_MS = 4;
+
+    /** The time between one share's exchanges, when this many read the clock at once. */
+    static long pauseMs(long shares) {
+        return Math.max(LEAST_PAUSE_MS, shares / MOST_EXCHANGES_PER_MS);
+    }
 
     /** The quickest of several exchanges, or null if the node answered none in time. */
-    static @Nullable ClockReading take(ClientLoop loop, int node, Duration patience) throws InterruptedException {
+    static @Nullable ClockReading take(ClientLoop loop, int node, int exchanges, long pauseMs, Duration patience)
+            throws InterruptedException {
         long deadlineNs = System.nanoTime() + patience.toNanos();
         var readings = new ArrayList<ClockReading>();
-        while (readings.size() < EXCHANGES && System.nanoTime() - deadlineNs < 0) {
+        while (readings.size() < exchanges && System.nanoTime() - deadlineNs < 0) {
+            // At random, since all shares begin at the same moment.
+            Thread.sleep(ThreadLocalRandom.current().nextLong(pauseMs / 2, pauseMs * 3 / 2));
             var exchange = new CompletableFuture<Optional<ClockReading>>();
             loop.eventLoop().execute(() -> {
                 long askedNs = System.nanoTime();
@@ -51,7 +64,6 @@ record ClockReading(long localNs, long referenceUs, long errorUs) {
             exchange.orTimeout(patience.toMillis(), TimeUnit.MILLISECONDS)
                     .join()
                     .ifPresent(readings::add);
-            Thread.sleep(PAUSE_MS);
         }
         return readings.stream()
                 .min(Comparator.comparingLong(ClockReading::errorUs))

@@ -36,8 +36,8 @@ public final class Share {
     private static final Duration LOOK_UP_PATIENCE = Duration.ofSeconds(60);
     private static final long LOOK_UP_TIMEOUT_NS = 5 * Scheduler.SECOND;
 
-    /** The clock is read again this long before the start, so that a long wait adds no drift. */
-    private static final long SET_CLOCK_AT_US = -5_000_000;
+    /** The clock is set about this long before the start, so that a long wait adds no drift. */
+    private static final long CLOCK_SET_BY_US = -4_000_000;
 
     private final Workload workload;
     private final ClusterFile cluster;
@@ -81,10 +81,12 @@ public final class Share {
             }
             var player = new Player(workload, servers);
             System.gc(); // So that the collector has no work when the clock starts.
-            ReplayClock rough = readClock(loop, timing).clockFrom(timing.start());
+            long pauseMs = ClockReading.pauseMs(
+                    nodes.stream().map(NodeInfo::machine).distinct().count());
+            ReplayClock rough = readClock(loop, timing, 1, pauseMs).clockFrom(timing.start());
             console.note("ready " + -rough.nowUs() / 1_000 + " ms before the start");
-            rough.sleepUntil(SET_CLOCK_AT_US);
-            ClockReading before = readClock(loop, timing);
+            rough.sleepUntil(CLOCK_SET_BY_US - TimeUnit.MILLISECONDS.toMicros(ClockReading.EXCHANGES * pauseMs));
+            ClockReading before = readClock(loop, timing, ClockReading.EXCHANGES, pauseMs);
             ReplayClock clock = before.clockFrom(timing.start());
             if (clock.nowUs() > 0) {
                 console.note("warning: the start has passed, and the delay will count as waiting");
@@ -102,13 +104,16 @@ public final class Share {
                     ended -> {});
             List<RoundTrips.Sample> pings = roundTrips.stop();
             List<HealthLog.Sample> samples = health == null ? List.of() : health.stop();
-            ClockReading after = ClockReading.take(loop, NodeInfo.idOf(timing.clockNode()), CLOCK_PATIENCE);
+            ClockReading after = ClockReading.take(
+                    loop, NodeInfo.idOf(timing.clockNode()), ClockReading.EXCHANGES, pauseMs, CLOCK_PATIENCE);
             return new ShareRecording(rows, timing, after == null ? null : before.errorUntilUs(after), pings, samples);
         }
     }
 
-    private static ClockReading readClock(ClientLoop loop, Timing timing) throws InterruptedException {
-        ClockReading reading = ClockReading.take(loop, NodeInfo.idOf(timing.clockNode()), CLOCK_PATIENCE);
+    private static ClockReading readClock(ClientLoop loop, Timing timing, int exchanges, long pauseMs)
+            throws InterruptedException {
+        ClockReading reading =
+                ClockReading.take(loop, NodeInfo.idOf(timing.clockNode()), exchanges, pauseMs, CLOCK_PATIENCE);
         if (reading == null) {
             throw new CommandFailure(
                     Exit.NOT_APPLIED,

@@ -20,4 +20,9 @@ class ClockReadingTest {
         assertThat(before.errorUntilUs(ClockReading.between(1_000_100_000, 1_000_300_000, 5_999_200)))
                 .isEqualTo(1_102);
     }
+
+    @Test
+    void aThousandSharesAskTheClockNodeNoFasterThanTwoHundred() {
+        assertThat(1_000.0 / ClockReading.pauseMs(1_000)).isLessThanOrEqualTo(200.0 / ClockReading.pauseMs(200));
+    }
 }

@@ -76,7 +76,7 @@ public final class PlayCommand implements Callable<Integer> {
         }
         var share = new Share(Workload.read(folder), file, console);
         if (!noRehearsal) {
-            Rehearsal.once(Rehearsal.VOLUMES_FOR_A_CLIENT).join();
+            Rehearsal.once(Rehearsal.VOLUMES_FOR_A_SHARE).join();
         }
         ShareRecording result = share.play(new Share.Timing(start, clockNode), census, cells);
         result.write(history);

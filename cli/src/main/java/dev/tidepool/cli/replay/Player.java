@@ -23,7 +23,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -141,9 +140,13 @@ final class Player {
         /** Servers share loops only here, so a promote does not wait behind the flood of others. */
         void dispatch(ReplayClock clock) {
             EventLoop loop = servers.loopOf(server);
-            Executor queue = asked.op() == Op.PROMOTE ? loop::executeFirst : loop;
+            Runnable send = () -> send(clock);
             try {
-                queue.execute(() -> send(clock));
+                if (asked.op() == Op.PROMOTE) {
+                    loop.executeFirst(send);
+                } else {
+                    loop.execute(send);
+                }
             } catch (RejectedExecutionException tooFarBehind) {
                 start(clock);
                 giveUp(clock);

@@ -35,6 +35,9 @@ public final class Rehearsal {
     /** A node's JVM compiles sooner, and a member's code runs 7 times for each operation. */
     public static final int VOLUMES_FOR_A_NODE = 320;
 
+    /** A share of a replay has a node's JVM, and only the client's code to compile. */
+    public static final int VOLUMES_FOR_A_SHARE = 640;
+
     private static final int AT_ONCE = 16;
     private static final long TIMEOUT_NS = 30 * Scheduler.SECOND;
     private static final VolumeRecord FIRST = new VolumeRecord(1, "east", "west");

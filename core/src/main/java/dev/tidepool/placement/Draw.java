@@ -5,11 +5,12 @@ import java.util.function.IntPredicate;
 /** Fills one cell's seats: each time the cheapest usable node, and of equals the one that hashes highest with the cell. */
 final class Draw {
     private final Fleet fleet;
+    private final boolean[] usable;
     private final Shape shape;
     private final long seed;
     private final IntPredicate welcome;
 
-    /** For each rack, 1 + its highest-hashing node, or 0 until that is needed. Most racks never are. */
+    /** For each rack, 1 + its highest-hashing usable node, or 0 until that is needed. Most racks never are. */
     private final int[] favourite;
 
     private final long[] rackCosts;
@@ -19,9 +20,10 @@ final class Draw {
     private long bestScore;
 
     /** Nodes whose ids are not welcome are passed over. */
-    Draw(Fleet fleet, Shape shape, long cell, IntPredicate welcome) {
+    Draw(Fleet fleet, boolean[] usable, Shape shape, long cell, IntPredicate welcome) {
         this.welcome = welcome;
         this.fleet = fleet;
+        this.usable = usable;
         this.shape = shape;
         this.seed = mix(mix(cell) + 1);
         favourite = new int[fleet.racks()];
@@ -56,13 +58,10 @@ final class Draw {
     private void considerRack(int rack) {
         int from = fleet.rackStart[rack];
         int to = fleet.rackStart[rack + 1];
-        if (from == to) {
-            return;
-        }
         if (favourite[rack] == 0) {
             favourite[rack] = 1 + highest(from, to);
         }
-        if (!consider(favourite[rack] - 1, rackCosts[rack])) {
+        if (favourite[rack] != 0 && !consider(favourite[rack] - 1, rackCosts[rack])) {
             for (int node = from; node < to; node++) {
                 consider(node, rackCosts[rack]);
             }
@@ -75,7 +74,7 @@ final class Draw {
         if (rackCost == bestCost && score < bestScore) {
             return true;
         }
-        if (shape.has(node) || !welcome.test(fleet.idOfNode[node])) {
+        if (!usable[node] || shape.has(node) || !welcome.test(fleet.idOfNode[node])) {
             return false;
         }
         long cost = rackCost + shape.machineCost(node);
@@ -87,12 +86,13 @@ final class Draw {
         return cost == rackCost;
     }
 
+    /** NONE if none of these nodes is usable. */
     private int highest(int from, int to) {
-        int highest = from;
+        int highest = Fleet.NONE;
         long highestScore = Long.MIN_VALUE;
         for (int node = from; node < to; node++) {
             long score = score(node);
-            if (score > highestScore) {
+            if (score > highestScore && usable[node]) {
                 highest = node;
                 highestScore = score;
             }

@@ -8,7 +8,6 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 
 /** The nodes, with their labels turned into small numbers. Nodes, machines, racks and zones are each counted from 0. */
@@ -22,7 +21,7 @@ final class Fleet {
     final int[] zoneOfRack;
     final int zones;
 
-    /** Usable nodes come first, rack by rack: those of rack r are from {@code rackStart[r]} to the next start. */
+    /** Nodes are numbered rack by rack: those of rack r are from {@code rackStart[r]} to the next start. */
     final int[] rackStart;
 
     /** What a node brings to the draw of each cell. */
@@ -32,21 +31,16 @@ final class Fleet {
     private final Map<String, Integer> rackNumbers = new HashMap<>();
     private final Map<String, Integer> zoneNumbers = new HashMap<>();
 
-    Fleet(Collection<NodeInfo> nodes, Predicate<NodeInfo> usable) {
+    Fleet(Collection<NodeInfo> nodes) {
         ToIntFunction<NodeInfo> rackOf = node -> number(rackNumbers, node.site().rack());
-        var ordered = new ArrayList<NodeInfo>();
-        var unusable = new ArrayList<NodeInfo>();
-        for (NodeInfo node : nodes) {
-            number(rackNumbers, node.site().rack());
-            (usable.test(node) ? ordered : unusable).add(node);
-        }
+        nodes.forEach(rackOf::applyAsInt);
+        var ordered = new ArrayList<>(nodes);
         ordered.sort(Comparator.comparingInt(rackOf));
         rackStart = new int[rackNumbers.size() + 1];
         ordered.forEach(node -> rackStart[rackOf.applyAsInt(node) + 1]++);
         for (int rack = 1; rack < rackStart.length; rack++) {
             rackStart[rack] += rackStart[rack - 1];
         }
-        ordered.addAll(unusable);
 
         var machineNumbers = new HashMap<String, Integer>();
         idOfNode = ordered.stream().mapToInt(NodeInfo::id).toArray();
@@ -67,10 +61,6 @@ final class Fleet {
 
     int racks() {
         return zoneOfRack.length;
-    }
-
-    int usableNodes() {
-        return rackStart[racks()];
     }
 
     int node(int id) {

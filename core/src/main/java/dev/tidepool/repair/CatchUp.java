@@ -67,7 +67,7 @@ final class CatchUp {
     }
 
     private void startIfWanted() {
-        if (wanted && !running && !outlook.now().usable().isEmpty()) {
+        if (wanted && !running && outlook.now().usableCount() > 0) {
             wanted = false;
             running = true;
             passes = 0;

@@ -111,7 +111,7 @@ final class Checkup {
         for (Seat seat : seats) {
             usableMembers += fitness.isUsable(seat.node()) ? 1 : 0;
         }
-        return fitness.usable().size() > usableMembers;
+        return fitness.usableCount() > usableMembers;
     }
 
     private int count(Condition wanted) {

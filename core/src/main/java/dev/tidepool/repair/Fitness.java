@@ -4,23 +4,23 @@ import dev.tidepool.cell.Seat;
 import dev.tidepool.health.NodeState;
 import dev.tidepool.placement.Placement;
 import dev.tidepool.topology.NodeInfo;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** What one node believed of all nodes at one moment. It never changes, so a pass over the cells sees one world. */
 final class Fitness {
-    static final Fitness UNKNOWN = new Fitness(Map.of(), false);
+    static final Fitness UNKNOWN = of(List.of(), false);
 
-    private final Map<Integer, Belief> beliefs;
-
-    /** The beliefs again, in order of id. A pass looks up seven for each row, so these need no boxed key. */
+    /** In ascending order. A pass looks up seven for each row, so these need no boxed key. */
     private final int[] ids;
 
-    private final Belief[] byId;
+    private final Belief[] beliefs;
+    private final int usableCount;
     private final boolean cutOff;
-    private final List<NodeInfo> usable;
     private @Nullable Placement placement;
 
     /** The incarnation is 0 until the node has announced one. */
@@ -40,15 +40,60 @@ final class Fitness {
         DOWN
     }
 
-    Fitness(Map<Integer, Belief> beliefs, boolean cutOff) {
+    /** What was believed of a node, if it was known, and what is now. */
+    private record Change(@Nullable Belief before, Belief after) {
+        boolean worsens() {
+            return before == null || (before.state() == NodeState.UP && !staysUp());
+        }
+
+        boolean isReturn() {
+            return after.state() == NodeState.UP && !staysUp();
+        }
+
+        boolean altersUsable() {
+            return before == null || !before.usable()
+                    ? after.usable()
+                    : !after.usable() || !after.info().equals(before.info());
+        }
+
+        private boolean staysUp() {
+            return before != null
+                    && before.state() == NodeState.UP
+                    && after.state() == NodeState.UP
+                    && before.incarnation() == after.incarnation();
+        }
+    }
+
+    private Fitness(int[] ids, Belief[] beliefs, int usableCount, boolean cutOff) {
+        this.ids = ids;
         this.beliefs = beliefs;
+        this.usableCount = usableCount;
         this.cutOff = cutOff;
-        ids = beliefs.keySet().stream().mapToInt(id -> id).sorted().toArray();
-        byId = Arrays.stream(ids).mapToObj(beliefs::get).toArray(Belief[]::new);
-        usable = beliefs.values().stream()
-                .filter(Belief::usable)
-                .map(Belief::info)
-                .toList();
+    }
+
+    /** The beliefs must be in order of id. */
+    static Fitness of(List<Belief> beliefs, boolean cutOff) {
+        return new Fitness(
+                beliefs.stream().mapToInt(belief -> belief.info().id()).toArray(),
+                beliefs.toArray(Belief[]::new),
+                (int) beliefs.stream().filter(Belief::usable).count(),
+                cutOff);
+    }
+
+    /** With new beliefs of some known nodes, whose labels are the same. All that is known of the others is shared. */
+    Fitness with(List<Belief> news) {
+        Belief[] next = beliefs.clone();
+        var usableById = new HashMap<Integer, Boolean>();
+        int count = usableCount;
+        for (Belief belief : news) {
+            int at = Arrays.binarySearch(ids, belief.info().id());
+            count += Boolean.compare(belief.usable(), next[at].usable());
+            usableById.put(ids[at], belief.usable());
+            next[at] = belief;
+        }
+        var fitness = new Fitness(ids, next, count, cutOff);
+        fitness.placement = placement == null ? null : placement.with(usableById);
+        return fitness;
     }
 
     Condition of(Seat seat) {
@@ -77,53 +122,55 @@ final class Fitness {
 
     /** The nodes whose seats were healthy by the earlier beliefs, and may not be by these. */
     long worsenedSince(Fitness earlier) {
-        return Arrays.stream(byId)
-                .filter(belief -> {
-                    Belief before = earlier.beliefIn(belief.info().id());
-                    return before == null
-                            || (before.state() == NodeState.UP
-                                    && (belief.state() != NodeState.UP
-                                            || belief.incarnation() != before.incarnation()));
-                })
-                .count();
+        return changesSince(earlier).stream().filter(Change::worsens).count();
     }
 
     /** The nodes that are up, and by the earlier beliefs were not, or were in another incarnation. */
     List<Integer> returnedSince(Fitness earlier) {
-        return Arrays.stream(byId)
-                .filter(belief -> belief.state() == NodeState.UP && !earlier.isUpAs(belief))
-                .map(belief -> belief.info().id())
+        return changesSince(earlier).stream()
+                .filter(Change::isReturn)
+                .map(change -> change.after().info().id())
                 .toList();
     }
 
-    private boolean isUpAs(Belief other) {
-        Belief belief = beliefIn(other.info().id());
-        return belief != null && belief.state() == NodeState.UP && belief.incarnation() == other.incarnation();
+    /** How many nodes may be given seats. */
+    int usableCount() {
+        return usableCount;
     }
 
-    /** The nodes that may be given seats, in order of id. */
-    List<NodeInfo> usable() {
-        return usable;
+    boolean sameUsableAs(Fitness earlier) {
+        return changesSince(earlier).stream().noneMatch(Change::altersUsable);
     }
 
     boolean cutOff() {
         return cutOff;
     }
 
-    boolean sameAs(Fitness other) {
-        return cutOff == other.cutOff && beliefs.equals(other.beliefs);
+    boolean sameAs(Fitness earlier) {
+        return cutOff == earlier.cutOff && changesSince(earlier).isEmpty();
     }
 
     Placement placement() {
         if (placement == null) {
-            placement =
-                    new Placement(beliefs.values().stream().map(Belief::info).toList(), node -> isUsable(node.id()));
+            placement = new Placement(Arrays.stream(beliefs).map(Belief::info).toList(), node -> isUsable(node.id()));
         }
         return placement;
     }
 
+    /** No node is ever forgotten, so these are all the differences. */
+    private List<Change> changesSince(Fitness earlier) {
+        var changes = new ArrayList<Change>();
+        for (int at = 0; at < ids.length; at++) {
+            Belief before = ids == earlier.ids ? earlier.beliefs[at] : earlier.beliefIn(ids[at]);
+            if (!Objects.equals(beliefs[at], before)) {
+                changes.add(new Change(before, beliefs[at]));
+            }
+        }
+        return changes;
+    }
+
     private @Nullable Belief beliefIn(int node) {
         int at = Arrays.binarySearch(ids, node);
-        return at < 0 ? null : byId[at];
+        return at < 0 ? null : beliefs[at];
     }
 }

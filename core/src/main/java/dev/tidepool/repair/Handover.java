@@ -64,7 +64,7 @@ final class Handover {
     }
 
     private void deliverLater(int node, Map<Long, Long> cells, int misses) {
-        long spreadNs = parts.rpc().random().nextLong(1 + outlook.now().usable().size() * SPREAD_NS_PER_NODE);
+        long spreadNs = parts.rpc().random().nextLong(1 + outlook.now().usableCount() * SPREAD_NS_PER_NODE);
         long pauseNs = (RETRY_NS + spreadNs) << Math.min(Math.max(0, misses - 1), MAX_DOUBLINGS);
         scheduler.after(pauseNs, () -> deliver(node, cells, misses));
     }

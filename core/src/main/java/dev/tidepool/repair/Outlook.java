@@ -4,12 +4,14 @@ import dev.tidepool.env.Scheduler;
 import dev.tidepool.health.Health;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.Roster;
+import dev.tidepool.roster.RosterListener;
 import dev.tidepool.store.Store;
 import dev.tidepool.topology.NodeInfo;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 
@@ -18,7 +20,7 @@ final class Outlook {
     /** Lets the news of a whole machine or rack arrive as one change. */
     private static final long GATHER_NS = 50 * Scheduler.MS;
 
-    /** Each change costs every node work for every node, and a pass. So 2,800 take one in at most every 1.4 s. */
+    /** Each change costs every node a pass, and a larger cluster has more changes. 2,800 take one in at most every 1.4 s. */
     private static final long REST_NS_PER_NODE = Scheduler.MS / 2;
 
     private final Roster roster;
@@ -27,9 +29,11 @@ final class Outlook {
     private final Scheduler scheduler;
     private final Map<Integer, NodeInfo> nodes = new TreeMap<>();
     private final List<BiConsumer<Fitness, Fitness>> listeners = new ArrayList<>();
+    private final Set<Integer> changed = new HashSet<>();
     private Fitness fitness = Fitness.UNKNOWN;
     private long restUntilNs;
     private boolean refreshDue;
+    private boolean allChanged;
 
     Outlook(Roster roster, Health health, Store store, Scheduler scheduler) {
         this.roster = roster;
@@ -37,10 +41,19 @@ final class Outlook {
         this.store = store;
         this.scheduler = scheduler;
         restUntilNs = scheduler.nowNs();
-        health.onChange(node -> refreshSoon());
+        health.onChange(node -> {
+            changed.add(node);
+            refreshSoon();
+        });
         roster.view().followNodes(node -> {
             nodes.put(node.id(), node);
-            refreshSoon();
+            refreshAllSoon();
+        });
+        roster.view().listen(new RosterListener() {
+            @Override
+            public void becameReady() {
+                refreshAllSoon();
+            }
         });
     }
 
@@ -53,6 +66,11 @@ final class Outlook {
         listeners.add(listener);
     }
 
+    private void refreshAllSoon() {
+        allChanged = true;
+        refreshSoon();
+    }
+
     private void refreshSoon() {
         if (!refreshDue) {
             refreshDue = true;
@@ -63,20 +81,29 @@ final class Outlook {
     private void refresh() {
         refreshDue = false;
         restUntilNs = scheduler.nowNs() + nodes.size() * REST_NS_PER_NODE;
-        var beliefs = new LinkedHashMap<Integer, Fitness.Belief>();
-        int self = roster.self().id();
-        nodes.forEach((id, info) -> beliefs.put(
-                id,
-                new Fitness.Belief(
-                        info,
-                        health.state(id),
-                        roster.view().role(id) != NodeRole.ACTIVE,
-                        id == self ? store.incarnation() : health.incarnation(id))));
         Fitness before = fitness;
-        var after = new Fitness(beliefs, health.cutOff());
+        Fitness after = allChanged || health.cutOff() != before.cutOff()
+                ? Fitness.of(beliefsIn(nodes.keySet()), health.cutOff())
+                : before.with(beliefsIn(changed));
+        allChanged = false;
+        changed.clear();
         if (!after.sameAs(before)) {
             fitness = after;
             listeners.forEach(listener -> listener.accept(before, after));
         }
+    }
+
+    private List<Fitness.Belief> beliefsIn(Set<Integer> ids) {
+        int self = roster.self().id();
+        var beliefs = new ArrayList<Fitness.Belief>();
+        for (int id : ids) {
+            NodeInfo info = nodes.get(id);
+            if (info != null) {
+                boolean draining = roster.view().role(id) != NodeRole.ACTIVE;
+                int incarnation = id == self ? store.incarnation() : health.incarnation(id);
+                beliefs.add(new Fitness.Belief(info, health.state(id), draining, incarnation));
+            }
+        }
+        return beliefs;
     }
 }

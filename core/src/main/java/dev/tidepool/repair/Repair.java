@@ -116,8 +116,8 @@ public final class Repair {
         stocktake.request(false);
         stepInTimer.cancel();
         stepInTimer = scheduler.after(STEP_IN_CHECK_NS, this::stepInIfStalled);
-        if (!before.usable().equals(after.usable())) {
-            budget.shareWith(after.usable().size());
+        if (!after.sameUsableAs(before)) {
+            budget.shareWith(after.usableCount());
             rebalanceTimer.cancel();
             rebalanceTimer = scheduler.after(settings.rebalanceNs(), () -> stocktake.request(true));
         }

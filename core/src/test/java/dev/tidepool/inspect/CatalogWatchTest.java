@@ -86,7 +86,9 @@ class CatalogWatchTest {
         assertThat(status.stuck().needRecovery()).isZero();
 
         members.forEach(pool::start);
-        pool.becomesWholeWithin(120 * SECOND);
+        // The census can add up before the news of their return has spread, as they count their own cells.
+        pool.clock.runFor(3 * SECOND);
+        pool.becomesWholeWithin(117 * SECOND);
         assertThat(status(pool, pool.id(0)).healthy()).isTrue();
     }
 

@@ -33,7 +33,7 @@ final class Fleet {
 
     Fleet(Collection<NodeInfo> nodes) {
         ToIntFunction<NodeInfo> rackOf = node -> number(rackNumbers, node.site().rack());
-        nodes.forEach(rackOf::applyAsInt);
+        nodes.forEach(node -> number(rackNumbers, node.site().rack()));
         var ordered = new ArrayList<>(nodes);
         ordered.sort(Comparator.comparingInt(rackOf));
         rackStart = new int[rackNumbers.size() + 1];

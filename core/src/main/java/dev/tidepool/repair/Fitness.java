@@ -50,10 +50,19 @@ final class Fitness {
             return after.state() == NodeState.UP && !staysUp();
         }
 
+        /** Nothing is repaired for a node that is only held, nor when it returns as it was. */
+        boolean callsForSwaps() {
+            return before == null
+                    || before.state() == NodeState.DOWN
+                    || after.state() == NodeState.DOWN
+                    || before.incarnation() != after.incarnation()
+                    || before.draining() != after.draining();
+        }
+
         boolean altersUsable() {
-            return before == null || !before.usable()
-                    ? after.usable()
-                    : !after.usable() || !after.info().equals(before.info());
+            boolean wasUsable = before != null && before.usable();
+            boolean relabelled = before != null && !before.info().equals(after.info());
+            return wasUsable != after.usable() || (wasUsable && relabelled);
         }
 
         private boolean staysUp() {
@@ -123,6 +132,10 @@ final class Fitness {
     /** The nodes whose seats were healthy by the earlier beliefs, and may not be by these. */
     long worsenedSince(Fitness earlier) {
         return changesSince(earlier).stream().filter(Change::worsens).count();
+    }
+
+    boolean callsForSwapsSince(Fitness earlier) {
+        return changesSince(earlier).stream().anyMatch(Change::callsForSwaps);
     }
 
     /** The nodes that are up, and by the earlier beliefs were not, or were in another incarnation. */

@@ -16,13 +16,21 @@ import org.jspecify.annotations.Nullable;
  * the nodes. Between passes each change to a row adjusts the counts.
  */
 final class Stocktake implements Replicas.Listener {
-    /** About 0.1 ms of the loop, so a failover never waits long behind it. */
+    /** About 0.5 ms of the loop, so a failover never waits long behind it. */
     private static final int SLICE_ROWS = 256;
 
     private static final long SLICE_PAUSE_NS = Scheduler.MS;
 
     /** In a heavy storm, on a busy loop, and in a pass that also works out where each cell belongs. */
     private static final long SLOW_SLICE_PAUSE_NS = 10 * Scheduler.MS;
+
+    /**
+     * All nodes hear the same news at once, several on one core, and that of a silent rack amid its failovers. So a pass
+     * that is not expected to find work is spread over this time, in smaller slices.
+     */
+    private static final long GENTLE_PASS_NS = Scheduler.SECOND;
+
+    private static final int LEAST_SLICE_ROWS = 32;
 
     /** A slice costs far less than a swap, so a starved node rests less after it. */
     private static final int SLICES_PER_REST = 5;
@@ -39,6 +47,7 @@ final class Stocktake implements Replicas.Listener {
     private @Nullable Pass pass;
     private boolean passWanted;
     private boolean movesWanted;
+    private boolean swapsExpected;
 
     Stocktake(int self, Store store, Scheduler scheduler, Outlook outlook, Budget budget, Triage triage) {
         this.self = self;
@@ -64,6 +73,7 @@ final class Stocktake implements Replicas.Listener {
     void request(boolean lookForMoves) {
         passWanted = true;
         movesWanted |= lookForMoves;
+        swapsExpected = outlook.now().callsForSwapsSince(counts.fitness);
         if (pass == null) {
             // A pass that follows a change among the nodes must be quick, so moves are left to one after it.
             boolean moves = movesWanted && upToDate();
@@ -127,11 +137,15 @@ final class Stocktake implements Replicas.Listener {
                 movesWanted = true;
             }
             boolean loopIsBusy = scheduler.nowNs() - dueNs >= SwapWindow.BUSY_LOOP_NS;
-            cursor = store.scan(Table.REPLICAS, cursor, SLICE_ROWS, this::visit);
+            long size = Math.max(1, store.size(Table.REPLICAS));
+            boolean gentle = !swapsExpected && counts.inNeed() == 0 && next.inNeed() == 0;
+            int rows = gentle ? gentleSliceRows(size) : SLICE_ROWS;
+            cursor = store.scan(Table.REPLICAS, cursor, rows, this::visit);
             if (cursor != 0) {
                 boolean slow = budget.heavyStorm() || lookForMoves || loopIsBusy;
-                dueNs = scheduler.nowNs()
-                        + Math.max(slow ? SLOW_SLICE_PAUSE_NS : SLICE_PAUSE_NS, budget.restNs() / SLICES_PER_REST);
+                long wantedNs = slow ? SLOW_SLICE_PAUSE_NS : gentle ? GENTLE_PASS_NS * rows / size : 0;
+                long pauseNs = Math.max(SLICE_PAUSE_NS, Math.min(SLOW_SLICE_PAUSE_NS, wantedNs));
+                dueNs = scheduler.nowNs() + Math.max(pauseNs, budget.restNs() / SLICES_PER_REST);
                 scheduler.after(dueNs - scheduler.nowNs(), this::slice);
                 return;
             }
@@ -140,6 +154,11 @@ final class Stocktake implements Replicas.Listener {
             if (passWanted) {
                 request(false);
             }
+        }
+
+        private static int gentleSliceRows(long tableRows) {
+            long rows = tableRows * SLOW_SLICE_PAUSE_NS / GENTLE_PASS_NS;
+            return (int) Math.max(LEAST_SLICE_ROWS, Math.min(SLICE_ROWS, rows));
         }
 
         private void visit(long cell, byte[] row) {

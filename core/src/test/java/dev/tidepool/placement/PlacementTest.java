@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
@@ -66,6 +67,20 @@ class PlacementTest {
         for (long cell = 0; cell < CELLS; cell++) {
             assertThat(other.place(cell, P, OTHER_ZONE)).isEqualTo(placement.place(cell, P, OTHER_ZONE));
         }
+    }
+
+    @Test
+    void takingInChangesPlacesAsBuildingAnewDoes() {
+        Predicate<NodeInfo> usable = node -> !node.site().equals(P) && node.id() % 3 != 0;
+        Placement changed = new Placement(FULL, node -> node.id() % 2 == 0)
+                .with(FULL.stream().collect(Collectors.toMap(NodeInfo::id, usable::test)));
+        var anew = new Placement(FULL.stream().filter(usable).toList(), node -> true);
+        for (long cell = 0; cell < CELLS; cell++) {
+            assertThat(changed.place(cell, P, SAME_ZONE)).isEqualTo(anew.place(cell, P, SAME_ZONE));
+        }
+        Placement empty = changed.with(FULL.stream().collect(Collectors.toMap(NodeInfo::id, node -> false)));
+        assertThat(empty.canPlace()).isFalse();
+        assertThat(changed.canPlace()).isTrue();
     }
 
     @Test

@@ -25,6 +25,9 @@ public final class Gossip {
     /** Lets a burst of changes share datagrams. Some seven hops cover 3,000 nodes. */
     private static final long BATCH_NS = 20 * Scheduler.MS;
 
+    /** The news of a rack trickles in for a second, so each further push of a burst waits twice as long, up to this. */
+    private static final long LONGEST_BATCH_NS = 160 * Scheduler.MS;
+
     private static final long COMPARE_EVERY_NS = 5 * Scheduler.SECOND;
     private static final long FIRST_JOIN_PAUSE_NS = Scheduler.SECOND / 2;
 
@@ -48,6 +51,7 @@ public final class Gossip {
     private Runnable onWhole = () -> {};
     private Scheduler.Timer afterBurst = () -> {};
     private long joinPauseNs = FIRST_JOIN_PAUSE_NS;
+    private long batchNs = BATCH_NS;
     private long unsentBytes;
     private long changedAtNs;
     private long burstFromNs;
@@ -128,7 +132,10 @@ public final class Gossip {
     }
 
     private void queue(Entry entry) {
-        burstFromNs = isQuiet() ? scheduler.nowNs() : burstFromNs;
+        if (isQuiet()) {
+            burstFromNs = scheduler.nowNs();
+            batchNs = BATCH_NS;
+        }
         changedAtNs = scheduler.nowNs();
         if (whole) {
             unsentBytes += entry.sizeBytes();
@@ -142,8 +149,9 @@ public final class Gossip {
     private void pushSoon() {
         if (!pushDue) {
             pushDue = true;
-            scheduler.after(BATCH_NS, () -> {
+            scheduler.after(batchNs, () -> {
                 pushDue = false;
+                batchNs = Math.min(2 * batchNs, LONGEST_BATCH_NS);
                 push();
             });
         }

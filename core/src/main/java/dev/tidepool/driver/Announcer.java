@@ -14,7 +14,8 @@ import java.util.Map;
 
 /**
  * Tells members what was decided. Nothing depends on that, since the votes say the same, so the announcements of a
- * storm's promotes are held back until it has passed: they would be two fifths of its requests.
+ * storm's promotes are held back until it has passed: they would be two fifths of its requests. So are
+ * those of the deposed primaries that read the votes afterwards, which would be half of theirs.
  */
 final class Announcer {
     /** Longer than a storm. A decision is held for one to two times this, and at most one for each cell. */
@@ -38,7 +39,7 @@ final class Announcer {
             var oldAndNew = new LinkedHashSet<>(members);
             oldAndNew.addAll(after.membership().nodes());
             rpc.tell(List.copyOf(oldAndNew), Consensus.DECIDE, priority, decision);
-        } else if (priority == Priority.FAILOVER) {
+        } else if (priority == Priority.FAILOVER || (priority == Priority.CLIENT && promotes(before, after))) {
             long holdNs = HOLD_NS + rpc.random().nextLong(HOLD_NS);
             held.put(
                     cell,
@@ -46,6 +47,11 @@ final class Announcer {
         } else {
             rpc.tell(members, Consensus.DECIDE, priority, decision);
         }
+    }
+
+    private static boolean promotes(CellState before, CellState after) {
+        return after.record().epoch() > before.record().epoch()
+                && after.record().secondary() == null;
     }
 
     /** Sends the cell's held decision, if any. Just before another request, it shares that one's packets. */

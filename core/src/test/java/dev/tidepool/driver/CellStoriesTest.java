@@ -18,6 +18,7 @@ import dev.tidepool.consensus.Install;
 import dev.tidepool.consensus.Offer;
 import dev.tidepool.consensus.Vote;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.member.Replicas;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.store.Standing;
 import dev.tidepool.testing.MemoryStore;
@@ -57,6 +58,13 @@ class CellStoriesTest {
 
     private Bytes value() {
         return result(cell.client().run(Transaction.get(KEY))).values().get(0);
+    }
+
+    private long epochKnownTo(int node) {
+        return new Replicas(node, cell.disks.get(node))
+                .state(OneCell.CELL)
+                .record()
+                .epoch();
     }
 
     @Test
@@ -100,6 +108,19 @@ class CellStoriesTest {
         assertThat(granted.effort()).isEqualTo(new Effort(1, 0, 0));
         assertThat(result(cell.client().run(WEST_PROMOTES))).isEqualTo(sole(Verdict.OK, 2, "west"));
         assertThat(result(cell.client().run(EAST_PROMOTES))).isEqualTo(sole(Verdict.REFUSED, 2, "west"));
+    }
+
+    @Test
+    void deposedPrimaryThatReadsAPromoteInTheVotesTellsTheMembersOnlyLater() {
+        OneCell.Client west = cell.client();
+        west.run(WEST_PROMOTES);
+        west.host.kill();
+        assertThat(result(cell.client().run(Transaction.check("east", 1)))).isEqualTo(sole(Verdict.REFUSED, 2, "west"));
+
+        cell.clock.runFor(10 * Scheduler.SECOND);
+        assertThat(epochKnownTo(1)).isEqualTo(1);
+        cell.clock.runFor(15 * Scheduler.SECOND);
+        assertThat(epochKnownTo(1)).isEqualTo(2);
     }
 
     @Test

@@ -32,6 +32,9 @@ public final class EventLoop implements Scheduler, Executor, AutoCloseable {
     /** Of timers, and of tasks from other threads. Each may ask 7 nodes, and one read must keep up with the replies. */
     private static final int TASKS_PER_TURN = 32;
 
+    /** Ordinary tasks that run in each turn while urgent ones are backed up, so that they do not starve. */
+    private static final int LEAST_PER_TURN = 4;
+
     /** Stops a chain of tasks that each ask for another from starving the sockets. */
     private static final int SOON_PER_TURN = 4_096;
 
@@ -200,6 +203,9 @@ public final class EventLoop implements Scheduler, Executor, AutoCloseable {
             unread |= sources.get(i).read();
         }
         runUpTo(TASKS_PER_TURN, () -> urgent.isEmpty() ? handedOver.poll() : urgent.poll());
+        if (urgent.size() >= TASKS_PER_TURN) {
+            runUpTo(LEAST_PER_TURN, handedOver::poll);
+        }
         long nowNs = nowNs();
         runUpTo(TASKS_PER_TURN, () -> timers.takeDue(nowNs, timersBeforeRead));
         runUpTo(SOON_PER_TURN, soon::poll);

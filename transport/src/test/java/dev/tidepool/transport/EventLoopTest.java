@@ -63,6 +63,18 @@ class EventLoopTest {
     }
 
     @Test
+    void aBacklogOfUrgentTasksDoesNotStarveTheOthers() {
+        var order = new ArrayList<String>();
+        loop.runAndWait(() -> {
+            loop.execute(() -> order.add("ordinary"));
+            for (int i = 0; i < 1_000; i++) {
+                loop.executeFirst(() -> order.add("urgent"));
+            }
+        });
+        assertThat(loop.call(() -> order.indexOf("ordinary"))).isBetween(1, 100);
+    }
+
+    @Test
     void noWakeUpIsLost() {
         for (int i = 0; i < 5_000; i++) {
             assertThat(loop.call(loop::isCurrent)).isTrue();

@@ -85,7 +85,7 @@ final class StorageServers implements AutoCloseable {
         return loops.stream().anyMatch(loop -> loop.eventLoop().isClosed());
     }
 
-    /** Takes effect before any operation that is handed to the loops later, promotes included. */
+    /** Takes effect before any promote handed over later, and before other work unless promotes are backed up. */
     CompletableFuture<?> forget(BitSet selected) {
         return CompletableFuture.allOf(IntStream.range(0, loops.size())
                 .mapToObj(loop -> CompletableFuture.runAsync(

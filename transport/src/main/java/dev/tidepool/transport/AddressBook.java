@@ -10,13 +10,16 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Where each node listens. Any thread may use it, and none waits for a name server: host names are looked up in the
- * background, and again from time to time, while the last address found stays in use.
+ * background, and again as they are used, while the last address found stays in use.
  */
 public final class AddressBook implements AutoCloseable {
     private static final Pattern HOST_AND_PORT = Pattern.compile("(\\[[0-9a-fA-F:.]+]|[\\w.-]+):(\\d{1,5})");
@@ -27,7 +30,7 @@ public final class AddressBook implements AutoCloseable {
     private final Map<Integer, Entry> entries = new ConcurrentHashMap<>();
     private final Set<Integer> banned = ConcurrentHashMap.newKeySet();
 
-    /** Holds at most one look-up for each address. It has no thread unless there are host names. */
+    /** Holds at most two look-ups for each address. It has no thread unless there are host names. */
     private final ThreadPoolExecutor resolver = new ThreadPoolExecutor(
             MAX_LOOKUPS_AT_ONCE,
             MAX_LOOKUPS_AT_ONCE,
@@ -40,6 +43,18 @@ public final class AddressBook implements AutoCloseable {
                 return thread;
             },
             new ThreadPoolExecutor.DiscardPolicy());
+
+    private final LongSupplier clockNs;
+    private final Function<String, InetSocketAddress> nameServer;
+
+    public AddressBook() {
+        this(System::nanoTime, AddressBook::resolve);
+    }
+
+    AddressBook(LongSupplier clockNs, Function<String, InetSocketAddress> nameServer) {
+        this.clockNs = clockNs;
+        this.nameServer = nameServer;
+    }
 
     /** A book that starts with the cluster's seeds. */
     public static AddressBook of(ClusterFile cluster) {
@@ -75,19 +90,25 @@ public final class AddressBook implements AutoCloseable {
         } catch (IllegalArgumentException e) {
             return false;
         }
-        var entry = new Entry(address);
+        var entry = new Entry(address, !NUMERIC_HOST.matcher(host).matches());
         entries.put(node, entry);
-        if (NUMERIC_HOST.matcher(host).matches()) {
-            entry.lookUp();
-        } else {
+        if (entry.named) {
             keepLookingUp(node, entry, resolver);
+        } else {
+            entry.lookUp();
         }
         return true;
     }
 
     public @Nullable InetSocketAddress get(int node) {
         Entry entry = entries.get(node);
-        return entry == null || banned.contains(node) ? null : entry.address;
+        if (entry == null || banned.contains(node)) {
+            return null;
+        }
+        if (entry.named && entry.isOld() && entry.awaited.compareAndSet(false, true)) {
+            resolver.execute(entry::lookUp);
+        }
+        return entry.address;
     }
 
     /** From now on the node has no address. A removed one may come back with cells that were recovered without it. */
@@ -107,26 +128,37 @@ public final class AddressBook implements AutoCloseable {
         resolver.shutdownNow();
     }
 
+    /** Names that are not in use take turns, about one a second, or the name server's load would be the nodes squared. */
     private void keepLookingUp(int node, Entry entry, Executor when) {
         when.execute(() -> {
             if (entry.equals(entries.get(node))) {
                 entry.lookUp();
-                int seconds = entry.address == null ? 1 : LOOK_AGAIN_SECONDS;
+                int seconds = entry.address == null ? 1 : Math.max(LOOK_AGAIN_SECONDS, entries.size());
                 keepLookingUp(node, entry, CompletableFuture.delayedExecutor(seconds, TimeUnit.SECONDS, resolver));
             }
         });
     }
 
-    private static final class Entry {
+    private final class Entry {
         final String text;
+        final boolean named;
+        final AtomicBoolean awaited = new AtomicBoolean(true);
         volatile @Nullable InetSocketAddress address;
+        private volatile long lookedUpNs;
 
-        Entry(String text) {
+        Entry(String text, boolean named) {
             this.text = text;
+            this.named = named;
+        }
+
+        boolean isOld() {
+            return clockNs.getAsLong() - lookedUpNs >= TimeUnit.SECONDS.toNanos(LOOK_AGAIN_SECONDS);
         }
 
         void lookUp() {
-            InetSocketAddress found = resolve(text);
+            InetSocketAddress found = nameServer.apply(text);
+            lookedUpNs = clockNs.getAsLong();
+            awaited.set(false);
             if (!found.isUnresolved()) {
                 address = found;
             }

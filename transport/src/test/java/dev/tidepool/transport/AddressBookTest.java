@@ -1,0 +1,42 @@
+package dev.tidepool.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidepool.env.Scheduler;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(30)
+class AddressBookTest {
+    private final AtomicLong nowNs = new AtomicLong();
+    private final AtomicInteger lookUpsOfFirst = new AtomicInteger();
+
+    @Test
+    void inALargeBookANameIsLookedUpAgainOnceWhenItIsUsed() throws InterruptedException {
+        try (var book = new AddressBook(nowNs::get, this::portCountsLookUps)) {
+            for (int node = 2_800; node >= 1; node--) {
+                book.put(node, "n" + node + ":7400");
+            }
+            awaitPortOfFirst(book, 1);
+
+            nowNs.set(10 * Scheduler.SECOND);
+            awaitPortOfFirst(book, 2);
+            assertThat(lookUpsOfFirst).hasValue(2);
+        }
+    }
+
+    private InetSocketAddress portCountsLookUps(String address) {
+        int port = address.equals("n1:7400") ? lookUpsOfFirst.incrementAndGet() : 7400;
+        return new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
+    }
+
+    private static void awaitPortOfFirst(AddressBook book, int port) throws InterruptedException {
+        while (!new InetSocketAddress(InetAddress.getLoopbackAddress(), port).equals(book.get(1))) {
+            Thread.sleep(1);
+        }
+    }
+}

@@ -26,7 +26,7 @@ public final class Catalog {
             BooleanSupplier discoveryFrozen) {
         var map = new ShardMap(roster.view(), roster.self().site());
         var shards = new LocalShards(replicas, roster, map, driver, rpc.scheduler());
-        var pending = new PendingMoves(rpc.scheduler(), shards);
+        var pending = new PendingMoves(rpc.scheduler(), shards, map);
         var freezer = new Freezer(discoveryFrozen, replicas, rpc.scheduler());
         client = new CatalogClient(rpc, map);
         publisher = new Publisher(rpc, roster.view());

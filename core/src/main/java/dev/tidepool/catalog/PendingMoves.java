@@ -19,21 +19,31 @@ final class PendingMoves {
     /** A write puts the whole shard on 7 disks. At 25 KB a shard, this costs the average node 3.5 MB/s at most. */
     private static final long WRITE_EVERY_NS = 50 * Scheduler.MS;
 
-    /** How long a shard's first move waits for company. A location that is this late costs a client one redirect. */
-    static final long GATHER_NS = Scheduler.SECOND;
+    /** Moves that are spread over all shards then make 250 writes a second, and not one for each move. */
+    private static final long GATHER_NS_PER_SHARD = 4 * Scheduler.MS;
+
+    private static final long LEAST_GATHER_NS = Scheduler.SECOND;
+    private static final long MOST_GATHER_NS = 20 * Scheduler.SECOND;
 
     private static final int MAX_MOVES = 100_000;
 
     private final Scheduler scheduler;
     private final LocalShards shards;
+    private final ShardMap map;
     private final Map<Integer, Map<String, Amendment.Move>> byShard = new LinkedHashMap<>();
     private final Map<Integer, Long> gatheringSinceNs = new HashMap<>();
     private int moves;
     private boolean writeDue;
 
-    PendingMoves(Scheduler scheduler, LocalShards shards) {
+    PendingMoves(Scheduler scheduler, LocalShards shards, ShardMap map) {
+        this.map = map;
         this.scheduler = scheduler;
         this.shards = shards;
+    }
+
+    /** How long a shard's first move waits for company. A location that is this late costs a client one redirect. */
+    static long gatherNs(ShardMap map) {
+        return Math.max(LEAST_GATHER_NS, Math.min(map.count() * GATHER_NS_PER_SHARD, MOST_GATHER_NS));
     }
 
     void add(int shard, Amendment.Move move) {
@@ -52,7 +62,7 @@ final class PendingMoves {
         }
         if (!writeDue) {
             writeDue = true;
-            scheduler.after(GATHER_NS, this::writeOldest);
+            scheduler.after(gatherNs(map), this::writeOldest);
         }
     }
 
@@ -68,7 +78,7 @@ final class PendingMoves {
             return;
         }
         int number = byShard.keySet().iterator().next();
-        long earlyNs = GATHER_NS - (scheduler.nowNs() - Objects.requireNonNull(gatheringSinceNs.get(number)));
+        long earlyNs = gatherNs(map) - (scheduler.nowNs() - Objects.requireNonNull(gatheringSinceNs.get(number)));
         if (earlyNs > 0) {
             scheduler.after(earlyNs, this::writeOldest);
             return;

@@ -21,8 +21,8 @@ final class Publisher {
     /** Lets the moves of one round of repair share a message. */
     private static final long GATHER_NS = 50 * Scheduler.MS;
 
-    /** Enough for an idle member to write. It doubles, up to {@link #MAX_DOUBLINGS} times, while the member is not. */
-    private static final long FIRST_CHECK_NS = PendingMoves.GATHER_NS + 200 * Scheduler.MS;
+    /** Enough for an idle member to write. The wait doubles, up to {@link #MAX_DOUBLINGS} times, while it is not. */
+    private static final long WRITE_NS = 200 * Scheduler.MS;
 
     private static final int MAX_DOUBLINGS = 1;
     private static final long GIVE_UP_NS = 120 * Scheduler.SECOND;
@@ -106,7 +106,7 @@ final class Publisher {
         if (outbox.items.isEmpty()) {
             byShard.remove(outbox.shard);
         } else {
-            sendAfter(FIRST_CHECK_NS << Math.min(outbox.checks++, MAX_DOUBLINGS), outbox);
+            sendAfter((PendingMoves.gatherNs(map) + WRITE_NS) << Math.min(outbox.checks++, MAX_DOUBLINGS), outbox);
         }
     }
 }

@@ -196,6 +196,17 @@ class DiscoveryTest {
     }
 
     @Test
+    void inALargeCatalogMovesGatherForLonger() {
+        World large = World.founded(2, 24, 1_024);
+        Route route = large.created("v");
+        var later = new Location(route.cell(), 1, route.location().nodes());
+        long startNs = large.clock.nowNs();
+        assertTrue(large.<Boolean>await(
+                done -> large.member(large.ids.get(0)).catalog().publish("v", later, done)));
+        assertEquals(4, (large.clock.nowNs() - startNs) / Scheduler.SECOND);
+    }
+
+    @Test
     void movesFromEveryNodeShareAFewWrites() {
         List<Creation> creations = world.createAll(World.some(480));
         var shard = new Route(Shards.cellName(0), world.shard(0), null);

@@ -24,9 +24,6 @@ final class Poll<Q extends Writable> implements Rpc.Listener<Status> {
     /** A request is taken for lost only after this many times the delay that its nodes report, which may be growing. */
     private static final int QUEUE_MARGIN = 2;
 
-    /** Client work starts from a longer pause, or the start of a flood is sent twice before any node has reported it. */
-    private static final int CLIENT_DOUBLINGS = 2;
-
     /** Loss rarely takes nearly all replies, but the queues of a burst do, and asking again only lengthens them. */
     private static final int FEW_REPLIES = 3;
 
@@ -83,6 +80,9 @@ final class Poll<Q extends Writable> implements Rpc.Listener<Status> {
         this.question = question;
         this.exchange = rpc.open(method, priority, this);
         this.startNs = rpc.scheduler().nowNs();
+        if (priority == Priority.BACKGROUND) {
+            exchange.spareSilentNodes();
+        }
     }
 
     /** A thrifty poll of crowded members asks a bare majority, and the others only if that is not enough. */
@@ -175,7 +175,9 @@ final class Poll<Q extends Writable> implements Rpc.Listener<Status> {
         sentNs = rpc.scheduler().nowNs();
         timer = rpc.scheduler()
                 .after(
-                        Pacing.pauseNs(++sends + (priority == Priority.CLIENT ? CLIENT_DOUBLINGS : 0), rpc.random()),
+                        Pacing.pauseNs(
+                                ++sends + (priority == Priority.FAILOVER ? 0 : Pacing.UNHURRIED_DOUBLINGS),
+                                rpc.random()),
                         this::askAgain);
     }
 

@@ -44,6 +44,7 @@ public final class Health {
         disk = new DiskWatch(store);
         diagnoses.onChange(node -> judge.heard(node, diagnoses.of(node)));
         gossip.avoid(judge::silent);
+        rpc.takeForSilent(judge::silent);
         roster.gossip().avoid(judge::silent);
         dispatcher.serve(
                 HealthMethods.PING,
@@ -54,7 +55,6 @@ public final class Health {
                 prober.testify(suspect.node(), responder);
             }
         });
-        dispatcher.delayBackgroundBy(starvation::restNs);
         view.listen(new RosterChanges());
     }
 
@@ -84,6 +84,11 @@ public final class Health {
     /** Whether this node cannot reach most of the cluster. */
     public boolean cutOff() {
         return judge.cutOff();
+    }
+
+    /** Whether this node has lately had to wait for a core. */
+    public boolean busy() {
+        return starvation.busy();
     }
 
     /** 0, unless this node has been short of CPU for seconds. Then background work should rest this long between steps. */

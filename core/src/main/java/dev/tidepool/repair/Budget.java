@@ -83,6 +83,11 @@ final class Budget {
 
     void shareWith(int nodes) {
         sharers = Math.max(1, nodes);
+        window.shareWith(sharers);
+    }
+
+    int sharers() {
+        return sharers;
     }
 
     void sawFailover() {
@@ -148,7 +153,7 @@ final class Budget {
         }
         return switch (chore.lane()) {
             case MENDING, RETRYING -> underWay < window.sizeFor(chore);
-            case MOVING -> underWay + open.getOrDefault(Chore.Lane.MENDING, 0) < window.sizeFor(chore) / 2;
+            case MOVING -> underWay + open.getOrDefault(Chore.Lane.MENDING, 0) < (window.sizeFor(chore) + 1) / 2;
             case DOUBTING -> underWay < MAX_OPEN_IN_DOUBT;
             case TIDYING -> underWay < MAX_OPEN_TIDYING;
         };

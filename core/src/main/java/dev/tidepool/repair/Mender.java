@@ -3,10 +3,11 @@ package dev.tidepool.repair;
 import dev.tidepool.catalog.Catalog;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
+import dev.tidepool.repair.Pauses.Sign;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** Swaps seats: offers, commits, installs, and publishes. A swap cut short anywhere leaves a cell that works. */
 final class Mender {
@@ -16,9 +17,18 @@ final class Mender {
     private final Agenda agenda;
     private final Catalog catalog;
     private final Handover handover;
+    private final Strain strain;
     private long swapped;
 
-    Mender(Outlook outlook, Planner planner, Steps steps, Agenda agenda, Catalog catalog, Handover handover) {
+    Mender(
+            Outlook outlook,
+            Planner planner,
+            Steps steps,
+            Agenda agenda,
+            Catalog catalog,
+            Handover handover,
+            Strain strain) {
+        this.strain = strain;
         this.handover = handover;
         this.outlook = outlook;
         this.planner = planner;
@@ -32,7 +42,7 @@ final class Mender {
     }
 
     /** A swap that is likely to end in a timeout waits in another lane, so that it holds up none that would succeed. */
-    boolean mend(Chore chore, CellState state, Runnable done) {
+    boolean mend(Chore chore, CellState state, Consumer<Sign> done) {
         var checkup = new Checkup(state, outlook.now());
         Chore need = checkup.need();
         Plan plan = planner.mend(state, outlook.now(), node -> true);
@@ -46,11 +56,24 @@ final class Mender {
         }
         Plan part = plan.askingOnly(steps::mayAsk);
         boolean needsAll = checkup.healthy() < Seat.MAJORITY;
-        if (part == null || (needsAll && !part.equals(plan)) || (need == Chore.MEND_IN_DOUBT && chore != need)) {
+        // With no slack, a member that gets no seat is needed as much as one that does.
+        List<Integer> needed = need.endangered() ? checkup.answering() : List.of();
+        if (part == null
+                || needed.stream().anyMatch(steps::resting)
+                || (needsAll && !part.equals(plan))
+                || (need == Chore.MEND_IN_DOUBT && chore != need)) {
             again.run();
             return false;
         }
-        return swap(state, part, done, again);
+        needed.forEach(steps::restIfSwamped);
+        if (needsAll && need.urgent()) {
+            strain.beganCellThatNeedsAll();
+        }
+        // A repair does not yield to a member that it can do without.
+        BooleanSupplier strained = need == Chore.DRAIN
+                ? () -> holdsMove(state, part)
+                : () -> !needsAll && strain.holdsMending(part.asked());
+        return swap(state, part, strained, done, again);
     }
 
     /** A second-best newcomer now is worth more than the best one later. The cell moves to its place afterwards. */
@@ -59,19 +82,30 @@ final class Mender {
         return other != null && other.asked().size() == best.asked().size() ? other : best;
     }
 
-    boolean move(CellState state, Runnable done) {
-        return swap(state, planner.move(state, outlook.now()), done, () -> agenda.add(Chore.FOLLOW, state.cell()));
+    boolean move(CellState state, Consumer<Sign> done) {
+        Plan plan = planner.move(state, outlook.now());
+        return plan != null
+                && swap(state, plan, () -> holdsMove(state, plan), done, () -> agenda.add(Chore.FOLLOW, state.cell()));
+    }
+
+    private boolean holdsMove(CellState state, Plan plan) {
+        return strain.holdsMoves(state.membership().nodes()) || strain.holdsMoves(plan.asked());
     }
 
     /** Gives every member that answers a new seat, and so also the one that lost its own. The scrub repeats it. */
-    boolean renew(CellState state, Runnable done) {
+    boolean renew(CellState state, Consumer<Sign> done) {
         List<Integer> answering = new Checkup(state, outlook.now()).answering();
-        return swap(state, Plan.of(state, state.membership().nodes(), answering, true), done, () -> {});
+        return swap(state, Plan.of(state, state.membership().nodes(), answering, true), () -> false, done, () -> {});
     }
 
     /** Decides the next generation without the seats that were offered for it, which frees them. */
     boolean fence(CellState state, Runnable done) {
-        return swap(state, Plan.sameSeats(state), done, () -> agenda.add(Chore.FOLLOW_UP, state.cell()));
+        return swap(
+                state,
+                Plan.sameSeats(state),
+                () -> false,
+                sign -> done.run(),
+                () -> agenda.add(Chore.FOLLOW_UP, state.cell()));
     }
 
     /** Tells the catalog. The members of a shard tell the roster themselves. */
@@ -83,14 +117,11 @@ final class Mender {
         }
     }
 
-    private boolean swap(CellState state, @Nullable Plan plan, Runnable done, Runnable failed) {
-        if (plan == null) {
-            return false;
-        }
+    private boolean swap(CellState state, Plan plan, BooleanSupplier strained, Consumer<Sign> done, Runnable failed) {
         steps.swap(state, plan, next -> {
             if (next == null) {
                 failed.run();
-                done.run();
+                done.accept(Sign.FAILED);
                 return;
             }
             // Those that left learn where the cell went, and those that were passed over free their seats.
@@ -107,16 +138,17 @@ final class Mender {
             };
             steps.install(next, concerned, oweIfMissed, synced -> {
                 swapped++;
-                if (synced) {
+                if (!synced) {
+                    agenda.add(Chore.SCRUB, next.cell());
+                } else if (!next.membership().nodes().equals(state.membership().nodes())) {
+                    // After a mere renewal the catalog still names the right nodes, and the scrub can tell it.
                     publish(next, published -> {
                         if (!published) {
                             agenda.add(Chore.SCRUB, next.cell());
                         }
                     });
-                } else {
-                    agenda.add(Chore.SCRUB, next.cell());
                 }
-                done.run();
+                done.accept(strained.getAsBoolean() ? Sign.STRAINED : Sign.CALM);
             });
         });
         return true;

@@ -47,13 +47,15 @@ public final class Repair {
         var steps = new Steps(parts.rpc(), parts.driver(), replicas, budget);
         triage = new Triage(replicas.node(), scheduler, outlook, planner, agenda);
         stocktake = new Stocktake(replicas.node(), parts.store(), scheduler, outlook, budget, triage);
-        mender = new Mender(outlook, planner, steps, agenda, parts.catalog(), new Handover(parts, outlook, budget));
+        var strain = new Strain(parts.rpc(), parts.health());
+        var handover = new Handover(parts, outlook, budget);
+        mender = new Mender(outlook, planner, steps, agenda, parts.catalog(), handover, strain);
         janitor = new Janitor(replicas, steps, mender, agenda, parts.catalog().client());
         strays = new Strays(parts);
         scrub = new Scrub(parts, steps, mender, outlook, agenda);
         catchUp = new CatchUp(
                 parts, outlook, () -> budget.storm() || budget.restNs() > 0 || agenda.count(Chore::endangered) > 0);
-        worker = new Worker(scheduler, agenda, budget, view::repairStopped, this::start);
+        worker = new Worker(scheduler, parts.rpc().random(), agenda, budget, view::repairStopped, this::start);
 
         replicas.listen(stocktake);
         outlook.onChange(this::nodesChanged);
@@ -65,6 +67,7 @@ public final class Repair {
                 worker.resume();
             }
         });
+        parts.dispatcher().delayBackgroundBy(strain::ownDelayNs);
         parts.dispatcher().onFailover(budget::sawFailover);
         replicas.onPromote(server -> budget.sawPromote(view.server(server)));
         parts.dispatcher().serve(Census.METHOD, (nothing, responder) -> responder.answer(census()));
@@ -141,7 +144,7 @@ public final class Repair {
         }
     }
 
-    private boolean start(Chore chore, long cell, Runnable done) {
+    private boolean start(Chore chore, long cell, Consumer<Pauses.Sign> done) {
         Replica replica = parts.replicas().get(cell);
         CellState state = replica == null ? null : replica.state();
         if (replica == null || state == null) {
@@ -151,6 +154,7 @@ public final class Repair {
             return false;
         }
         boolean seated = replica.seat(parts.replicas().node()) != null;
+        Runnable tidied = () -> done.accept(Pauses.Sign.CALM);
         return switch (chore) {
             case MEND_NO_SLACK,
                     MEND_NO_SLACK_AGAIN,
@@ -162,10 +166,10 @@ public final class Repair {
                     DRAIN -> seated && mender.mend(chore, state, done);
             case FOLLOW, REBALANCE -> seated && !state.deleted() && mender.move(state, done);
             case RENEW -> seated && mender.renew(state, done);
-            case FOLLOW_UP -> janitor.followUp(replica, state, done);
-            case RETIRE -> janitor.retire(state, done);
+            case FOLLOW_UP -> janitor.followUp(replica, state, tidied);
+            case RETIRE -> janitor.retire(state, tidied);
 
-            case SCRUB -> scrub.visit(state, done);
+            case SCRUB -> scrub.visit(state, tidied);
         };
     }
 }

@@ -112,14 +112,14 @@ final class Steps {
         after.returnedSince(before).forEach(responsiveness::returned);
     }
 
-    private void restIfSwamped(int node) {
+    void restIfSwamped(int node) {
         long delayNs = rpc.congestion().delayNs(node, Priority.BACKGROUND);
         if (delayNs >= SWAMPED_NS) {
             restingUntilNs.put(node, rpc.scheduler().nowNs() + rpc.random().nextLong(MOST_DELAYS_PER_REST * delayNs));
         }
     }
 
-    private boolean resting(int node) {
+    boolean resting(int node) {
         return restingUntilNs.computeIfPresent(
                         node, (id, untilNs) -> untilNs - rpc.scheduler().nowNs() > 0 ? untilNs : null)
                 != null;

@@ -16,6 +16,9 @@ final class SwapWindow {
     private static final int LEAST_IF_TWO_ARE_MISSING = 8;
     private static final int LEAST_IF_ENDANGERED = 32;
 
+    /** Those are for so many nodes, and shared by more. Swaps then have few members in common, and share no packets. */
+    private static final int NODES_AT_LEAST = 32;
+
     /** A swap is slow if it took this much more than twice the fastest. That is about 25 ms at each step. */
     private static final long QUEUEING_NS = 75 * Scheduler.MS;
 
@@ -32,6 +35,7 @@ final class SwapWindow {
     private static final double SHRINKAGE = 0.5;
 
     private final Scheduler scheduler;
+    private double share = 1;
     private double size = LEAST;
     private long loopLateNs;
     private long periodFromNs;
@@ -43,6 +47,10 @@ final class SwapWindow {
         periodFromNs = scheduler.nowNs();
     }
 
+    void shareWith(int nodes) {
+        share = Math.min(1, (double) NODES_AT_LEAST / nodes);
+    }
+
     boolean swamped() {
         return loopLateNs >= SWAMPED_LOOP_NS;
     }
@@ -51,7 +59,7 @@ final class SwapWindow {
         int least = chore.endangered()
                 ? LEAST_IF_ENDANGERED
                 : chore == Chore.MEND_TWO || chore == Chore.MEND_TWO_AGAIN ? LEAST_IF_TWO_ARE_MISSING : LEAST;
-        return Math.max(least, (int) size);
+        return (int) Math.max(floor(least), size);
     }
 
     void timerWasLate(long lateNs) {
@@ -60,7 +68,7 @@ final class SwapWindow {
 
     /** A node refused some of this work as too much. */
     void refused() {
-        size = Math.max(LEAST, size / 2);
+        size = Math.max(floor(LEAST), size / 2);
     }
 
     /** Only swaps that all answered count. One that met a cut says nothing about load. */
@@ -68,7 +76,7 @@ final class SwapWindow {
         long ageNs = scheduler.nowNs() - periodFromNs;
         if (ageNs >= PERIOD_NS) {
             boolean idled = ageNs >= 2 * PERIOD_NS;
-            size = idled ? LEAST : size;
+            size = idled ? floor(LEAST) : size;
             fastestBeforeNs = idled ? Long.MAX_VALUE : fastestNs;
             fastestNs = Long.MAX_VALUE;
             periodFromNs = scheduler.nowNs();
@@ -76,6 +84,10 @@ final class SwapWindow {
         fastestNs = Math.min(fastestNs, tookNs);
         boolean slow = tookNs > 2 * Math.min(fastestNs, fastestBeforeNs) + QUEUEING_NS;
         boolean queued = aMemberHasAQueue || (slow && loopLateNs >= BUSY_LOOP_NS);
-        size = Math.max(LEAST, Math.min(MOST, queued ? size - SHRINKAGE : size + 1));
+        size = Math.max(floor(LEAST), Math.min(MOST, queued ? size - SHRINKAGE : size + 1));
+    }
+
+    private double floor(int least) {
+        return Math.max(1, least * share);
     }
 }

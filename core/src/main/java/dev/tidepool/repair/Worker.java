@@ -6,6 +6,8 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Starts the chores that are due, most pressing first, as the budget allows. With none waiting it has no timer. */
@@ -25,6 +27,7 @@ final class Worker {
     private final Budget budget;
     private final BooleanSupplier stopped;
     private final Handler handler;
+    private final Pauses pauses;
     private final Set<Long> open = new HashSet<>();
 
     /** For open cells, a chore that came due. After its whole delay again, it could meet the next scrub each time. */
@@ -36,15 +39,22 @@ final class Worker {
     /** Does chores. */
     interface Handler {
         /** Returns false if there is nothing to do. Otherwise runs {@code done} once, later. */
-        boolean start(Chore chore, long cell, Runnable done);
+        boolean start(Chore chore, long cell, Consumer<Pauses.Sign> done);
     }
 
-    Worker(Scheduler scheduler, Agenda agenda, Budget budget, BooleanSupplier stopped, Handler handler) {
+    Worker(
+            Scheduler scheduler,
+            RandomGenerator random,
+            Agenda agenda,
+            Budget budget,
+            BooleanSupplier stopped,
+            Handler handler) {
         this.scheduler = scheduler;
         this.agenda = agenda;
         this.budget = budget;
         this.stopped = stopped;
         this.handler = handler;
+        pauses = new Pauses(scheduler, random);
         agenda.onFirst(chore -> wakeIn(agenda.dueInNs(chore)));
     }
 
@@ -78,18 +88,22 @@ final class Worker {
         for (Chore chore : Chore.ALL) {
             boolean again = chore.lane() == Chore.Lane.RETRYING || chore.lane() == Chore.Lane.DOUBTING;
             int most = again ? MAX_SECOND_LOOKS_PER_TICK : MAX_LOOKS_PER_TICK;
-            for (int looks = 0; looks < most && agenda.dueInNs(chore) == 0 && budget.allows(chore); ) {
+            for (int looks = 0; looks < most && agenda.dueInNs(chore) == 0 && allows(chore); ) {
                 looks += start(chore, agenda.take(chore)) ? 0 : 1;
             }
             if (agenda.dueInNs(chore) != Long.MAX_VALUE) {
                 boolean held = !budget.inSeason(chore);
-                wakeIn(Math.max(held ? STORM_TICK_NS : 0, agenda.dueInNs(chore)));
+                wakeIn(Math.max(held ? STORM_TICK_NS : pauses.waitNs(chore), agenda.dueInNs(chore)));
             }
         }
     }
 
+    private boolean allows(Chore chore) {
+        return budget.allows(chore) && pauses.waitNs(chore) == 0;
+    }
+
     private void startIfAllowed(Chore chore, long cell) {
-        if (!stopped.getAsBoolean() && budget.allows(chore)) {
+        if (!stopped.getAsBoolean() && allows(chore)) {
             start(chore, cell);
         } else {
             agenda.add(chore, cell);
@@ -103,7 +117,8 @@ final class Worker {
             }
             return false;
         }
-        Runnable done = () -> {
+        Consumer<Pauses.Sign> done = sign -> {
+            pauses.end(chore, sign);
             open.remove(cell);
             budget.end(chore);
             Chore next = nextInLine.remove(cell);
@@ -115,6 +130,7 @@ final class Worker {
         if (started) {
             open.add(cell);
             budget.begin(chore);
+            pauses.begin(chore, budget.sharers());
         }
         return started;
     }

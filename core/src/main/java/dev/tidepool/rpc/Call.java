@@ -17,6 +17,7 @@ final class Call<Q extends Writable, R extends Writable> implements Rpc.Listener
     private final long deadlineNs;
     private final BiConsumer<Integer, @Nullable R> done;
     private final Rpc.Exchange<Q, R> exchange;
+    private final int doublings;
     private Scheduler.Timer timer = () -> {};
     private int sends;
 
@@ -34,12 +35,14 @@ final class Call<Q extends Writable, R extends Writable> implements Rpc.Listener
         this.request = request;
         this.deadlineNs = rpc.scheduler().nowNs() + timeoutNs;
         this.done = done;
+        // With several nodes, the next may be idle.
+        this.doublings = priority == Priority.BACKGROUND && nodes.size() == 1 ? Pacing.UNHURRIED_DOUBLINGS : 0;
         this.exchange = rpc.open(method, priority, this);
     }
 
     void send() {
         exchange.send(List.of(nodes.get(sends % nodes.size())), request);
-        pause(Pacing.pauseNs(1 + sends++ / nodes.size(), rpc.random()));
+        pause(Pacing.pauseNs(1 + doublings + sends++ / nodes.size(), rpc.random()));
     }
 
     @Override

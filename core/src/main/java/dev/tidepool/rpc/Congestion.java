@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Congestion {
     /** A shorter queue is an ordinary batch, and is reported as none. */
-    static final long NOTICEABLE_NS = 10 * Scheduler.MS;
+    public static final long NOTICEABLE_NS = 10 * Scheduler.MS;
 
     /** A node counts as crowded for this long after the last queue that it reported should have gone. */
     private static final long MEMORY_NS = 2 * Scheduler.SECOND;

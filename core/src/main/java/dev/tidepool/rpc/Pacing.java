@@ -5,6 +5,9 @@ import java.util.random.RandomGenerator;
 
 /** When to send again a request that got no answer. */
 public final class Pacing {
+    /** Work that can wait starts from a longer pause, or a flood is sent twice before any node has reported it. */
+    public static final int UNHURRIED_DOUBLINGS = 2;
+
     /** Well above a slow sync, so that a busy node is not sent everything twice. */
     private static final long FIRST_NS = 40 * Scheduler.MS;
 

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,7 @@ public final class Rpc {
     private final RandomGenerator random;
     private final Congestion congestion;
     private final Map<Long, Exchange<?, ?>> open = new HashMap<>();
+    private IntPredicate silent = node -> false;
 
     public Rpc(Network network, Scheduler scheduler, RandomGenerator random) {
         this.network = network;
@@ -39,6 +41,11 @@ public final class Rpc {
 
     public Congestion congestion() {
         return congestion;
+    }
+
+    /** Tells which nodes {@link Exchange#spareSilentNodes} leaves out. */
+    public void takeForSilent(IntPredicate nodes) {
+        silent = nodes;
     }
 
     /** Sends a request once, and wants no reply. */
@@ -113,6 +120,7 @@ public final class Rpc {
         private final Method<Q, R> method;
         private final Priority priority;
         private final Listener<R> listener;
+        private boolean sparesSilent;
 
         private Exchange(long id, Method<Q, R> method, Priority priority, Listener<R> listener) {
             this.id = id;
@@ -121,10 +129,17 @@ public final class Rpc {
             this.listener = listener;
         }
 
+        /** A node may be silent because it is swamped, and then work that can wait would keep it so. */
+        public void spareSilentNodes() {
+            sparesSilent = true;
+        }
+
         public void send(List<Integer> nodes, Q request) {
             byte[] message = Envelope.request(method, priority, id, request);
             for (int node : nodes) {
-                network.send(node, message);
+                if (!sparesSilent || !silent.test(node)) {
+                    network.send(node, message);
+                }
             }
         }
 

@@ -18,6 +18,7 @@ import dev.tidepool.wire.Bytes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -124,6 +125,19 @@ class MendingTest {
         pool.infos.forEach(info -> pool.start(info.id()));
         pool.becomesWholeWithin(10 * SECOND);
         assertWritten(pool);
+    }
+
+    @Test
+    void aRenewalCostsTheCatalogNoWrite() {
+        var pool = new Pool(5, 7, 7, 1, 500);
+        pool.losePower(pool.id(4));
+        pool.start(pool.id(4));
+        pool.becomesWholeWithin(5 * SECOND);
+        pool.clock.runFor(2 * SECOND);
+        long toldByTheScrub = IntStream.range(0, 500)
+                .filter(volume -> pool.listed(volume).generation() > 0)
+                .count();
+        assertThat(toldByTheScrub).isLessThan(100);
     }
 
     /** Until its peers hear of it, they renew the node's seats again and again, which itself keeps the roster busy. */

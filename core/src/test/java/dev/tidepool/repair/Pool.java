@@ -47,13 +47,13 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Whole simulated nodes on simulated disks, with volumes. Each rack r has one storage server, named "s" + r. */
 public final class Pool {
     static final RepairSettings SETTINGS = new RepairSettings(10 * SECOND, 20 * SECOND, 60 * SECOND, 3_600 * SECOND);
     static final long HOLD_NS = 120 * SECOND;
-    private static final int SHARDS = 4;
 
     public final SimScheduler clock = new SimScheduler();
     public final SimNetwork network;
@@ -67,11 +67,18 @@ public final class Pool {
     private final Founder founder;
     private final int racks;
     private final int zones;
+    private final int shards;
 
     public record Running(SimHost host, Store store, Node node) {}
 
     /** Nodes are dealt round the racks, and racks round the zones. A volume's copies are in neighbouring racks of a zone. */
     public Pool(long seed, int nodes, int racks, int zones, int volumes) {
+        this(seed, nodes, racks, zones, volumes, 4, volume -> zones);
+    }
+
+    /** @param racksApart how many racks after its primary's a volume has its secondary */
+    Pool(long seed, int nodes, int racks, int zones, int volumes, int shards, IntUnaryOperator racksApart) {
+        this.shards = shards;
         this.racks = racks;
         this.zones = zones;
         random = new SplittableRandom(seed);
@@ -88,11 +95,11 @@ public final class Pool {
         SimHost host = network.start(-1);
         client = new Rpc(host, host, random.split());
         founder = new Founder(client, seeds, node -> {});
-        assertThat(refusal(done -> founder.found(infos, servers, SHARDS, done))).isEmpty();
+        assertThat(refusal(done -> founder.found(infos, servers, shards, done))).isEmpty();
         clock.runFor(5 * SECOND);
         var wanted = new ArrayList<NewVolume>();
         for (int i = 0; i < volumes; i++) {
-            wanted.add(new NewVolume("v" + i, "s" + i % racks, "s" + (i + zones) % racks));
+            wanted.add(new NewVolume("v" + i, "s" + i % racks, "s" + (i + racksApart.applyAsInt(i)) % racks));
         }
         var made = new TreeMap<Integer, Route>();
         await(done -> new Creator(client, founder.roster())
@@ -167,14 +174,14 @@ public final class Pool {
     }
 
     public int cells() {
-        return routes.size() + SHARDS;
+        return routes.size() + shards;
     }
 
     /** Judged from the disks: the newest state of every cell is held, with a live seat, by seven running nodes. */
     boolean whole() {
         var cells = new ArrayList<Long>();
         routes.forEach(route -> cells.add(route.cell()));
-        for (int shard = 0; shard < SHARDS; shard++) {
+        for (int shard = 0; shard < shards; shard++) {
             cells.add(Objects.requireNonNull(founder.roster().shard(shard)).cell());
         }
         return cells.stream()

@@ -6,6 +6,7 @@ import dev.tidepool.env.Scheduler;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** One run of one party on a {@link SimNetwork}: its socket and its event loop, which can be killed or paused. */
 public final class SimHost implements Network, Scheduler {
@@ -17,6 +18,7 @@ public final class SimHost implements Network, Scheduler {
     private RequestListener requests = (caller, request) -> {};
     private ReplyListener replies = (node, reply) -> {};
     private IntPredicate knownAddresses = node -> true;
+    private @Nullable SimCore core;
     private boolean killed;
     private boolean paused;
     private long messagesSent;
@@ -28,6 +30,11 @@ public final class SimHost implements Network, Scheduler {
         this.clock = clock;
         this.id = id;
         this.run = run;
+    }
+
+    /** From now on its work takes time. */
+    public void runOn(SimCore shared) {
+        core = shared;
     }
 
     public void kill() {
@@ -91,7 +98,7 @@ public final class SimHost implements Network, Scheduler {
         boolean[] cancelled = {false};
         Timer timer = clock.after(
                 delayNs,
-                () -> wake(() -> {
+                () -> wake(false, () -> {
                     if (!cancelled[0]) {
                         task.run();
                     }
@@ -112,13 +119,21 @@ public final class SimHost implements Network, Scheduler {
         if (!killed) {
             messagesSent++;
             bytesSent += message.length;
-            network.carry(id, to, host -> host.wake(() -> arrival.accept(host)));
+            network.carry(id, to, host -> {
+                if (host.core == null || !host.core.overflows()) {
+                    host.wake(true, () -> arrival.accept(host));
+                }
+            });
         }
     }
 
-    private void wake(Runnable task) {
+    private void wake(boolean isMessage, Runnable task) {
         wakeUps++;
-        execute(task);
+        if (core == null || killed) {
+            execute(task);
+        } else {
+            core.run(() -> execute(task), isMessage);
+        }
     }
 
     private void execute(Runnable task) {

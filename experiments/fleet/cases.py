@@ -156,7 +156,7 @@ def cuts(case, fleet):
 
 def deaths(case, fleet):
     """In each of three racks, two nodes on different machines, with writes to those racks' volumes throughout."""
-    racks = fleet.racks_of("z2")[: len(DEATH_GAPS_MS)]
+    racks = fleet.racks_of("z1")[-len(DEATH_GAPS_MS) :]
     for turn, (rack, gap_ms) in enumerate(zip(racks, DEATH_GAPS_MS)):
         first, second = [node[0] for node in fleet.nodes if node[2] == rack][:2]
         case.add(3_000 + turn * DEATH_PERIOD_MS, "kill", f"node:{first}")

@@ -139,7 +139,7 @@ A rate cannot prevent that, as it goes on starting swaps however few end. What d
 
 Retry hints had a throttle of their own, which halved the rate. A node reports its queue well before it refuses, so a hint
 now only halves the window. Each control that is left has one job: the rate yields to storms, the window to queues, the
-limit to one silent node, and [rests](scale.md) to a machine that has no CPU to spare.
+limit to one silent node, [rests](scale.md) to a machine that has no CPU to spare, and [pauses](many-drivers.md) to a large cluster.
 
 ## What the tests found
 

@@ -1,0 +1,74 @@
+# Many drivers, few cores
+
+## The problem
+
+The first run at [full size](scale.md) showed three faults of repair that no small cluster had. A drain left no CPU for clients. After
+a zone's power cut, the cells that needed all seven members were renewed last. And 2,660 cells stalled behind one slow machine.
+
+They have one cause. Every throttle belonged to one driver and had a floor: 4 to 32 swaps under way, 16 a second for a drain.
+Twelve nodes make that a trickle. 2,800 make it 11,000 to 90,000 swaps under way. Nor can a driver learn much about one member, since
+it shares only a few cells with it, while that member is asked by a thousand drivers.
+
+## Seeing it without the machines
+
+The simulator gave CPU away, so it had never shown this. Now four nodes can share a simulated core, on which a message takes 0.5 ms
+(`CrowdedPool` in core's tests). The old code showed all three faults at once, and 144 nodes were enough.
+
+Our first model charged a timer as much as a message. Then a slow core was swamped by its own timers, and no cure could show.
+
+## What was tried
+
+These are single runs of an early model, at 360 nodes and 40,000 volumes, each row on top of the one before.
+
+| option | a zone is rebooted: whole; cells that need all seven done | half a zone is drained: time; p90 wait for a core |
+| --- | --- | --- |
+| As it was | 42 s; last | 23 s; 94 ms |
+| A pause that doubles on strain or failure, for each kind of chore | 55 s; not sooner | 36 s; 12 ms |
+| One pause for all mending, and floors of the window that shrink with the cluster | 34 s; by 25 s | 50 s; 6 ms |
+| **Background requests are first repeated after 160 ms, not 40** | 27 s; by 20 s | 37 s; 7 ms |
+
+The first try failed because each of six kinds of mending had its own pause. When one paused, the next took its place.
+
+None of that cured the slow machine. Its log showed why: once it was found silent, its cells were "in doubt", and those tries went on
+asking it, so it never recovered. At 144 nodes, with one core four times slower:
+
+| option | whole after, on three seeds |
+| --- | --- |
+| The rows above | not in 200 s (one seed) |
+| Repair's rounds leave out silent members | 97 s, 153 s, not in 200 s |
+| **And a driver rests for any starved member of a cell with no slack** | 83, 110, 99 s |
+
+We had proposed two other cures, and built neither:
+
+- **A back-off for each cell.** Up to seven members step in for a stalled cell, so the load would still grow with cells times drivers.
+  A pause for each node, whose longest grows with the cluster, bounds it whatever the cells.
+- **A rebooted node refuses offers for cells with slack.** A refusal costs a packet each way, as does a grant, and a cut that nobody
+  has noticed would block those cells for good. The node reports a delay instead, in a field that older nodes already read.
+
+## The catalog was written once for each move
+
+A shard is rewritten whole, 25 KB on seven disks, and moves gathered for 1 s. That shares a write among many moves only while shards
+are few. With 4,096 shards and 5,000 moves a second, it is about one write a move. This is arithmetic, and was not profiled at that size.
+Moves now gather for 4 ms a shard, which caps the cluster at 250 writes a second. A renewal changes no node, so it is not published.
+
+The price is a catalog that is up to 20 s behind, which costs a redirect.
+
+## Result
+
+`RepairFigures`, with new seeds. Old is 9dbcb4c, and new is 1d6927f. Each cell lists three seeds at 144 nodes and 12,000 volumes, and then one at 360 and 40,000.
+
+| case | old | new |
+| --- | --- | --- |
+| A zone is rebooted: whole, s | 43, 46, 45; 122 | 25, 28, 25; 31 |
+| Until under 1% of the cells lack a healthy majority, s | 39, 39, 39; 105 | 18, 20, 18; 17 |
+| The same with one slow core elsewhere: whole, s | not in 200 | 79, 68, 100 |
+| Half a zone is drained, s | 26, 23, 26; 56 | 28, 28, 27; 45 |
+| Its p90 wait for a core, ms | 131, 136, 128; 192 | 14, 16, 19; 6 |
+
+## Limits
+
+- A core six times slower, which takes 330 messages a second for four nodes, still stalled its cells for 200 s. `vouch` remains the cure.
+- The first swaps of a repair go out before any node has reported strain, so the p99 wait for a core is still 350 to 550 ms after a reboot.
+- At 96 nodes the floor of 250 swaps a second is most of what the cores can do, so the order of renewal improves little.
+- A swap is still about 50 packets, and on virtual machines packets are most of its cost.
+- Repair has one more throttle, and none went away.

@@ -28,6 +28,9 @@ public final class Gossip {
     /** The news of a rack trickles in for a second, so each further push of a burst waits twice as long, up to this. */
     private static final long LONGEST_BATCH_NS = 160 * Scheduler.MS;
 
+    /** And up to this for each node. A small cluster's racks are a few entries, so waiting would save it little. */
+    private static final long BATCH_NS_PER_NODE = Scheduler.MS / 4;
+
     private static final long COMPARE_EVERY_NS = 5 * Scheduler.SECOND;
     private static final long FIRST_JOIN_PAUSE_NS = Scheduler.SECOND / 2;
 
@@ -151,7 +154,8 @@ public final class Gossip {
             pushDue = true;
             scheduler.after(batchNs, () -> {
                 pushDue = false;
-                batchNs = Math.min(2 * batchNs, LONGEST_BATCH_NS);
+                long mostNs = Math.min(LONGEST_BATCH_NS, peers.all().size() * BATCH_NS_PER_NODE);
+                batchNs = Math.max(BATCH_NS, Math.min(2 * batchNs, mostNs));
                 push();
             });
         }

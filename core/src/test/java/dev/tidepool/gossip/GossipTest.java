@@ -8,7 +8,7 @@ import dev.tidepool.roster.SimCluster;
 import org.junit.jupiter.api.Test;
 
 class GossipTest {
-    private static final int NODES = 120;
+    private static final int NODES = 480;
     private static final int CHANGES = 40;
 
     private final SimCluster cluster = new SimCluster(1, NODES, 12, 3).founded(0, CHANGES);
@@ -26,7 +26,7 @@ class GossipTest {
         trickle();
         cluster.clock.runFor(SECOND);
         cluster.node(0).roster().publishShard(0, cluster.location(0, 2));
-        assertThat(cluster.timeUntilAlike(120 * MS)).isPositive();
+        assertThat(cluster.timeUntilAlike(150 * MS)).isPositive();
     }
 
     /** As the diagnoses on a rack do. */

@@ -47,7 +47,7 @@ final class Inquiry {
                 node -> node.site().zone().equals(suspect.site().zone());
         witnesses = ring.after(start, WITNESSES, other);
         Predicate<NodeInfo> neighbour = other.and(node -> !judge.failedAlone(node.id()));
-        rackMates = ring.after(start, NEIGHBOURS, neighbour.and(sameRack));
+        rackMates = ring.after(start, NEIGHBOURS, sameRack.and(neighbour));
         zoneMates = ring.after(start, NEIGHBOURS, neighbour.and(sameZone).and(sameRack.negate()));
     }
 

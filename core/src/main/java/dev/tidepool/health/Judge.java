@@ -10,8 +10,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Decides, from the diagnoses and this node's own clock, which failed nodes to repair now and which to wait for. */
 final class Judge {
@@ -139,18 +139,17 @@ final class Judge {
         long nowNs = scheduler.nowNs();
         long elapsedNs = nowNs - reviewedAtNs;
         reviewedAtNs = nowNs;
-        failures.values()
-                .forEach(failure ->
-                        failure.alone |= failure.state == NodeState.DOWN && nowNs - failure.changedAtNs >= APART_NS);
         var tally = new Tally();
-        failures.forEach(tally::count);
+        failures.forEach((id, failure) -> {
+            failure.alone |= failure.state == NodeState.DOWN && nowNs - failure.changedAtNs >= APART_NS;
+            tally.count(id, failure);
+        });
         boolean wasCutOff = cutOff;
         cutOff = cutOffUntilNs - nowNs > 0 || tally.cluster.covers(ring.size(), 2);
         long holdNs = failures.isEmpty() ? 0 : holdNs();
         var changed = new ArrayList<Integer>();
         failures.forEach((id, failure) -> {
-            NodeInfo node = roster.node(id);
-            if (node != null && !failure.alone && tally.inOutage(node.site())) {
+            if (failure.rack != null && !failure.alone && failure.rack.inOutage()) {
                 failure.holdFor(nowNs, Math.max(SETTLE_NS, settings.graceNs()));
             } else if (cutOff) {
                 failure.holdFor(nowNs, SETTLE_NS);
@@ -192,37 +191,50 @@ final class Judge {
     /** The failures by rack and by zone, and the silent nodes of the whole cluster. */
     private final class Tally {
         final Outage cluster = new Outage();
-        private final Map<Site, Outage> racks = new HashMap<>();
+        private final Map<Site, Rack> racks = new HashMap<>();
         private final Map<String, Outage> zones = new HashMap<>();
 
         void count(int id, Failure failure) {
             NodeInfo node = roster.node(id);
-            if (node == null || roster.role(id) == NodeRole.REMOVED) {
+            if (node == null) {
                 return;
             }
-            Consumer<Outage> note = failure.writtenOff ? Outage::writeOff : outage -> outage.add(node);
-            Consumer<Outage> noteNearby = failure.alone ? Outage::writeOff : note;
-            noteNearby.accept(rack(node.site()));
-            noteNearby.accept(zone(node.site()));
+            Rack rack = racks.get(node.site());
+            if (rack == null) {
+                rack = enter(node.site());
+            }
+            failure.rack = rack;
+            if (roster.role(id) == NodeRole.REMOVED) {
+                return;
+            }
+            note(rack.outage(), node, failure.writtenOff || failure.alone);
+            note(rack.zoneOutage(), node, failure.writtenOff || failure.alone);
             if (failure.diagnosis.silent()) {
-                note.accept(cluster);
+                note(cluster, node, failure.writtenOff);
             }
         }
 
+        private Rack enter(Site site) {
+            Outage zone = zones.computeIfAbsent(site.zone(), unused -> new Outage());
+            var rack = new Rack(new Outage(), ring.rackSize(site), zone, ring.zoneSize(site.zone()));
+            racks.put(site, rack);
+            return rack;
+        }
+
+        private static void note(Outage outage, NodeInfo node, boolean givenUp) {
+            if (givenUp) {
+                outage.writeOff();
+            } else {
+                outage.add(node);
+            }
+        }
+    }
+
+    /** A rack's part of a tally. */
+    private record Rack(Outage outage, int size, Outage zoneOutage, int zoneSize) {
         /** A third of a zone is an outage only for its failed racks: a lone death elsewhere is still repaired. */
-        boolean inOutage(Site site) {
-            int rackSize = ring.rackSize(site);
-            int zoneSize = ring.zoneSize(site.zone());
-            return rack(site).widelyCovers(rackSize, 2)
-                    || zone(site).widelyCovers(zoneSize, rack(site).covers(rackSize, 2) ? 3 : 2);
-        }
-
-        private Outage rack(Site site) {
-            return racks.computeIfAbsent(site, unused -> new Outage());
-        }
-
-        private Outage zone(Site site) {
-            return zones.computeIfAbsent(site.zone(), unused -> new Outage());
+        boolean inOutage() {
+            return outage.widelyCovers(size, 2) || zoneOutage.widelyCovers(zoneSize, outage.covers(size, 2) ? 3 : 2);
         }
     }
 
@@ -238,6 +250,10 @@ final class Judge {
         long heldUntilNs;
         boolean alone;
         boolean writtenOff;
+
+        /** In the latest tally, if the node is known. */
+        @Nullable
+        Rack rack;
 
         Failure(Diagnosis diagnosis, long nowNs, int recentReturns) {
             this.recentReturns = recentReturns;

@@ -18,7 +18,7 @@ final class Outage {
         if (firstMachine == null) {
             firstMachine = node.machine();
         }
-        severalMachines |= !node.machine().equals(firstMachine);
+        severalMachines = severalMachines || !node.machine().equals(firstMachine);
     }
 
     /** A node that was given up earlier counts neither as failed nor as a member. */

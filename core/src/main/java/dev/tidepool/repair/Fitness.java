@@ -138,6 +138,14 @@ final class Fitness {
         return changesSince(earlier).stream().anyMatch(Change::callsForSwaps);
     }
 
+    /** Whether some nodes that were up are now held, and nothing else has changed. */
+    boolean onlyHoldsMoreThan(Fitness earlier) {
+        List<Change> changes = changesSince(earlier);
+        return cutOff == earlier.cutOff
+                && !changes.isEmpty()
+                && changes.stream().allMatch(change -> change.worsens() && !change.callsForSwaps());
+    }
+
     /** The nodes that are up, and by the earlier beliefs were not, or were in another incarnation. */
     List<Integer> returnedSince(Fitness earlier) {
         return changesSince(earlier).stream()

@@ -14,11 +14,15 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
-/** Follows health and the roster, and keeps a {@link Fitness} that is at most a moment behind them. */
+/** Follows health and the roster, and keeps a {@link Fitness} that is at most a second or two behind them. */
 final class Outlook {
     /** Lets the news of a whole machine or rack arrive as one change. */
     private static final long GATHER_NS = 50 * Scheduler.MS;
+
+    /** The news of a silent rack trickles in for about this long. Nothing is repaired for it, so it is counted once. */
+    private static final long GATHER_HOLDS_NS = 1_200 * Scheduler.MS;
 
     /** Each change costs every node a pass, and a larger cluster has more changes. 2,800 take one in at most every 1.4 s. */
     private static final long REST_NS_PER_NODE = Scheduler.MS / 2;
@@ -32,6 +36,7 @@ final class Outlook {
     private final Set<Integer> changed = new HashSet<>();
     private Fitness fitness = Fitness.UNKNOWN;
     private long restUntilNs;
+    private @Nullable Long gatherHoldsUntilNs;
     private boolean refreshDue;
     private boolean allChanged;
 
@@ -80,17 +85,32 @@ final class Outlook {
 
     private void refresh() {
         refreshDue = false;
-        restUntilNs = scheduler.nowNs() + nodes.size() * REST_NS_PER_NODE;
+        if (!allChanged && changed.isEmpty()) {
+            return;
+        }
         Fitness before = fitness;
         Fitness after = allChanged || health.cutOff() != before.cutOff()
                 ? Fitness.of(beliefsIn(nodes.keySet()), health.cutOff())
                 : before.with(beliefsIn(changed));
+        if (!allChanged && after.onlyHoldsMoreThan(before) && gathersHolds()) {
+            return;
+        }
+        restUntilNs = scheduler.nowNs() + nodes.size() * REST_NS_PER_NODE;
+        gatherHoldsUntilNs = null;
         allChanged = false;
         changed.clear();
         if (!after.sameAs(before)) {
             fitness = after;
             listeners.forEach(listener -> listener.accept(before, after));
         }
+    }
+
+    private boolean gathersHolds() {
+        if (gatherHoldsUntilNs == null) {
+            gatherHoldsUntilNs = scheduler.nowNs() + GATHER_HOLDS_NS;
+            scheduler.after(GATHER_HOLDS_NS, this::refreshSoon);
+        }
+        return gatherHoldsUntilNs - scheduler.nowNs() > 0;
     }
 
     private List<Fitness.Belief> beliefsIn(Set<Integer> ids) {

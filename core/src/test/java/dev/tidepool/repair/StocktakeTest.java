@@ -20,9 +20,12 @@ class StocktakeTest {
                 .filter(volume -> pool.members(volume).stream().noneMatch(rack::contains))
                 .count();
         pool.network.isolate(rack::contains);
-        assertThat(nextCountNs()).isBetween(SECOND / 2, 3 * SECOND);
+        assertThat(nextCountNs()).isBetween(SECOND / 2, SECOND);
         rack.forEach(pool.running::remove);
-        pool.within(2 * SECOND, () -> !pool.census().counting());
+        assertThat(pool.clock.runUntil(() -> watched.census().counting(), SECOND))
+                .as("a second pass")
+                .isFalse();
+        assertThat(pool.census().counting()).isFalse();
         assertThat(pool.census().cellsWithAtMost(7)).isEqualTo(pool.cells());
         assertThat(pool.census().cellsWith(7)).isBetween(untouched, untouched + pool.cells() - pool.routes.size());
 

@@ -36,6 +36,9 @@ final class CatalogWatch {
     /** With the wait for repair, this lets most entries drop a dead node before they are looked at. */
     private static final long DELAY_NS = 10 * Scheduler.SECOND;
 
+    /** A silent rack has every node ask after dozens of cells. So 2,800 nodes begin within 28 s, and not at once. */
+    private static final long STAGGER_NS_PER_NODE = 10 * Scheduler.MS;
+
     private static final long MAX_REPAIR_WAIT_NS = 60 * Scheduler.SECOND;
 
     /** While cells are unseated, since this member may miss the write that ends that. */
@@ -142,8 +145,11 @@ final class CatalogWatch {
         outdated = true;
         if (!passPlanned) {
             passPlanned = true;
+            int turn = Math.max(
+                    0,
+                    Collections.binarySearch(roster.nodeIds(), parts.replicas().node()));
             scheduler.after(
-                    DELAY_NS,
+                    DELAY_NS + turn * STAGGER_NS_PER_NODE,
                     () -> repair.whenSettled(MAX_REPAIR_WAIT_NS, () -> {
                         passPlanned = false;
                         begin();

@@ -148,6 +148,23 @@ class CatalogWatchTest {
         assertThat(searches(pool)).isEqualTo(before);
     }
 
+    @Test
+    void nodesDoNotAllAskAfterASilentRackAtOnce() {
+        var pool = new Pool(7, 120, 6, 1, VOLUMES);
+        pool.clock.runFor(30 * SECOND);
+        List<Integer> rack = pool.idsIn(4);
+        long before = searches(pool);
+        pool.network.isolate(rack::contains);
+        while (searches(pool) == before) {
+            assertThat(pool.clock.nowNs()).isLessThan(120 * SECOND);
+            pool.clock.runFor(SECOND / 50);
+        }
+        pool.clock.runFor(SECOND / 4);
+        long early = searches(pool) - before;
+        pool.clock.runFor(SECOND);
+        assertThat(early).isLessThan((searches(pool) - before) * 3 / 4);
+    }
+
     private static void wipe(Pool pool, List<Integer> nodes) {
         nodes.forEach(pool::kill);
         nodes.forEach(pool::startEmpty);

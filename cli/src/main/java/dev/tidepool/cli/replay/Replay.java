@@ -59,12 +59,12 @@ public final class Replay {
             Birthplaces birthplaces = createVolumes(cluster);
             var creation = Duration.ofNanos(System.nanoTime() - createNs);
             console.note("created " + workload.volumes().size() + " volumes in " + Console.secondsSince(createNs));
+            if (cluster.rehearses()) {
+                // As each storage server's client does when it is opened.
+                Rehearsal.once(Rehearsal.VOLUMES_FOR_A_CLIENT).join();
+            }
             var links = new Links(workload.fleet().nodes());
             try (var servers = StorageServers.open(cluster.file(), workload, birthplaces, links)) {
-                if (cluster.rehearses()) {
-                    // As a client does, after it has opened: a new cipher undoes the compiling of the old ones' code.
-                    Rehearsal.once(Rehearsal.VOLUMES_FOR_A_CLIENT).join();
-                }
                 Recording recording = play(cluster, servers, links, creation);
                 if (history != null) {
                     recording.write(history);

@@ -17,13 +17,19 @@ final class Backoff {
     private final long longestNsPerNode;
     private int doublings;
     private long untilNs;
+    private long doubledNs;
 
-    /** @param leastPerSecond the swaps that all nodes together still start, at the longest pause */
+    /** @param leastPerSecond about the swaps that all nodes together still start, at the longest pause */
     Backoff(Scheduler scheduler, RandomGenerator random, int leastPerSecond) {
         this.scheduler = scheduler;
         this.random = random;
         longestNsPerNode = Scheduler.SECOND / leastPerSecond;
-        untilNs = scheduler.nowNs();
+        forget();
+    }
+
+    void forget() {
+        doublings = 0;
+        untilNs = doubledNs = scheduler.nowNs();
     }
 
     long waitNs() {
@@ -35,10 +41,19 @@ final class Backoff {
             doublings = 0;
         }
         long pauseNs = (nodes * longestNsPerNode) >> (MOST_DOUBLINGS - doublings);
-        untilNs = scheduler.nowNs() + (doublings == 0 ? 0 : pauseNs / 2 + random.nextLong(pauseNs));
+        untilNs = scheduler.nowNs() + (doublings == 0 || pauseNs == 0 ? 0 : pauseNs / 2 + random.nextLong(pauseNs));
     }
 
-    void end(boolean badly) {
-        doublings = Math.max(0, Math.min(MOST_DOUBLINGS, doublings + (badly ? 1 : -1)));
+    void shorten() {
+        doublings = Math.max(0, doublings - 1);
+    }
+
+    void lengthen() {
+        doublings = Math.min(MOST_DOUBLINGS, doublings + 1);
+        doubledNs = scheduler.nowNs();
+    }
+
+    boolean lengthenedAfter(long timeNs) {
+        return doubledNs - timeNs > 0;
     }
 }

@@ -86,8 +86,9 @@ final class Budget {
         window.shareWith(sharers);
     }
 
-    int sharers() {
-        return sharers;
+    /** The number of nodes, or 0 if they are so few that their windows keep them in check. */
+    int crowd() {
+        return sharers > SwapWindow.FEW_NODES ? sharers : 0;
     }
 
     void sawFailover() {

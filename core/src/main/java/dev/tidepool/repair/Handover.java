@@ -23,7 +23,7 @@ final class Handover {
 
     private static final long RETRY_NS = 2 * Scheduler.SECOND;
 
-    /** Hundreds of drivers may owe one node, so they spread out, and back off to 16 times the pause if it is silent. */
+    /** Hundreds of drivers may owe one node, so they spread out, and up to 16 times as widely if it is silent. */
     private static final long SPREAD_NS_PER_NODE = 5 * Scheduler.MS;
 
     private static final int MAX_DOUBLINGS = 4;
@@ -65,7 +65,7 @@ final class Handover {
 
     private void deliverLater(int node, Map<Long, Long> cells, int misses) {
         long spreadNs = parts.rpc().random().nextLong(1 + outlook.now().usableCount() * SPREAD_NS_PER_NODE);
-        long pauseNs = (RETRY_NS + spreadNs) << Math.min(Math.max(0, misses - 1), MAX_DOUBLINGS);
+        long pauseNs = RETRY_NS + (spreadNs << Math.min(Math.max(0, misses - 1), MAX_DOUBLINGS));
         scheduler.after(pauseNs, () -> deliver(node, cells, misses));
     }
 

@@ -3,6 +3,7 @@ package dev.tidepool.repair;
 import dev.tidepool.catalog.Catalog;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
+import dev.tidepool.repair.Fitness.Condition;
 import dev.tidepool.repair.Pauses.Sign;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -59,7 +60,7 @@ final class Mender {
         // With no slack, a member that gets no seat is needed as much as one that does.
         List<Integer> needed = need.endangered() ? checkup.answering() : List.of();
         if (part == null
-                || needed.stream().anyMatch(steps::resting)
+                || !needed.stream().allMatch(steps::mayLeanOn)
                 || (needsAll && !part.equals(plan))
                 || (need == Chore.MEND_IN_DOUBT && chore != need)) {
             again.run();
@@ -69,10 +70,10 @@ final class Mender {
         if (needsAll && need.urgent()) {
             strain.beganCellThatNeedsAll();
         }
-        // A repair does not yield to a member that it can do without.
+        // Only a renewal yields. The few who replace a dead node must not pause as if all nodes did.
         BooleanSupplier strained = need == Chore.DRAIN
                 ? () -> holdsMove(state, part)
-                : () -> !needsAll && strain.holdsMending(part.asked());
+                : () -> !needsAll && strain.holdsRenewals(checkup.nodes(Condition.STALE));
         return swap(state, part, strained, done, again);
     }
 

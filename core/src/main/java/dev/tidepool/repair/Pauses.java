@@ -46,11 +46,30 @@ final class Pauses {
         }
     }
 
-    void end(Chore chore, Sign sign) {
-        failing(chore).end(sign == Sign.FAILED);
-        if (chore.changesSeats() && sign != Sign.FAILED) {
-            strained(chore).end(sign == Sign.STRAINED);
+    void end(Chore chore, Sign sign, long beganNs) {
+        if (!chore.changesSeats()) {
+            return;
         }
+        switch (sign) {
+            case CALM -> {
+                failing(chore).shorten();
+                strained(chore).shorten();
+            }
+            case STRAINED -> {
+                failing(chore).shorten();
+                strained(chore).lengthen();
+            }
+            case FAILED -> {
+                // All that were under way fail together at one dead node, which is one piece of news.
+                if (!failing(chore).lengthenedAfter(beganNs)) {
+                    failing(chore).lengthen();
+                }
+            }
+        }
+    }
+
+    void forgetFailures() {
+        failing.values().forEach(Backoff::forget);
     }
 
     private Backoff failing(Chore chore) {

@@ -60,6 +60,7 @@ public final class Repair {
         replicas.listen(stocktake);
         outlook.onChange(this::nodesChanged);
         outlook.onChange(steps::nodesChanged);
+        outlook.onChange(worker::nodesChanged);
         agenda.onRoomAgain(chore -> stocktake.request(chore == Chore.FOLLOW || chore == Chore.REBALANCE));
         view.listen(new RosterListener() {
             @Override

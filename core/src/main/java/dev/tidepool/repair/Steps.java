@@ -104,6 +104,11 @@ final class Steps {
         return responsiveness.hasRoom(node) && !resting(node);
     }
 
+    /** The same for a member whose vote a swap cannot do without. A few drivers cannot swamp it, and never wait. */
+    boolean mayLeanOn(int node) {
+        return budget.crowd() == 0 || !resting(node);
+    }
+
     boolean isDoubtful(int node) {
         return responsiveness.isDoubtful(node);
     }
@@ -119,7 +124,7 @@ final class Steps {
         }
     }
 
-    boolean resting(int node) {
+    private boolean resting(int node) {
         return restingUntilNs.computeIfPresent(
                         node, (id, untilNs) -> untilNs - rpc.scheduler().nowNs() > 0 ? untilNs : null)
                 != null;

@@ -9,11 +9,11 @@ import java.util.List;
 
 /**
  * The delay that nodes report to each other's repair. The less a swap matters, the shorter the delay that it yields to:
- * moves to any, other repair to that of a node with cells that need all seven members, and those cells only to a rest.
+ * moves to any, renewals to that of a node with cells that need all seven members, and those cells only to a rest.
  */
 final class Strain {
     private static final long HOLDS_MOVES_NS = Congestion.NOTICEABLE_NS;
-    private static final long HOLDS_MENDING_NS = 100 * Scheduler.MS;
+    private static final long HOLDS_RENEWALS_NS = 100 * Scheduler.MS;
     /** Longer than a starved node's rest, so it is taken to have more such cells until it has run out of them. */
     private static final long PRESSED_NS = 3 * Scheduler.SECOND;
 
@@ -34,7 +34,7 @@ final class Strain {
         if (!health.busy()) {
             return 0;
         }
-        return Math.max(health.restNs(), pressedUntilNs - scheduler.nowNs() > 0 ? HOLDS_MENDING_NS : HOLDS_MOVES_NS);
+        return Math.max(health.restNs(), pressedUntilNs - scheduler.nowNs() > 0 ? HOLDS_RENEWALS_NS : HOLDS_MOVES_NS);
     }
 
     void beganCellThatNeedsAll() {
@@ -45,8 +45,8 @@ final class Strain {
         return anyReports(HOLDS_MOVES_NS, nodes);
     }
 
-    boolean holdsMending(List<Integer> nodes) {
-        return anyReports(HOLDS_MENDING_NS, nodes);
+    boolean holdsRenewals(List<Integer> nodes) {
+        return anyReports(HOLDS_RENEWALS_NS, nodes);
     }
 
     private boolean anyReports(long delayNs, List<Integer> nodes) {

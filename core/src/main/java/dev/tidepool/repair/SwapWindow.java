@@ -17,7 +17,7 @@ final class SwapWindow {
     private static final int LEAST_IF_ENDANGERED = 32;
 
     /** Those are for so many nodes, and shared by more. Swaps then have few members in common, and share no packets. */
-    private static final int NODES_AT_LEAST = 32;
+    static final int FEW_NODES = 32;
 
     /** A swap is slow if it took this much more than twice the fastest. That is about 25 ms at each step. */
     private static final long QUEUEING_NS = 75 * Scheduler.MS;
@@ -48,7 +48,7 @@ final class SwapWindow {
     }
 
     void shareWith(int nodes) {
-        share = Math.min(1, (double) NODES_AT_LEAST / nodes);
+        share = Math.min(1, (double) FEW_NODES / nodes);
     }
 
     boolean swamped() {

@@ -63,6 +63,16 @@ final class Worker {
         wakeIn(0);
     }
 
+    /** Swaps fail at a dead node until its death is known. Their next tries are then others, and must not wait. */
+    void nodesChanged(Fitness before, Fitness after) {
+        if (after.callsForSwapsSince(before)) {
+            pauses.forgetFailures();
+            if (timer != null) {
+                wakeIn(0);
+            }
+        }
+    }
+
     int open() {
         return open.size();
     }
@@ -117,8 +127,9 @@ final class Worker {
             }
             return false;
         }
+        long beganNs = scheduler.nowNs();
         Consumer<Pauses.Sign> done = sign -> {
-            pauses.end(chore, sign);
+            pauses.end(chore, sign, beganNs);
             open.remove(cell);
             budget.end(chore);
             Chore next = nextInLine.remove(cell);
@@ -130,7 +141,7 @@ final class Worker {
         if (started) {
             open.add(cell);
             budget.begin(chore);
-            pauses.begin(chore, budget.sharers());
+            pauses.begin(chore, budget.crowd());
         }
         return started;
     }

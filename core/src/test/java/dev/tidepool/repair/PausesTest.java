@@ -33,6 +33,30 @@ class PausesTest {
     }
 
     @Test
+    void swapsThatFailTogetherDoubleThePauseOnce() {
+        long beganNs = clock.nowNs();
+        clock.runFor(SECOND);
+        for (int swap = 0; swap < 30; swap++) {
+            pauses.end(Chore.MEND_ONE, Sign.FAILED, beganNs);
+        }
+        assertThat(run(100, Chore.MEND_ONE, NODES, Sign.CALM)).isBetween(100 * MS, SECOND);
+    }
+
+    @Test
+    void newsOfADeathEndsThePausesForFailures() {
+        run(10, Chore.MEND_ONE, NODES, Sign.FAILED);
+        pauses.forgetFailures();
+        assertThat(run(100, Chore.MEND_ONE, NODES, Sign.CALM)).isZero();
+    }
+
+    @Test
+    void aSmallClusterNeverPauses() {
+        var budget = new Budget(clock, () -> 0, () -> 0, () -> 0);
+        budget.shareWith(32);
+        assertThat(run(100, Chore.MEND_ONE, budget.crowd(), Sign.FAILED)).isZero();
+    }
+
+    @Test
     void aLullEndsThePauses() {
         run(100, Chore.MEND_ONE, NODES, Sign.FAILED);
         clock.runFor(60 * SECOND);
@@ -59,7 +83,7 @@ class PausesTest {
         for (int swap = 0; swap < swaps; swap++) {
             clock.runFor(pauses.waitNs(chore));
             pauses.begin(chore, nodes);
-            pauses.end(chore, sign);
+            pauses.end(chore, sign, clock.nowNs());
         }
         return clock.nowNs() - startNs;
     }

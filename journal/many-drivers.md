@@ -45,6 +45,21 @@ We had proposed two other cures, and built neither:
 - **A rebooted node refuses offers for cells with slack.** A refusal costs a packet each way, as does a grant, and a cut that nobody
   has noticed would block those cells for good. The node reports a delay instead, in a field that older nodes already read.
 
+## The pauses first slowed a second death
+
+The independent check found that, in a simulation that told 240 nodes they were 2,800. Offers to the second node failed in a bunch
+before its death was known, and seven failures took the pause to its longest. That is sized for all nodes, while a death is repaired by a few dozen.
+
+| the second death 1.3, 1.6, 1.9, 2.3 s after the first | whole, s |
+| --- | --- |
+| No pauses (0.2.0) | 4.8, 4.6, 5.4, 6.3 |
+| The first version | 6.8, 10.6, 11.9, 9.3 |
+| **Failures that come together count once, news of a death clears them, and only renewals yield to strain** | 4.8, 4.6, 4.9, 5.3 |
+
+The slow machine's case paid for it, going from 68 to 100 s up to 96 to 124 s. Counting strain once as well let the cells with slack
+overtake again, so each strained swap still doubles. Clusters of up to 32 nodes now have no pauses: their windows are enough, and
+there a pause would leave cores idle in the race against the next fault.
+
 ## The catalog was written once for each move
 
 A shard is rewritten whole, 25 KB on seven disks, and moves gathered for 1 s. That shares a write among many moves only while shards
@@ -55,20 +70,20 @@ The price is a catalog that is up to 20 s behind, which costs a redirect.
 
 ## Result
 
-`RepairFigures`, with new seeds. Old is 9dbcb4c, and new is 1d6927f. Each cell lists three seeds at 144 nodes and 12,000 volumes, and then one at 360 and 40,000.
+`RepairFigures`, on seeds 11 to 13. Old is 9dbcb4c, and new is b4fa15b. Each cell lists three seeds at 144 nodes and 12,000 volumes, and then one at 360 and 40,000.
 
 | case | old | new |
 | --- | --- | --- |
-| A zone is rebooted: whole, s | 43, 46, 45; 122 | 25, 28, 25; 31 |
-| Until under 1% of the cells lack a healthy majority, s | 39, 39, 39; 105 | 18, 20, 18; 17 |
-| The same with one slow core elsewhere: whole, s | not in 200 | 79, 68, 100 |
-| Half a zone is drained, s | 26, 23, 26; 56 | 28, 28, 27; 45 |
-| Its p90 wait for a core, ms | 131, 136, 128; 192 | 14, 16, 19; 6 |
+| A zone is rebooted: whole, s | 43, 46, 45; 122 | 27, 26, 26; 32 |
+| Until under 1% of the cells lack a healthy majority, s | 39, 39, 39; 105 | 17, 18, 19; 19 |
+| The same with one slow core elsewhere: whole, s | not in 200 | 124, 96, 121 |
+| Half a zone is drained, s | 26, 23, 26; 56 | 28, 28, 27; 46 |
+| Its p90 wait for a core, ms | 131, 136, 128; 192 | 14, 16, 23; 6 |
 
 ## Limits
 
 - A core six times slower, which takes 330 messages a second for four nodes, still stalled its cells for 200 s. `vouch` remains the cure.
-- The first swaps of a repair go out before any node has reported strain, so the p99 wait for a core is still 350 to 550 ms after a reboot.
+- The first swaps of a repair go out before any node has reported strain, so the p99 wait for a core is still about 400 ms after a reboot.
 - At 96 nodes the floor of 250 swaps a second is most of what the cores can do, so the order of renewal improves little.
 - A swap is still about 50 packets, and on virtual machines packets are most of its cost.
 - Repair has one more throttle, and none went away.

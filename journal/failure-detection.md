@@ -34,7 +34,7 @@ nodes has to decide.
 
 The time to learn of a dead zone was first over 3.5 s in 3 of 20 seeds at 72 nodes. Taking turns among subjects by index
 could skip one as the set changed, and news was lost on dead peers. Both were changed at once (see [roster.md](roster.md)),
-so I don't know each one's share. At 2,800 nodes it is still 4.0 s, against 2.1 s for one node. That costs nothing, as
+so I don't know each one's share. At 2,800 nodes it is still about 4 s, against 2 s for one node. That costs nothing, as
 repair would hold back anyway.
 
 ## Starved machines

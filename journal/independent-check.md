@@ -217,3 +217,77 @@ Every change to an existing test was read. No check of safety was weakened. Thes
 | `AccessTest` | No longer tries a foreign `Origin`, `Host` or proxy on the open loopback port | That port now needs a token, which is tested and stricter |
 | `RosterTest` | Adds a server instead of removing one | Removal had no caller, and is gone |
 | Workload `stale-crowd` | After a failure it killed 3 drained nodes instead of a quarter, and no rack forgot its locations | The first is right, as 4 deaths can take a majority. The second made it easier, and was put back |
+
+# The fourth check, for 0.3.0
+
+A fourth model, which wrote no product code, repeated the check. Each run had 8 cores of the shared 32-core machine and a network
+namespace of its own, but shared the one disk. Each figure is one run, at `b4fa15b` unless it says otherwise.
+**No wrong answer was found. One runbook left volumes that no client could find, and one soak lost a cell.**
+
+## Retiring a zone lost the way to its volumes
+
+The runbook says `drain`, `remove`, `down`. With a zone's nodes and no fault at all, that left volumes which could not be read, and which
+`status` called lost. Their seats were whole, but the catalog named only removed nodes. `drain` had returned while the moves were
+still gathering, which [now takes 16 s](many-drivers.md#the-catalog-was-written-once-for-each-move). Neither `recover` command
+cured it, or did harm. No workload had shown it, since none removes a node, and a replay's catalog is small and so gathers for 1 s.
+
+| Of 10,000 volumes, with 4,096 shards | Not found |
+| --- | --- |
+| 8 of 24 nodes, idle, two runs | **144, 143** |
+| The same on 0.2.0 | 14 |
+| The same with a minute before `remove` | 0 |
+| 16 of 48 nodes under load: `experiments/repair/retire.py`, seed 47040 | **223**, and 269 of 16,958 operations unanswered |
+
+## The soak
+
+| Commit | Seed | Operations | Unanswered | Of 20,064 cells, without a quorum at the end |
+| --- | --- | --- | --- | --- |
+| `1d6927f`, with simulations on the same cores; from notes | 90417 | 591,739 | **464** | **30** |
+| `b4fa15b` | 46411, new | 591,610 | 2 | **1** |
+| `b4fa15b` | 90417 | 591,739 | **781** | 0 |
+
+`verify` passed each. In the last two, memory levelled off at a median of about 155 MiB resident, and no node's disk passed 36 MiB.
+
+- **Seed 46411.** At 1,073 s, one disk had been wiped and two racks had lost power within 7 s, under cuts. One cell was left waiting, and
+  its last seat was gone by 1,408 s. Both unanswered operations came later, and were for one volume, which held an acknowledged write.
+- **Seed 90417.** All 781 fell between 1,210 and 1,257 s, when all 15 nodes found their disks crawling. So did all 12 of a separate
+  `flood` cluster, at the same time, so the machine's disk had stalled. Whether that flood or other work stalled it is not known.
+
+## Over 32 nodes
+
+Repair's pauses act only here. 48 nodes had 34,400 volumes, so 5,000 seats each, and 6 JVMs shared a core. The seeds were 47001 to 47044, and
+`verify` passed each run. The rows without a workload's name had `drain`'s load, with faults put in by script.
+
+| Case | Cells whole again | Unanswered | 0.2.0, on the same files |
+| --- | --- | --- | --- |
+| `node-death` | 8.3 s after the kill | 0 | |
+| `second-death` | 9.3 s after the first | 0 | |
+| `second-death`, 96 nodes | **19.8 s, against an aim of 15** | 0 | 20.3 s |
+| `machine-death`, two nodes | **11.3 s, against 10.5** | 0 | |
+| Two racks are drained under 2,000 operations a second, and a node dies | 13.8 s after the kill | 0 | |
+| A zone loses power for 5 s, two runs | 41 and 43 s after the restart | 135 and 187 of 16,733, none due over 7 s after the restart | 49 s; 162 |
+| The same, and another zone's node dies 6 s after the restart | **298 were left waiting for it** | **221** of 16,804 | 342; 514 |
+| All nodes lose power | 48 s after the restart | 711 of 19,050, while the JVMs started | |
+| `power-loss`, whose storm begins 5 s after the restart | **Under half when it ended**, 25 s after the restart | **1,155 of 9,776, with 387 of 1,032 promotes** | 28%; 1,512, with 454 |
+| `zone-death`, `storm-attach`, `one-sided-cut`, `stale-crowd`, 2 minutes of `chaos` | By the end | 0 | |
+
+After the zone's reboot, the cells that need all seven members did not finish first. About 1,200 of them took the last 18 s.
+
+## Shorter runs
+
+Twenty named workloads on 12 nodes, with seeds 47101 to 47130, all verified. Sixteen had every operation answered. The others:
+
+| Workload | Unanswered |
+| --- | --- |
+| `old-disks`; `empty-disks` | 1,033; 727 of about 11,650, sent while six nodes were away. No promote among them |
+| `power-loss` | **296 of 9,104, with 93 of 600 promotes**, as its rack died before renewal had ended |
+| `flood` | **17 of 66,099, with 5 promotes**, and writes took 4 s, in the disk's stall above. Played again to find the cause: none, and a promote p99 of 6 ms |
+
+| Run | Operations | Result; no judge found a wrong answer |
+| --- | --- | --- |
+| `upgrade` from 0.2.0, `rolling`, seed 47021; `cold`, 47022 | 37,883; 2,771 | All on the six lasting volumes answered; 3,000 volumes of 0.2.0 read back in each |
+| `faults 120 47023` | 66,170 | 17 `unknown` on the six |
+| `chaos 180 47024` | 124,163, and the replay's 66,865 | 22 `unknown` on the six; the replay's all answered |
+| The kernel suite | 5,910 | Passed |
+
+No existing test was weakened since 0.2.0.

@@ -204,6 +204,36 @@ Ways to send less that we rejected on paper: not announcing a put's decision sav
 volume's next failover a round trip. One key for each node would halve the cipher's set-up, but every client would have to
 upgrade with the nodes.
 
+## 0.3.0 against 0.2.0
+
+0.3.0's changes were for thousands of nodes, so we expected none in the storm on 36. Four full-size rounds (series E of the
+[benchmark](../docs/benchmark.md#the-storm)) then gave it a p99 of 16 and 19 ms twice, which looked like a regression. But the host's wait had
+been summed over a whole turn, most of which is creation, so it could not say whether the storm itself had been disturbed.
+
+Six more rounds, on another machine, counted it for the storm's 10 s. The same two seeds gave 6.0 and 6.5. In all twelve runs, of either
+version, the p99 was at most 6.5 where the cores waited under 5 s, and at least 8.1 where they waited longer. So noise is the likely
+cause of the first two, though nothing shows it for those runs.
+
+These earlier runs were replaced by that comparison. Series D was of `f2e43b0`, just before 0.2.0, on seeds 8401 to 8403. A \* marks a noisy run.
+
+| series D | p50 | p99 | p99.9 | longest | creation, s |
+| --- | --- | --- | --- | --- | --- |
+| **Tidepool** | 2.5, 2.6, 3.0 | **6.0\*, 6.6, 8.1\*** | 9.6, 18, 13 | 16, 37, 35 | 30, 26, 25 |
+| the floor | 1.6, 1.5, 1.3 | 2.8\*, 3.0, 2.5\* | 3.5, 4.1, 3.7 | 12, 7.9, 9.8 | |
+
+The dead zone, in the benchmark's series B and C:
+
+| series, seed | cores waited, s | promotes' p50 | p99 | longest | promotes unanswered | other operations unanswered |
+| --- | --- | --- | --- | --- | --- | --- |
+| B, 8202 | 314, over three cases | 37 | 6,962 | 7,837 | 0 | 98,206 |
+| B, 8210 | 108, over two | 24 | 318 | 381 | 0 | 530 |
+| C, 8301 | 160 | 734 | infinite | infinite | **7,323** | 182,803 |
+| C, 8302 | 17 | 19 | 572 | 697 | 0 | 355 |
+| C, 8303 | 38 | 48 | 844 | 901 | 0 | 47 |
+
+In series C they all ended `failed`, so had no effect. With seed 8301 none had been given an overload hint. With the other
+two, all were checks that had been given one, and reads and writes waited up to 9 s. The floor's longest in series B was 19 and 14.
+
 ## Who drives the round
 
 The client does. [who-drives.md](who-drives.md) compares that with a member driving.

@@ -25,6 +25,10 @@ The key file's polling, at 0.04%, was left alone.
 Nothing broke, and a node cost what it did among 36. They skipped the rehearsal, which at some 5 s of CPU each would have
 added 25 core-minutes to the start.
 
+On all 32 cores they started in 47 s, and sent 11.8 packets a second each. 0.3.0 was measured on 4 cores, where 36 nodes sent 17 and not 11.3.
+That looked like a cost of the new version. Counted in steps, the excess was all in the first 10 s after creation, and 0.2.0 had it too (45 a second
+against 54). It may be the first audit of the catalog, which 0.1.0 lacked. Four cores are too few to start 300 JVMs, and one of two such runs did not settle.
+
 ## 20,000,000 volumes
 
 Creation needed no change, and no node's log told of a death or a repair. Five volumes were promoted over HTTP while about

@@ -21,10 +21,9 @@ final class Publisher {
     /** Lets the moves of one round of repair share a message. */
     private static final long GATHER_NS = 50 * Scheduler.MS;
 
-    /** Enough for an idle member to write. The wait doubles, up to {@link #MAX_DOUBLINGS} times, while it is not. */
+    /** Enough for an idle member to write. The wait never grows: a drain waits on it, and moving shards drop moves. */
     private static final long WRITE_NS = 200 * Scheduler.MS;
 
-    private static final int MAX_DOUBLINGS = 1;
     private static final long GIVE_UP_NS = 120 * Scheduler.SECOND;
 
     private final Scheduler scheduler;
@@ -41,7 +40,6 @@ final class Publisher {
     private static final class Outbox {
         final int shard;
         final ArrayDeque<Item> items = new ArrayDeque<>(2);
-        int checks;
 
         Outbox(int shard) {
             this.shard = shard;
@@ -106,7 +104,7 @@ final class Publisher {
         if (outbox.items.isEmpty()) {
             byShard.remove(outbox.shard);
         } else {
-            sendAfter((PendingMoves.gatherNs(map) + WRITE_NS) << Math.min(outbox.checks++, MAX_DOUBLINGS), outbox);
+            sendAfter(PendingMoves.gatherNs(map) + WRITE_NS, outbox);
         }
     }
 }

@@ -15,7 +15,8 @@ import java.util.List;
  * One node's count of its cells, and how its repair is going. Each cell is counted by exactly one of its healthy
  * members, so the censuses of all nodes add up to the cluster's, once the nodes agree on who is up.
  *
- * @param seats the cells that this node is a member of; a drained node has 0
+ * @param seats the cells that this node is a member of. A draining node adds the moves that it has yet to see in the
+ *     catalog, so it may be stopped at 0
  * @param cellsByHealthyMembers at index n, how many cells have n healthy members, for n from 0 to 7
  * @param counting whether the node has yet to look at every cell since a node came or went
  * @param waiting the cells that this node has found in need of a swap

@@ -17,6 +17,7 @@ final class Mender {
     private final Steps steps;
     private final Agenda agenda;
     private final Catalog catalog;
+    private final Herald herald;
     private final Handover handover;
     private final Strain strain;
     private long swapped;
@@ -27,6 +28,7 @@ final class Mender {
             Steps steps,
             Agenda agenda,
             Catalog catalog,
+            Herald herald,
             Handover handover,
             Strain strain) {
         this.strain = strain;
@@ -36,6 +38,7 @@ final class Mender {
         this.steps = steps;
         this.agenda = agenda;
         this.catalog = catalog;
+        this.herald = herald;
     }
 
     long swapped() {
@@ -143,11 +146,7 @@ final class Mender {
                     agenda.add(Chore.SCRUB, next.cell());
                 } else if (!next.membership().nodes().equals(state.membership().nodes())) {
                     // After a mere renewal the catalog still names the right nodes, and the scrub can tell it.
-                    publish(next, published -> {
-                        if (!published) {
-                            agenda.add(Chore.SCRUB, next.cell());
-                        }
-                    });
+                    herald.announce(next);
                 }
                 done.accept(strained.getAsBoolean() ? Sign.STRAINED : Sign.CALM);
             });

@@ -4,6 +4,7 @@ import dev.tidepool.cell.CellState;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.member.Replica;
 import dev.tidepool.member.Replicas;
+import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterListener;
 import dev.tidepool.roster.RosterView;
 import java.util.function.Consumer;
@@ -25,6 +26,7 @@ public final class Repair {
     private final Budget budget;
     private final Triage triage;
     private final Stocktake stocktake;
+    private final Herald herald;
     private final Mender mender;
     private final Janitor janitor;
     private final Strays strays;
@@ -49,7 +51,8 @@ public final class Repair {
         stocktake = new Stocktake(replicas.node(), parts.store(), scheduler, outlook, budget, triage);
         var strain = new Strain(parts.rpc(), parts.health());
         var handover = new Handover(parts, outlook, budget);
-        mender = new Mender(outlook, planner, steps, agenda, parts.catalog(), handover, strain);
+        herald = new Herald(parts, outlook);
+        mender = new Mender(outlook, planner, steps, agenda, parts.catalog(), herald, handover, strain);
         janitor = new Janitor(replicas, steps, mender, agenda, parts.catalog().client());
         strays = new Strays(parts);
         scrub = new Scrub(parts, steps, mender, outlook, agenda);
@@ -58,6 +61,7 @@ public final class Repair {
         worker = new Worker(scheduler, parts.rpc().random(), agenda, budget, view::repairStopped, this::start);
 
         replicas.listen(stocktake);
+        replicas.listen(herald);
         outlook.onChange(this::nodesChanged);
         outlook.onChange(steps::nodesChanged);
         outlook.onChange(worker::nodesChanged);
@@ -101,8 +105,9 @@ public final class Repair {
 
     public Census census() {
         RowCounts counts = stocktake.counts();
+        boolean leaving = parts.roster().view().role(parts.replicas().node()) == NodeRole.DRAINING;
         return new Census(
-                counts.seats(),
+                counts.seats() + (leaving ? herald.unwrittenMoves() : 0),
                 counts.cellsByHealthyMembers(),
                 !stocktake.upToDate() || (catchUp.behind() && !outlook.now().cutOff()),
                 agenda.count(Chore::changesSeats) + worker.open(),

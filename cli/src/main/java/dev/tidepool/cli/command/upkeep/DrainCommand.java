@@ -25,7 +25,7 @@ import picocli.CommandLine.Parameters;
         name = "drain",
         header = "Move every replica off some nodes.",
         description =
-                "Waits until they hold none, and are safe to stop. Interrupting this does not end the drain; undrain does.")
+                "Waits until they hold none and the catalog has the new locations. They are then safe to stop. Interrupting this does not end the drain; undrain does.")
 public final class DrainCommand implements Callable<Integer> {
     private static final long POLL_MS = 500;
 
@@ -41,11 +41,12 @@ public final class DrainCommand implements Callable<Integer> {
     @Option(names = "--no-wait", description = "Start the drain and return.")
     private boolean noWait;
 
+    /** The last moves can take three turns of the catalog's, of up to 20 s each. */
     @Option(
             names = "--patience",
             paramLabel = "SECONDS",
             description = "Stop waiting after this long without progress. Default: ${DEFAULT-VALUE}.")
-    private int patienceSeconds = 60;
+    private int patienceSeconds = 90;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
@@ -86,7 +87,7 @@ public final class DrainCommand implements Callable<Integer> {
                             Exit.UNKNOWN,
                             "the drain goes on, but has made no progress for " + patienceSeconds + " s: "
                                     + (survey.silent().isEmpty()
-                                            ? least + " replicas are left"
+                                            ? least + " replicas are left, or have moved and wait for the catalog"
                                             : "there is no answer from " + survey.silent()));
                 }
                 Thread.sleep(POLL_MS);

@@ -66,7 +66,7 @@ A shard is rewritten whole, 25 KB on seven disks, and moves gathered for 1 s. Th
 are few. With 4,096 shards and 5,000 moves a second, it is about one write a move. This is arithmetic, and was not profiled at that size.
 Moves now gather for 4 ms a shard, which caps the cluster at 250 writes a second. A renewal changes no node, so it is not published.
 
-The price is a catalog that is up to 20 s behind, which costs a redirect.
+The price is a catalog that is up to 20 s behind, which costs a redirect. It also widened [a race](drained-too-soon.md).
 
 ## Result
 

@@ -76,6 +76,11 @@ public final class Health {
         return judge.diagnosis(node);
     }
 
+    /** Whether the node is back from a failure that came soon after its return from another. */
+    public boolean isFlapping(int node) {
+        return judge.isFlapping(node);
+    }
+
     /** The incarnation that the node last announced, or 0. After a restart it lags by a moment. */
     public int incarnation(int node) {
         return view.incarnation(node);

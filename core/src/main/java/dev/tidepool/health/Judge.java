@@ -72,6 +72,11 @@ final class Judge {
         return diagnosis(node).silent();
     }
 
+    boolean isFlapping(int node) {
+        Return last = returns.get(node);
+        return last != null && last.inARow >= FLAPS_TO_WAIT && scheduler.nowNs() - last.atNs < FLAP_NS;
+    }
+
     /** Whether the node has been waited for as long as any is. */
     boolean writtenOff(int node) {
         Failure failure = failures.get(node);

@@ -27,6 +27,9 @@ final class CatchUp {
     /** In a storm, when short of CPU, and while cells with no slack are mended, which brings their newest states anyway. */
     private static final long BUSY_SLICE_PAUSE_NS = 200 * Scheduler.MS;
 
+    /** In a large cluster nearly every row has another peer, and one slice is more than a starved node can bear. */
+    private static final int PEERS_PER_REST = 50;
+
     /** A pass that left a cell with no member to ask is repeated, after 1, 2, 4 and 8 s. The scrub finds the rest. */
     private static final int MAX_PASSES = 5;
 
@@ -41,6 +44,7 @@ final class CatchUp {
     private boolean running;
     private long cursor;
     private int unanswered;
+    private int peersAsked;
     private int passes;
     private boolean missedSome;
 
@@ -84,6 +88,7 @@ final class CatchUp {
             }
         });
         unanswered = 1;
+        peersAsked = 0;
         compare(states);
         answered();
     }
@@ -97,6 +102,7 @@ final class CatchUp {
             }
         }
         unanswered += byPeer.size();
+        peersAsked += byPeer.size();
         byPeer.forEach(this::compareWith);
     }
 
@@ -155,7 +161,8 @@ final class CatchUp {
             unheard.clear();
         }
         if (running) {
-            parts.rpc().scheduler().after(pauseNs, this::slice);
+            long restNs = parts.health().restNs() * peersAsked / PEERS_PER_REST;
+            parts.rpc().scheduler().after(Math.max(pauseNs, restNs), this::slice);
         } else {
             startIfWanted();
         }

@@ -154,6 +154,12 @@ final class Fitness {
                 .toList();
     }
 
+    /** 0 if none is known. */
+    int incarnation(int node) {
+        Belief belief = beliefIn(node);
+        return belief == null ? 0 : belief.incarnation();
+    }
+
     /** How many nodes may be given seats. */
     int usableCount() {
         return usableCount;

@@ -39,15 +39,17 @@ final class Handover {
     private final Parts parts;
     private final Outlook outlook;
     private final Budget budget;
+    private final Rests rests;
     private final Scheduler scheduler;
 
     /** By node: the cells, and when each was missed. A node with an entry always has a timer or a request under way. */
     private final Map<Integer, LinkedHashMap<Long, Long>> owed = new HashMap<>();
 
-    Handover(Parts parts, Outlook outlook, Budget budget) {
+    Handover(Parts parts, Outlook outlook, Budget budget, Rests rests) {
         this.parts = parts;
         this.outlook = outlook;
         this.budget = budget;
+        this.rests = rests;
         scheduler = parts.rpc().scheduler();
     }
 
@@ -75,7 +77,7 @@ final class Handover {
         if (absent && !outlook.now().cutOff()) {
             cells.values().removeIf(missedNs -> scheduler.nowNs() - missedNs >= KEEP_FOR_ABSENT_NS);
         }
-        boolean waits = absent || budget.storm();
+        boolean waits = absent || budget.storm() || rests.shuns(node);
         List<CellState> states = waits ? List.of() : nextBatch(cells);
         if (cells.isEmpty()) {
             owed.remove(node);
@@ -86,10 +88,12 @@ final class Handover {
             parts.rpc()
                     .ask(List.of(node), Consensus.INSTALL, Priority.BACKGROUND, new Install(states), ASK_NS, report -> {
                         if (report == null) {
+                            rests.missed(node, sentNs);
                             deliverLater(node, cells, misses + 1);
                         } else {
                             states.forEach(state -> cells.computeIfPresent(
                                     state.cell(), (cell, missedNs) -> missedNs - sentNs > 0 ? missedNs : null));
+                            rests.restIfSwamped(node);
                             scheduler.after(BATCH_PAUSE_NS, () -> deliver(node, cells, 0));
                         }
                     });

@@ -20,6 +20,7 @@ final class Mender {
     private final Herald herald;
     private final Handover handover;
     private final Strain strain;
+    private final Rests rests;
     private long swapped;
 
     Mender(
@@ -30,7 +31,9 @@ final class Mender {
             Catalog catalog,
             Herald herald,
             Handover handover,
-            Strain strain) {
+            Strain strain,
+            Rests rests) {
+        this.rests = rests;
         this.strain = strain;
         this.handover = handover;
         this.outlook = outlook;
@@ -63,13 +66,13 @@ final class Mender {
         // With no slack, a member that gets no seat is needed as much as one that does.
         List<Integer> needed = need.endangered() ? checkup.answering() : List.of();
         if (part == null
-                || !needed.stream().allMatch(steps::mayLeanOn)
+                || needed.stream().anyMatch(rests::shuns)
                 || (needsAll && !part.equals(plan))
                 || (need == Chore.MEND_IN_DOUBT && chore != need)) {
             again.run();
             return false;
         }
-        needed.forEach(steps::restIfSwamped);
+        needed.forEach(rests::restIfSwamped);
         if (needsAll && need.urgent()) {
             strain.beganCellThatNeedsAll();
         }
@@ -88,8 +91,15 @@ final class Mender {
 
     boolean move(CellState state, Consumer<Sign> done) {
         Plan plan = planner.move(state, outlook.now());
-        return plan != null
-                && swap(state, plan, () -> holdsMove(state, plan), done, () -> agenda.add(Chore.FOLLOW, state.cell()));
+        if (plan == null) {
+            return false;
+        }
+        Runnable again = () -> agenda.add(Chore.FOLLOW, state.cell());
+        if (plan.asked().stream().anyMatch(rests::shuns)) {
+            again.run();
+            return false;
+        }
+        return swap(state, plan, () -> holdsMove(state, plan), done, again);
     }
 
     private boolean holdsMove(CellState state, Plan plan) {
@@ -132,6 +142,8 @@ final class Mender {
             var concerned = new LinkedHashSet<>(next.membership().nodes());
             concerned.addAll(new Checkup(state, outlook.now()).answering());
             concerned.addAll(plan.asked());
+            List<Integer> voters = new Checkup(next, outlook.now()).nodes(Condition.HEALTHY, Condition.DRAINING);
+            concerned.removeIf(node -> rests.shuns(node) && !voters.contains(node));
             state.membership().nodes().stream()
                     .filter(node -> !concerned.contains(node))
                     .forEach(node -> handover.owe(node, next.cell()));

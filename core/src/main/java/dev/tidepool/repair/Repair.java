@@ -24,6 +24,7 @@ public final class Repair {
     private final Outlook outlook;
     private final Agenda agenda;
     private final Budget budget;
+    private final Rests rests;
     private final Triage triage;
     private final Stocktake stocktake;
     private final Herald herald;
@@ -46,13 +47,14 @@ public final class Repair {
         agenda = new Agenda(scheduler, settings);
         budget = new Budget(scheduler, this::seats, () -> agenda.count(Chore::urgent), parts.health()::restNs);
         var planner = new Planner(view);
-        var steps = new Steps(parts.rpc(), parts.driver(), replicas, budget);
+        rests = new Rests(parts.rpc(), budget::crowd);
+        var steps = new Steps(parts.rpc(), parts.driver(), replicas, budget, rests);
         triage = new Triage(replicas.node(), scheduler, outlook, planner, agenda);
         stocktake = new Stocktake(replicas.node(), parts.store(), scheduler, outlook, budget, triage);
         var strain = new Strain(parts.rpc(), parts.health());
-        var handover = new Handover(parts, outlook, budget);
+        var handover = new Handover(parts, outlook, budget, rests);
         herald = new Herald(parts, outlook);
-        mender = new Mender(outlook, planner, steps, agenda, parts.catalog(), herald, handover, strain);
+        mender = new Mender(outlook, planner, steps, agenda, parts.catalog(), herald, handover, strain, rests);
         janitor = new Janitor(replicas, steps, mender, agenda, parts.catalog().client());
         strays = new Strays(parts);
         scrub = new Scrub(parts, steps, mender, outlook, agenda);
@@ -121,6 +123,7 @@ public final class Repair {
     }
 
     private void nodesChanged(Fitness before, Fitness after) {
+        rests.nodesChanged(before, after, parts.health()::isFlapping);
         triage.standBack();
         stocktake.request(false);
         stepInTimer.cancel();
@@ -157,6 +160,10 @@ public final class Repair {
             if (replica != null && chore == Chore.RETIRE) {
                 strays.add(cell);
             }
+            return false;
+        }
+        if (chore == Chore.FOLLOW_UP && state.membership().nodes().stream().anyMatch(rests::shuns)) {
+            agenda.add(chore, cell);
             return false;
         }
         boolean seated = replica.seat(parts.replicas().node()) != null;

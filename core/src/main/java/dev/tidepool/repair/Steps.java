@@ -40,28 +40,24 @@ final class Steps {
     /** A shorter queue at a member is an ordinary batch. */
     private static final long QUEUE_NS = 20 * Scheduler.MS;
 
-    /** A node that reports this delay is about to miss offers. Hundreds may be asking it, so even one at a time is too many. */
-    private static final long SWAMPED_NS = ASK_NS / 2;
-
-    private static final int MOST_DELAYS_PER_REST = 8;
-
     private final Responsiveness responsiveness = new Responsiveness();
-    private final Map<Integer, Long> restingUntilNs = new HashMap<>();
     private final Rpc rpc;
     private final Driver driver;
     private final Replicas replicas;
     private final Budget budget;
+    private final Rests rests;
 
     /** Hears what one node holds, or null if it did not answer. */
     interface Witness {
         void reported(int node, @Nullable Holding holding);
     }
 
-    Steps(Rpc rpc, Driver driver, Replicas replicas, Budget budget) {
+    Steps(Rpc rpc, Driver driver, Replicas replicas, Budget budget, Rests rests) {
         this.rpc = rpc;
         this.driver = driver;
         this.replicas = replicas;
         this.budget = budget;
+        this.rests = rests;
     }
 
     /** Gives the cell's newest state, having finished any slot left open; or null. */
@@ -73,7 +69,7 @@ final class Steps {
     void swap(CellState known, Plan plan, Consumer<@Nullable CellState> done) {
         long startNs = rpc.scheduler().nowNs();
         responsiveness.begin(plan.asked());
-        plan.asked().forEach(this::restIfSwamped);
+        plan.asked().forEach(rests::restIfSwamped);
         Consumer<@Nullable CellState> end = after -> {
             responsiveness.end(plan.asked());
             done.accept(after);
@@ -90,7 +86,7 @@ final class Steps {
             }
             drive(known, new Action.Reseat(next), after -> {
                 if (after == null) {
-                    tardy.forEach(responsiveness::missed);
+                    tardy.forEach(node -> missed(node, startNs));
                 } else if (granted.size() == plan.asked().size()) {
                     budget.window().swapTook(rpc.scheduler().nowNs() - startNs, anyHasAQueue(plan.nodes()));
                 }
@@ -101,33 +97,20 @@ final class Steps {
 
     /** False for a node that has missed offers lately, and has as many as it may be given, or that is left to rest. */
     boolean mayAsk(int node) {
-        return responsiveness.hasRoom(node) && !resting(node);
-    }
-
-    /** The same for a member whose vote a swap cannot do without. A few drivers cannot swamp it, and never wait. */
-    boolean mayLeanOn(int node) {
-        return budget.crowd() == 0 || !resting(node);
+        return responsiveness.hasRoom(node) && !rests.resting(node);
     }
 
     boolean isDoubtful(int node) {
-        return responsiveness.isDoubtful(node);
+        return responsiveness.isDoubtful(node) || rests.shuns(node);
     }
 
     void nodesChanged(Fitness before, Fitness after) {
         after.returnedSince(before).forEach(responsiveness::returned);
     }
 
-    void restIfSwamped(int node) {
-        long delayNs = rpc.congestion().delayNs(node, Priority.BACKGROUND);
-        if (delayNs >= SWAMPED_NS) {
-            restingUntilNs.put(node, rpc.scheduler().nowNs() + rpc.random().nextLong(MOST_DELAYS_PER_REST * delayNs));
-        }
-    }
-
-    private boolean resting(int node) {
-        return restingUntilNs.computeIfPresent(
-                        node, (id, untilNs) -> untilNs - rpc.scheduler().nowNs() > 0 ? untilNs : null)
-                != null;
+    private void missed(int node, long sentNs) {
+        responsiveness.missed(node);
+        rests.missed(node, sentNs);
     }
 
     private boolean anyHasAQueue(List<Integer> nodes) {
@@ -148,12 +131,13 @@ final class Steps {
             rpc.ask(List.of(node), Consensus.OFFER, Priority.BACKGROUND, offer, ASK_NS, reply -> {
                 if (reply != null && reply.seats().size() == 1) {
                     responsiveness.answered(node);
+                    rests.answered(node);
                     if (rpc.scheduler().nowNs() - startNs >= TARDY_NS) {
                         onTardy.accept(node);
                     }
                     reply.seats().get(0).ifPresent(seat -> granted.put(node, seat));
                 } else {
-                    responsiveness.missed(node);
+                    missed(node, startNs);
                 }
                 awaited.remove(node);
                 if (awaited.isEmpty()) {

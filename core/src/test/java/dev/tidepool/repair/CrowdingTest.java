@@ -26,6 +26,13 @@ class CrowdingTest {
     }
 
     @Test
+    void manyDriversLeaveASlowMachineEnoughRoomToServeThem() {
+        var crowd = new CrowdedPool(21, 144, 12_000);
+        crowd.slowOneCore(4);
+        assertThat(crowd.rebootAZone(110 * SECOND).ended()).isTrue();
+    }
+
+    @Test
     void aDrainLeavesTheCoresFreeMostOfTheTime() {
         CrowdedPool.Course course = new CrowdedPool(1, 96, 5_000).drainHalfAZone(40 * SECOND);
         assertThat(course.ended()).isTrue();

@@ -43,9 +43,16 @@ The same steps on real processes, on 4 or 6 cores. A new client then read every 
 
 `RetiringTest` has both cases, and all six of its runs failed before. Half a zone's drain in `RepairFigures` (144 nodes, seeds 11 to 13)
 took 28.0, 27.5 and 27.3 s, and now takes 27.5, 28.5 and 29.8 s. Its p90 wait for a core was 14 to 23 ms, and is 13 to 15.
-The new messages were not measured at full size.
+At full size, on 250 machines, the drain of half a zone ended and a million stale reads were answered beside it. The new messages were not counted there.
+
+## A restart in mid-drain
+
+The independent check then restarted every node during a drain. A second `drain` said "drained", and 1,167 of 10,000 volumes were hidden, since the unwritten
+moves were only in memory. Writing them to disk would add a stored format for what the forwarding pointers already say. So a draining node
+announces each pointer once more (`Departure`). Reading that code showed a second gap: for a moment after a start, a node had counted no
+seats yet, and so also looked drained. It now counts one until it knows. The new case of `RetiringTest` failed on all three seeds before.
 
 ## Limits
 
-- Nothing of this is durable. If the former members die and the newcomer restarts before the write, only the scrub mends it.
+- If the former members die and the newcomer restarts before the write, only the scrub mends it.
 - `status` calls such a cell lost, and `recover` rightly leaves it alone.

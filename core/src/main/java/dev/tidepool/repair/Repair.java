@@ -4,7 +4,6 @@ import dev.tidepool.cell.CellState;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.member.Replica;
 import dev.tidepool.member.Replicas;
-import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterListener;
 import dev.tidepool.roster.RosterView;
 import java.util.function.Consumer;
@@ -27,7 +26,7 @@ public final class Repair {
     private final Rests rests;
     private final Triage triage;
     private final Stocktake stocktake;
-    private final Herald herald;
+    private final Departure departure;
     private final Mender mender;
     private final Janitor janitor;
     private final Strays strays;
@@ -53,7 +52,8 @@ public final class Repair {
         stocktake = new Stocktake(replicas.node(), parts.store(), scheduler, outlook, budget, triage);
         var strain = new Strain(parts.rpc(), parts.health());
         var handover = new Handover(parts, outlook, budget, rests);
-        herald = new Herald(parts, outlook);
+        var herald = new Herald(parts, outlook);
+        departure = new Departure(parts, outlook, herald, stocktake);
         mender = new Mender(outlook, planner, steps, agenda, parts.catalog(), herald, handover, strain, rests);
         janitor = new Janitor(replicas, steps, mender, agenda, parts.catalog().client());
         strays = new Strays(parts);
@@ -107,9 +107,8 @@ public final class Repair {
 
     public Census census() {
         RowCounts counts = stocktake.counts();
-        boolean leaving = parts.roster().view().role(parts.replicas().node()) == NodeRole.DRAINING;
         return new Census(
-                counts.seats() + (leaving ? herald.unwrittenMoves() : 0),
+                counts.seats() + departure.looseEnds(),
                 counts.cellsByHealthyMembers(),
                 !stocktake.upToDate() || (catchUp.behind() && !outlook.now().cutOff()),
                 agenda.count(Chore::changesSeats) + worker.open(),

@@ -24,10 +24,7 @@ class RetiringTest {
     void onceTheDrainedNodesCountNoSeatsEveryVolumeIsFoundWithoutThem(int seed) {
         Pool pool = pool(seed);
         List<Integer> zone = drainZone(pool);
-        pool.within(
-                60 * SECOND,
-                () -> zone.stream()
-                        .allMatch(id -> pool.at(id).node().repair().census().seats() == 0));
+        pool.within(60 * SECOND, () -> countNoSeats(zone, pool));
         zone.forEach(pool::kill);
         assertThat(listedOnlyIn(zone, pool)).isEmpty();
     }
@@ -43,6 +40,26 @@ class RetiringTest {
         zone.forEach(pool::kill);
         pool.clock.runFor(20 * SECOND);
         assertThat(listedOnlyIn(zone, pool)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void aRestartOfEveryNodeDoesNotEndTheDrainTooSoon(int seed) {
+        Pool pool = pool(seed);
+        List<Integer> zone = drainZone(pool);
+        pool.within(
+                60 * SECOND,
+                () -> IntStream.range(0, VOLUMES).allMatch(volume -> Collections.disjoint(pool.members(volume), zone)));
+        pool.infos.forEach(node -> pool.kill(node.id()));
+        pool.infos.forEach(node -> pool.start(node.id()));
+        pool.within(60 * SECOND, () -> countNoSeats(zone, pool));
+        zone.forEach(pool::kill);
+        assertThat(listedOnlyIn(zone, pool)).isEmpty();
+    }
+
+    private static boolean countNoSeats(List<Integer> nodes, Pool pool) {
+        return nodes.stream()
+                .allMatch(id -> pool.at(id).node().repair().census().seats() == 0);
     }
 
     private static Pool pool(int seed) {

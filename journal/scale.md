@@ -2,7 +2,7 @@
 
 The plan was 30 machines, 100, then 2,800 nodes on 252 and on 1,000. The tools were first tried in 30 network namespaces on
 one overloaded machine, which finds bugs and says little about speed. Virtual machines came later, and only as many as could
-be had at the time. The most was 242, and no time was left to try 1,000.
+be had at the time. The first run at full size had 242. What it showed was fixed before [the run on 1,000](#a-thousand-machines).
 
 ## Splitting a replay
 
@@ -91,11 +91,23 @@ That false start was `init` giving up after its 6 tries, with 15 nodes to a core
 
 ## The full size
 
-The figures are in [docs/scale.md](../docs/scale.md). Starting 2,800 nodes, founding and creation needed no change. The
+This was at de54a6d, before 0.2.0, on 72 machines of 6 cores and 170 of 2. Each history verified.
+
+| case | outcome | ping p50, p99 |
+| --- | --- | --- |
+| `storm` | p50 5.1 ms, p99 51, p99.9 116 | 1.6, 8.2 ms |
+| `at-once` | 2.0 s, with senders up to 2.0 s late | 2.1, 50 ms |
+| `deaths` | whole in 5.8 s, but the first repair was over before the second death | 1.8, 6.9 ms |
+| `cuts` | all 38,236 with a majority committed | 1.9, 7.6 ms |
+| `stale` | 110,310 of 1,000,000 unanswered, nearly all sent over 5 s late | 3.0, 86 ms |
+| `power` | all 27,914 read back. After 6 minutes 2,660 cells were left, and stayed so for 5 more, until a `vouch` | 5.7, 57 ms |
+
+Starting 2,800 nodes, founding and creation needed no change. The
 machines came in two sizes, so racks were given machines, and machines nodes, in proportion to their cores. Each rack's servers were
 still dealt evenly, which put as many senders on 2 cores as on 6. That made `at-once` and `stale` worse than they need be.
 
-Four things showed that no smaller run had. None is fixed.
+Four things showed that no smaller run had. The last column was our first idea; what was built is in [news of a rack](news-of-a-rack.md),
+[many drivers](many-drivers.md) and [senders](senders.md).
 
 | what happened | how we know | what to try |
 | --- | --- | --- |
@@ -109,3 +121,37 @@ for letting the warm-up wait.
 
 Two faults were not planned. After the zone's cut had healed, two machines stayed without links to about half of it for some eight
 minutes. And a share that had to look its volumes up from a slow machine started 114 s late. Both runs are reported as they were.
+
+## Rehearsals of 0.3.0
+
+| machines, nodes | what happened | what was done |
+| --- | --- | --- |
+| 33 of one core, 96 | Old against new code, one run each: after a power cut whole in 95 against about 72 s; at once 1.04 against 0.42 s; a drain 35 against 135 s. The storm's p99 stayed near 25 ms, over a ping's of 5.5 to 7.3 | |
+| 264 of one core, 740, with the old code | Live nodes were taken for dead, and renewal had not ended after 320 s. A packet cost about 100 µs outside the JVM. A bad JVM flag cost the run its histories | Players get their CPU weight from the kernel |
+| the same | A cut ordered from outside took 3 to 4 s to reach all machines, so a storm began before its rack was gone | Each machine's firewall cuts by the time of day |
+| about 250, 2,800 | A run was begun, and no record of it was kept | |
+| 28 of one core, 72 | Nearly the same code as the first row's gave a storm's p99 of 7.6 and 6.4 ms, over a ping's of 2.6. The hosts were quiet that day. Pairs of deaths took 10.9, 15.4 and 11.9 s, as so few cores were full | The large run was started at once |
+
+The first and last rows say how much of a tail is the machines'. **So the gain from 51 ms to 9 is not all ours**, and the two were not separated at full size.
+The nearest to a like pair is the 242 machines against the later 250, with pings' p99 of 8.2 and 9.4 ms and a third fewer cores: 51 against 29 ms, and 116 against 65 in the worst second.
+
+## A thousand machines
+
+The figures are in [docs/scale.md](../docs/scale.md). Nothing needed changing to start, found or play.
+
+- **We expected the network's idle links to decide the tail**, since above 256 machines it sets them up on demand. Each machine pinged all others to keep them
+  open, and a ping's p99 was then 2.6 ms. It was not tried without.
+- **One play for six cases** let the senders get ready once. Its price was the clocks' drift over seven minutes, and an error of 15.5 ms. The histories
+  verified with an error of 0 as well, so nothing hid in it.
+- **One thing broke.** After the power cut, four slow machines held 30,000 cells back, and the last was whole only after 340 s. One stopped answering
+  even a shell command, so it has no profile. See [a swamped machine](swamped-machine.md).
+- The zone's power cut took 2 s to reach 333 machines and came late, so few writes met it. The later run on 250 had 4 s of writes under its cut.
+
+That later run was to try the rests, and the [drain's new announcements](drained-too-soon.md), at full size. It had half the cores, to save machine time.
+Its cells that need all seven were 99% done while 550,000 others were still short. No machine was as slow as those four, so
+it shows that the rests do no harm there, and not that they cure.
+
+Left as found:
+
+- `status` lists 40 nodes that are not up, and after a power cut those were 6 dead and 34 rebooted ones. The three silent nodes that mattered were named only further down.
+- An idle cluster reports some 4,800 cells queued for repair, with none short and no swap made. That is about the number of scrubbed cells that wait 10 s for a look at their place.

@@ -151,6 +151,9 @@ That later run was to try the rests, and the [drain's new announcements](drained
 Its cells that need all seven were 99% done while 550,000 others were still short. No machine was as slow as those four, so
 it shows that the rests do no harm there, and not that they cure.
 
+The last code also played `cuts` and `power` on 100 machines, with 280 nodes. All 3,963 writes with a majority committed, and all 2,433 acknowledged before the power cut were read back.
+A ping's p99 was 6.5 to 7 ms there, 90 minutes after the thousand had 2.6: that run had a quiet network, and would most likely have missed its storm's aim on this one.
+
 Left as found:
 
 - `status` lists 40 nodes that are not up, and after a power cut those were 6 dead and 34 rebooted ones. The three silent nodes that mattered were named only further down.

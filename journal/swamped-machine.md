@@ -44,6 +44,12 @@ and does not grow further with the cluster. Flapping counts for more than a miss
 
 A drain was unchanged.
 
+## On real machines, no gain was shown
+
+We tried to make the stall on 100 one-core machines, with 280 nodes and three busy loops on one machine of the rebooted zone. It did not come.
+One run each, on the same machines: b4fa15b was whole after 112 s, and 4f7994b after 115. Both verified. Busy loops may be a poor model, as Linux
+favours a node that wakes over them, and 280 drivers are few. So the cure rests on the simulation, and the machines show only that it costs little.
+
 ## Not built
 
 | option | why not |
@@ -62,4 +68,3 @@ A drain was unchanged.
 
 - A cell with no slack that needs a flapping node can now wait up to 2 minutes for its next try, even if the flapping came from a link.
 - A machine that takes 330 messages a second for four nodes still stalls its cells.
-- On real machines the rests have run once, with no machine that slow.

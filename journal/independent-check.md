@@ -220,9 +220,9 @@ Every change to an existing test was read. No check of safety was weakened. Thes
 
 # The fourth check, for 0.3.0
 
-A fourth model, which wrote no product code, repeated the check. Each run had 8 cores of the shared 32-core machine and a network
-namespace of its own, but shared the one disk. Each figure is one run, at `b4fa15b` unless it says otherwise.
-**No wrong answer was found. One runbook left volumes that no client could find, and one soak lost a cell.**
+A fourth model, which wrote no product code, repeated the check. Most runs had 8 cores of the shared 32-core machine and each a network
+namespace of its own, but all shared the one disk. Each figure is one run, at `b4fa15b` unless it says otherwise.
+**No wrong answer was found. One runbook left volumes that no client could find, which was then fixed. The last soak lost 1,736 of 20,064 cells.**
 
 ## Retiring a zone lost the way to its volumes
 
@@ -245,13 +245,19 @@ cured it, or did harm. No workload had shown it, since none removes a node, and 
 | `1d6927f`, with simulations on the same cores; from notes | 90417 | 591,739 | **464** | **30** |
 | `b4fa15b` | 46411, new | 591,610 | 2 | **1** |
 | `b4fa15b` | 90417 | 591,739 | **781** | 0 |
+| `8f9191b` | 90417 | 591,739 | 1 | 0 |
+| **`4f7994b`** | 73019, new | 591,642 | **15,476, with 1,598 promotes** | **1,736** |
 
-`verify` passed each. In the last two, memory levelled off at a median of about 155 MiB resident, and no node's disk passed 36 MiB.
+`verify` passed each. In the last four, memory levelled off at a median of about 155 MiB resident, and no node's disk passed 37 MiB.
 
 - **Seed 46411.** At 1,073 s, one disk had been wiped and two racks had lost power within 7 s, under cuts. One cell was left waiting, and
   its last seat was gone by 1,408 s. Both unanswered operations came later, and were for one volume, which held an acknowledged write.
 - **Seed 90417.** All 781 fell between 1,210 and 1,257 s, when all 15 nodes found their disks crawling. So did all 12 of a separate
   `flood` cluster, at the same time, so the machine's disk had stalled. Whether that flood or other work stalled it is not known.
+- **Seed 73019.** About 46 cells stuck near 300 s, 160 near 1,040 s and 1,400 near 1,165 s. In that last stretch two racks lost power, a disk was wiped and
+  another rolled back: 6 of 15 nodes in 13 s. By the end, later wipes had left all but 12 of them with no seat that the census counts. That minute was cut out
+  and played on new clusters, twice for each version, side by side. It left 1,737 and 534 cells without a quorum on 0.2.0, and 84 and 144 on `4f7994b`.
+  So 0.2.0 loses that race too. The whole seed was not run on it.
 
 ## Over 32 nodes
 
@@ -270,6 +276,10 @@ Repair's pauses act only here. 48 nodes had 34,400 volumes, so 5,000 seats each,
 | All nodes lose power | 48 s after the restart | 711 of 19,050, while the JVMs started | |
 | `power-loss`, whose storm begins 5 s after the restart | **Under half when it ended**, 25 s after the restart | **1,155 of 9,776, with 387 of 1,032 promotes** | 28%; 1,512, with 454 |
 | `zone-death`, `storm-attach`, `one-sided-cut`, `stale-crowd`, 2 minutes of `chaos` | By the end | 0 | |
+
+Twenty minutes of `chaos` on 42 nodes and 12 cores (seed 47050, 30,064 cells) verified too, but **left 183 of 473,144 operations unanswered, 24 of them
+promotes. 65 cells ended without a quorum, and the census missed 11 more**. The first stuck at about 208 s, after two disks were rolled back and a
+rack of 4 nodes rebooted within 35 s, under cuts. It was not run on 0.2.0.
 
 After the zone's reboot, the cells that need all seven members did not finish first. About 1,200 of them took the last 18 s.
 
@@ -290,4 +300,43 @@ Twenty named workloads on 12 nodes, with seeds 47101 to 47130, all verified. Six
 | `chaos 180 47024` | 124,163, and the replay's 66,865 | 22 `unknown` on the six; the replay's all answered |
 | The kernel suite | 5,910 | Passed |
 
-No existing test was weakened since 0.2.0.
+A backup of 0.2.0 was restored, and 300 new `fleet` seeds of the simulator were clean. No existing test was weakened since 0.2.0.
+
+## After the fixes
+
+`8f9191b` made `drain` wait for the catalog, and let drivers [rest from a swamped node](swamped-machine.md). The moves that a node waited for were
+only in its memory, so a restart of all nodes during the drain still ended it too soon. `4f7994b`, the last change to the product, closed that.
+
+| Volumes not found, of 10,000 | `8f9191b` | `4f7994b` |
+| --- | --- | --- |
+| 8 of 24 nodes, idle | 0 | |
+| The same, with all nodes restarted 7 s into the drain | **1,167, 996**; 0 with 12 minutes before `remove` | 0 |
+| `retire.py`, 16 of 48 nodes | 0, and every operation answered | 0, and every operation answered |
+| `retire.py` with `restart` | 0, on 48 nodes | 0, on 24 nodes |
+
+At `4f7994b` the run with `restart` first failed, as `remove` now refuses restarted nodes until they have checked their moves again. The script now
+repeats `drain` there.
+
+The machine was slower by then, so `b4fa15b` was played again, in turn with `8f9191b`, on the 48-node files above:
+
+| | `b4fa15b` | `8f9191b` | `4f7994b` |
+| --- | --- | --- | --- |
+| `node-death`: whole, s | | 9.8 | 8.8 |
+| `second-death` | 11.3 | 13.3, 12.8 | 14.3 |
+| A zone loses power: whole, s | 48, 52 | 53, 58 | 52 |
+| Its unanswered operations, of 16,733 | 750, 671 | 784, 1,044 | 830 |
+| Cells left waiting when a node then dies | | 370 | |
+
+So on a machine where every node is short of CPU, the rests may cost a tenth in time. The runs are too few to be sure.
+
+These also ran at `4f7994b`, and no judge found a wrong answer. All but the first and last rows had only 4 cores.
+
+| Run | Result |
+| --- | --- |
+| 48 nodes: the drain with a death, and 2 minutes of `chaos` | All answered |
+| `upgrade rolling`, seed 49021; `cold`, 49022 | 31,024 and 3,779 operations, and all on the six answered; 3,000 volumes of 0.2.0 read back in each |
+| `faults 120 49023` | 13,821 operations; 4 failed on the six |
+| `drain`, `lost-replies`, `stale-discovery`, `paused-node`, `one-sided-cut` | All answered |
+| `old-disks`; `empty-disks` | 548 and 602 unanswered. 1 and 46 cells were still short of members at the end |
+| `kill-all` | **569 of 9,028 unanswered**, and no promote. The nodes took about 10 s to start, and some still failed 17 s after the restart |
+| `chaos 180 49024` | 47,388 operations, with 2 `unknown` on the six; the replay's 66,870 all answered |

@@ -2,7 +2,7 @@
 """Usage: retire.py DIR SEED NODES [restart]. Drains, removes and stops a zone under load, as the runbook says.
 
 The catalog has its default size, so it lags 16 s behind the moves. Afterwards a new client must find every volume.
-With `restart`, all nodes are restarted after the drain, and so forget the moves that they have not published.
+With `restart`, all nodes are restarted after the drain, and so forget which moves the catalog has.
 """
 import os
 import random
@@ -40,6 +40,7 @@ def main(work, seed, count, restart):
             if restart:
                 tidepool("down")
                 tidepool("up", *light)
+                tidepool("drain", *zone)  # `remove` refuses until they have checked their moves again.
             tidepool("remove", *zone)
             tidepool("down", "--node", ",".join(zone))
             tidepool("seeds")

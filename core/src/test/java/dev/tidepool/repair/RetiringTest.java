@@ -34,9 +34,7 @@ class RetiringTest {
     void newcomersTellTheCatalogIfTheDrainedNodesAreKilledTooSoon(int seed) {
         Pool pool = pool(seed);
         List<Integer> zone = drainZone(pool);
-        pool.within(
-                60 * SECOND,
-                () -> IntStream.range(0, VOLUMES).allMatch(volume -> Collections.disjoint(pool.members(volume), zone)));
+        pool.within(60 * SECOND, () -> allCellsHaveLeft(zone, pool));
         zone.forEach(pool::kill);
         pool.clock.runFor(20 * SECOND);
         assertThat(listedOnlyIn(zone, pool)).isEmpty();
@@ -47,14 +45,16 @@ class RetiringTest {
     void aRestartOfEveryNodeDoesNotEndTheDrainTooSoon(int seed) {
         Pool pool = pool(seed);
         List<Integer> zone = drainZone(pool);
-        pool.within(
-                60 * SECOND,
-                () -> IntStream.range(0, VOLUMES).allMatch(volume -> Collections.disjoint(pool.members(volume), zone)));
+        pool.within(60 * SECOND, () -> allCellsHaveLeft(zone, pool));
         pool.infos.forEach(node -> pool.kill(node.id()));
         pool.infos.forEach(node -> pool.start(node.id()));
         pool.within(60 * SECOND, () -> countNoSeats(zone, pool));
         zone.forEach(pool::kill);
         assertThat(listedOnlyIn(zone, pool)).isEmpty();
+    }
+
+    private static boolean allCellsHaveLeft(List<Integer> nodes, Pool pool) {
+        return IntStream.range(0, VOLUMES).allMatch(volume -> Collections.disjoint(pool.members(volume), nodes));
     }
 
     private static boolean countNoSeats(List<Integer> nodes, Pool pool) {

@@ -35,6 +35,7 @@ import java.util.random.RandomGenerator;
 
 /** One Tidepool node, with no I/O of its own. All of it runs on its scheduler's thread. */
 public final class Node {
+    private final Refusal refusal = new Refusal();
     private final Rpc rpc;
     private final Replicas replicas;
     private final Roster roster;
@@ -85,6 +86,10 @@ public final class Node {
     /** The network's address book must know the seeds, and follow this roster's nodes. */
     public Roster roster() {
         return roster;
+    }
+
+    public Refusal refusal() {
+        return refusal;
     }
 
     /** Keys are the transport's business, so whoever runs the node tells of them. */

@@ -41,6 +41,7 @@ public final class NodeProcess implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
 
     private final CompletableFuture<Void> closed = new CompletableFuture<>();
+    private final CompletableFuture<String> refused = new CompletableFuture<>();
     private final NodeInfo self;
     private final ClusterFile cluster;
     private final @Nullable FaultBoard faults;
@@ -84,7 +85,10 @@ public final class NodeProcess implements AutoCloseable {
             throw e;
         }
         keys = new KeyWatcher(config.clusterFile(), cluster, transport, LOG::info);
-        loop.runAndWait(() -> node.reportKeys(this::keyUse));
+        loop.runAndWait(() -> {
+            node.reportKeys(this::keyUse);
+            node.refusal().tell(this::stopAsRefused);
+        });
     }
 
     /** Starts a node that halts the JVM if it finds a bug in itself, since a node in doubt must not vote. */
@@ -138,10 +142,15 @@ public final class NodeProcess implements AutoCloseable {
         return keys.keys();
     }
 
-    /** Blocks until the node is closed, which SIGTERM and SIGINT now do. */
+    /** Completes with the cause if the node finds that it must not run. Its loop is then closed. */
+    public CompletableFuture<String> refused() {
+        return refused;
+    }
+
+    /** Blocks until the node is {@link #refused} or closed, which SIGTERM and SIGINT now do. */
     public void runUntilShutdown() {
         Runtime.getRuntime().addShutdownHook(new Thread(this::close, "shutdown"));
-        closed.join();
+        CompletableFuture.anyOf(closed, refused).join();
     }
 
     @Override
@@ -206,6 +215,12 @@ public final class NodeProcess implements AutoCloseable {
                     Transport.SOCKET_BUFFER_BYTES);
         }
         return assembled;
+    }
+
+    private void stopAsRefused(String cause) {
+        LOG.error("Node {} must not run: {}", self.name(), cause);
+        refused.complete(cause);
+        loop.close();
     }
 
     private KeyUse keyUse() {

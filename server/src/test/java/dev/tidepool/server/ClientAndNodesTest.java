@@ -151,6 +151,19 @@ class ClientAndNodesTest {
         assertThatThrownBy(() -> NodeProcess.start(faulty)).hasMessageContaining("not founded for testing");
     }
 
+    @Test
+    void refusedNodeStopsAndGivesTheFirstCause() throws IOException {
+        NodeProcess process = cluster.process(6);
+        process.loop().runAndWait(() -> {
+            process.node().refusal().refuse("first");
+            process.node().refusal().refuse("second");
+        });
+        assertThat(process.refused().join()).isEqualTo("first");
+        assertThat(process.loop().isClosed()).isTrue();
+        cluster.stop(cluster.nodes.get(6));
+        cluster.start(cluster.nodes.get(6));
+    }
+
     private static Reply.Ok ok(Reply reply) {
         assertThat(reply).isInstanceOf(Reply.Ok.class);
         return (Reply.Ok) reply;

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.ArgGroup;
@@ -89,8 +90,9 @@ public final class NodeCommand implements Callable<Integer> {
             // Nobody waits for the votes of a new node.
             rehearse().join();
         }
-        try (var node = NodeProcess.start(new NodeProcess.Config(
-                        cluster.path(), Topology.infoOf(row), listenOn, data, marks, faultBoard));
+        var node = NodeProcess.start(
+                new NodeProcess.Config(cluster.path(), Topology.infoOf(row), listenOn, data, marks, faultBoard));
+        try (node;
                 Gateway ignored = serving == null ? null : serve(node, serving)) {
             if (!isNew) {
                 // After a reboot its seats are suspect, and renewing them comes before warming up.
@@ -100,8 +102,13 @@ public final class NodeCommand implements Callable<Integer> {
                         }));
             }
             node.runUntilShutdown();
+        } catch (RejectedExecutionException loopClosed) {
+            if (!node.refused().isDone()) {
+                throw loopClosed;
+            }
         }
-        return Exit.OK;
+        // The systemd unit does not restart a node after bad input.
+        return node.refused().isDone() ? Exit.BAD_INPUT : Exit.OK;
     }
 
     /** A mark on a disk could be restored together with the data, which would then pass as current. */

@@ -7,6 +7,7 @@ import dev.tidepool.cell.Seat;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.placement.Placement;
 import dev.tidepool.roster.Charter;
+import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterEditor;
 import dev.tidepool.roster.RosterView;
@@ -38,6 +39,7 @@ public final class Founder {
     private final RosterEditor editor;
     private final Set<Integer> silent = new TreeSet<>();
     private final Seeder seeder;
+    private int protocol = Protocol.LATEST;
 
     /** The network must know the addresses of the seeds. {@code addressBook} hears of the other nodes. */
     public Founder(Rpc rpc, List<Integer> seeds, Consumer<NodeInfo> addressBook) {
@@ -45,6 +47,12 @@ public final class Founder {
         this.seeds = seeds.stream().sorted().toList();
         this.editor = new RosterEditor(rpc, seeds, addressBook);
         this.seeder = new Seeder(rpc, Priority.CLIENT, silent::add);
+    }
+
+    /** Founds at a lower {@link Protocol} level than the latest, as nodes of an older release need. */
+    public Founder atProtocol(int level) {
+        protocol = level;
+        return this;
     }
 
     /** Once founding has succeeded, a full copy that a {@link Creator} on the same loop can use. */
@@ -71,7 +79,7 @@ public final class Founder {
         List<NodeInfo> ordered =
                 nodes.stream().sorted(Comparator.comparing(NodeInfo::name)).toList();
         silent.clear();
-        editor.found(change, then(() -> foundCatalog(ordered, shards, done), done));
+        editor.found(change, protocol, then(() -> foundCatalog(ordered, shards, done), done));
     }
 
     private void foundCatalog(List<NodeInfo> nodes, int shards, Consumer<@Nullable String> done) {

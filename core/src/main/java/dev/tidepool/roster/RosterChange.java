@@ -26,6 +26,7 @@ public final class RosterChange {
     private final Map<String, Site> servers = new LinkedHashMap<>();
     private final Map<String, String> settings = new LinkedHashMap<>();
     private final List<Entry> shards = new ArrayList<>();
+    private int protocol = Protocol.V1;
 
     /** Also relabels a node. A removed one stays removed. A running node has the last word on its own labels. */
     public RosterChange addNode(NodeInfo node) {
@@ -73,6 +74,12 @@ public final class RosterChange {
         return set(RosterView.REPAIR_STOPPED, Boolean.toString(stopped));
     }
 
+    /** The caller must know that every node has this level. It has no effect if a higher one is on. */
+    public RosterChange raiseProtocol(int level) {
+        protocol = level;
+        return this;
+    }
+
     static Entry shardEntry(int shard, Location location) {
         if (shard < 0 || shard >= RosterView.MAX_SHARDS) {
             throw new IllegalArgumentException("shards are numbered from 0 to " + (RosterView.MAX_SHARDS - 1));
@@ -107,6 +114,10 @@ public final class RosterChange {
         servers.forEach((name, site) -> put.accept(Kind.SERVER.key(name), new Server(name, site)));
         settings.forEach((name, value) -> put.accept(Kind.SETTING.key(name), new Setting(name, value)));
         shards.forEach(shard -> entries.merge(shard.key(), shard, (one, other) -> one.beats(other) ? one : other));
+        if (protocol > view.protocol()) {
+            Entry level = Protocol.entry(protocol);
+            entries.put(level.key(), level);
+        }
         return List.copyOf(entries.values());
     }
 

@@ -54,21 +54,23 @@ public final class RosterEditor {
     /**
      * Gives a new cluster its first roster, which makes its nodes ready. If a seed has a roster already, this is just
      * {@link #apply}.
+     *
+     * @param protocol the level that a new cluster starts at, which all its nodes must have
      */
-    public void found(RosterChange change, Consumer<@Nullable String> done) {
-        foundUnlessFounded(0, change, done);
+    public void found(RosterChange change, int protocol, Consumer<@Nullable String> done) {
+        foundUnlessFounded(0, change, protocol, done);
     }
 
-    private void foundUnlessFounded(int seed, RosterChange change, Consumer<@Nullable String> done) {
+    private void foundUnlessFounded(int seed, RosterChange change, int protocol, Consumer<@Nullable String> done) {
         if (seed == reader.seeds().size()) {
-            write(change, true, 1, done);
+            write(change.raiseProtocol(protocol), true, 1, done);
             return;
         }
         reader.fetchFrom(reader.seeds().get(seed), result -> {
             if (result == Pull.Result.LEVEL) {
                 write(change, false, 1, done);
             } else {
-                foundUnlessFounded(seed + 1, change, done);
+                foundUnlessFounded(seed + 1, change, protocol, done);
             }
         });
     }

@@ -15,6 +15,9 @@ public interface RosterListener {
 
     default void settingChanged(String name) {}
 
+    /** {@link RosterView#protocol} has risen. It is not said of a level that the stored copy had at the start. */
+    default void protocolRaised() {}
+
     /** Only a node's own copy says this, once, and only if it was not ready at the start. */
     default void becameReady() {}
 }

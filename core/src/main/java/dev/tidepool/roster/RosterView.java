@@ -45,6 +45,7 @@ public final class RosterView {
     private final Map<Integer, NodeRole> roles = new HashMap<>();
     private final Map<Site, Site> sites = new HashMap<>();
     private @Nullable List<Integer> memberIds;
+    private int protocol = Protocol.V1;
     private long changes;
     private long nodeChanges;
 
@@ -52,6 +53,7 @@ public final class RosterView {
         this.ledger = ledger;
         Kind.NODE.forEach(ledger, this::apply);
         Kind.ROLE.forEach(ledger, this::apply);
+        readProtocol();
         ledger.onChange(this::apply);
     }
 
@@ -84,6 +86,11 @@ public final class RosterView {
                 ifRemoved.accept(node);
             }
         });
+    }
+
+    /** The {@link Protocol} level that is switched on for the whole cluster. It never falls. */
+    public int protocol() {
+        return protocol;
     }
 
     /** Rises with every change. */
@@ -185,11 +192,23 @@ public final class RosterView {
             }
             case INCARNATION -> tell(listener -> listener.incarnationChanged(number));
             case SHARD -> tell(listener -> listener.shardMoved(number));
-            case SETTING ->
-                tell(listener -> listener.settingChanged(
-                        Setting.read(entry.value().reader()).name()));
+            case SETTING -> applySetting(Setting.read(entry.value().reader()).name());
             case SERVER -> {}
         }
+    }
+
+    private void applySetting(String name) {
+        if (name.equals(Protocol.SETTING) && readProtocol()) {
+            tell(RosterListener::protocolRaised);
+        }
+        tell(listener -> listener.settingChanged(name));
+    }
+
+    /** Returns whether it rose. */
+    private boolean readProtocol() {
+        int before = protocol;
+        protocol = Math.max(before, (int) number(Protocol.SETTING, Protocol.V1));
+        return protocol > before;
     }
 
     private void applyNode(NodeInfo read) {

@@ -47,6 +47,9 @@ public final class SimCluster {
     private int clients;
 
     /** Starts no node yet. Nodes are dealt round the racks, and racks round the zones; a machine holds up to three. */
+    /** The level that the cluster is founded at. */
+    public int protocol = Protocol.LATEST;
+
     public SimCluster(long seed, int nodes, int racks, int zones) {
         random = new SplittableRandom(seed);
         network = new SimNetwork(clock, random.split());
@@ -78,7 +81,7 @@ public final class SimCluster {
         for (int shard = 0; shard < shards; shard++) {
             change.setShard(shard, location(shard, 0));
         }
-        return await(done -> editor().found(change, done));
+        return await(done -> editor().found(change, protocol, done));
     }
 
     public Location location(int shard, long generation) {

@@ -1,0 +1,28 @@
+package dev.tidepool.roster;
+
+import dev.tidepool.gossip.Entry;
+import dev.tidepool.roster.Kind.Setting;
+
+/**
+ * The levels of messages and stored forms. A program reads every level up to {@link #LATEST} at all times, since the
+ * news of a rise reaches nodes at different moments. It sends and stores only what {@link RosterView#protocol} allows.
+ */
+public final class Protocol {
+    /** Releases up to 0.3.0. */
+    public static final int V1 = 1;
+
+    /** Release 0.4.0. */
+    public static final int V2 = 2;
+
+    /** The highest level that this program has. */
+    public static final int LATEST = V2;
+
+    static final String SETTING = "protocol.level";
+
+    private Protocol() {}
+
+    /** The entry's version is the level, so no later write can lower it. */
+    static Entry entry(int level) {
+        return new Entry(Kind.SETTING.key(SETTING), level, Kind.encode(new Setting(SETTING, Integer.toString(level))));
+    }
+}

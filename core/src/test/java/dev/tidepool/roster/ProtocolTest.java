@@ -1,0 +1,41 @@
+package dev.tidepool.roster;
+
+import static dev.tidepool.env.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+
+class ProtocolTest {
+    private final SimCluster cluster = new SimCluster(1, 9, 3, 1);
+
+    @Test
+    void aNewClusterStartsAtTheLatestLevel() {
+        cluster.founded(0, 0);
+        assertThat(cluster.node(8).view().protocol()).isEqualTo(Protocol.LATEST);
+    }
+
+    @Test
+    void aRiseIsToldOnceAndNeverUndone() {
+        cluster.protocol = Protocol.V1;
+        cluster.founded(0, 0);
+        RosterView view = cluster.node(8).view();
+        var rises = new AtomicInteger();
+        view.listen(new RosterListener() {
+            @Override
+            public void protocolRaised() {
+                rises.incrementAndGet();
+            }
+        });
+        cluster.protocol = Protocol.V2;
+        assertThat(cluster.found(0, 0)).isNull();
+        cluster.clock.runFor(5 * SECOND);
+        assertThat(view.protocol()).as("after founding again").isEqualTo(Protocol.V1);
+
+        assertThat(cluster.apply(new RosterChange().raiseProtocol(Protocol.V2))).isNull();
+        assertThat(cluster.apply(new RosterChange().raiseProtocol(Protocol.V1))).isNull();
+        cluster.clock.runFor(5 * SECOND);
+        assertThat(view.protocol()).isEqualTo(Protocol.V2);
+        assertThat(rises).hasValue(1);
+    }
+}

@@ -3,9 +3,8 @@ package dev.tidepool.transport;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.wire.Bytes;
 import java.io.IOException;
-import java.io.Reader;
+import java.io.StringReader;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
@@ -16,7 +15,7 @@ import java.util.Properties;
 import java.util.TreeMap;
 
 /**
- * All that a node or client needs to join a cluster. The file holds secrets, so only its owner can read it.
+ * All that a node or client needs to join a cluster. The file holds secrets, so one that every user can read is refused.
  *
  * @param testing whether the cluster was founded for testing; only then do its nodes obey fault controls
  * @param seeds some nodes from which to learn the others
@@ -52,9 +51,9 @@ public record ClusterFile(long clusterId, KeyRing keys, int catalogShards, boole
     }
 
     public static ClusterFile read(Path file) throws IOException {
-        try (Reader reader = Files.newBufferedReader(file)) {
+        try {
             var fields = new Properties();
-            fields.load(reader);
+            fields.load(new StringReader(PrivateFile.readSecret(file)));
             return parse(fields);
         } catch (IllegalArgumentException e) {
             throw new IOException(file + " is not a usable cluster file: " + e.getMessage(), e);

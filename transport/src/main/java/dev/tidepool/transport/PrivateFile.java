@@ -9,7 +9,10 @@ import java.nio.file.CopyOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Objects;
+import java.util.Set;
 
 /** Files that only their owner can read, and that a crash leaves either old or new. */
 public final class PrivateFile {
@@ -18,6 +21,20 @@ public final class PrivateFile {
     /** Writes a file's bytes, and tells what it wrote. */
     public interface Content<T> {
         T writeTo(OutputStream out) throws IOException;
+    }
+
+    /**
+     * Reads a secret, unless every user of the machine can read or change it. A group may, since that is how a secret
+     * is shared with a service's user, and how Kubernetes mounts one for a pod that is not root.
+     */
+    public static String readSecret(Path file) throws IOException {
+        Set<PosixFilePermission> mode = Files.getPosixFilePermissions(file);
+        if (mode.contains(PosixFilePermission.OTHERS_READ) || mode.contains(PosixFilePermission.OTHERS_WRITE)) {
+            throw new IOException(file + " holds a secret, but is open to every user of this machine ("
+                    + PosixFilePermissions.toString(mode) + "). Run `chmod o-rwx` on it; its owner and group may keep"
+                    + " their access. For a Kubernetes secret, set `defaultMode: 0440` and the pod's `fsGroup`");
+        }
+        return Files.readString(file);
     }
 
     public static void replace(Path file, byte[] content) throws IOException {

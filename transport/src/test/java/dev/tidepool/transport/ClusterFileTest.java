@@ -29,6 +29,19 @@ class ClusterFileTest {
     }
 
     @Test
+    void isRefusedIfOpenToEveryUserButNotToAGroup(@TempDir Path folder) throws IOException {
+        Path file = folder.resolve("data");
+        cluster.write(file);
+        Path link = Files.createSymbolicLink(folder.resolve("cluster"), file); // As Kubernetes mounts a secret.
+        for (String mode : List.of("rw-r--r--", "rw-----w-")) {
+            Files.setPosixFilePermissions(file, PosixFilePermissions.fromString(mode));
+            assertThatThrownBy(() -> ClusterFile.read(link)).hasMessageContainingAll(mode, "chmod o-rwx");
+        }
+        Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("r--r-----"));
+        assertThat(ClusterFile.read(link)).isEqualTo(cluster);
+    }
+
+    @Test
     void saysWhatIsWrong(@TempDir Path folder) throws IOException {
         Path file = folder.resolve("cluster");
         cluster.write(file);

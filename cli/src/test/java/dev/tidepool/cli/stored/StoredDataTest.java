@@ -35,6 +35,7 @@ import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -81,6 +82,7 @@ class StoredDataTest {
         try (FileSystem zip = FileSystems.newFileSystem(sample)) {
             WriteSample.copy(zip.getPath("/"), folder);
         }
+        Files.setPosixFilePermissions(folder.resolve(Shelf.CLUSTER), PosixFilePermissions.fromString("rw-------"));
         nodes = Shelf.nodesOn("127.0.0.1");
     }
 

@@ -66,6 +66,18 @@ class AccessTest extends ServedCluster {
     }
 
     @Test
+    void serverSeesNothingOfTheFleet() {
+        Http server = first.token(mint(Caller.Role.SERVER, "west"));
+        Http monitor = first.token(mint(Caller.Role.MONITOR, "west"));
+        for (String path : List.of("/v1/status", "/v1/explain?volume=v", "/metrics")) {
+            assertThat(server.get(path).summary()).as(path).isEqualTo(FORBIDDEN);
+        }
+        assertThat(monitor.get("/v1/explain?volume=v").status()).isEqualTo(200);
+        assertThat(monitor.get("/v1/whoami").at("/role")).isEqualTo("monitor");
+        assertThat(server.get("/v1/whoami").at("/role")).isEqualTo("server");
+    }
+
+    @Test
     void tokenMustBeWholeCurrentAndOfThisCluster() throws IOException {
         Http guarded = Http.to(serve(2, Gateway.Security.PROXIED).url());
         String token = mint(Caller.Role.SERVER, "west");

@@ -91,7 +91,7 @@ public record Authority(PrivateKey key, X509Certificate certificate) {
             throw new IOException("TLS needs " + file + ", which `tidepool init` wrote beside the cluster file,"
                     + " or --tls-cert and --tls-key");
         }
-        try (var pem = new PEMParser(new StringReader(Files.readString(file)))) {
+        try (var pem = new PEMParser(new StringReader(PrivateFile.readSecret(file)))) {
             if (pem.readObject() instanceof PrivateKeyInfo key
                     && pem.readObject() instanceof X509CertificateHolder own) {
                 return new Authority(

@@ -12,18 +12,14 @@ public record Caller(Role role, String name) {
     /** On a route that needs no token. */
     public static final Caller ANYONE = new Caller(Role.NONE, "anyone");
 
-    /** Each role may do all that those before it may. */
     public enum Role {
         NONE,
         /** Sees status and metrics. */
         MONITOR,
-        /** Reads any volume, and changes one only under its own name. */
+        /** Reads any volume, and changes one only under its own name. It sees nothing of the fleet. */
         SERVER,
+        /** May do all that the other roles may. */
         OPERATOR;
-
-        public boolean covers(Role needed) {
-            return compareTo(needed) >= 0;
-        }
 
         public String label() {
             return name().toLowerCase(Locale.ROOT);

@@ -75,7 +75,7 @@ public final class VolumeApi {
                     Caller.Role.SERVER,
                     handler(endpoint, JsonForm::readQuery, JsonForm::response));
         }
-        routes.get("/v1/whoami", Caller.Role.MONITOR, VolumeApi::whoami)
+        routes.getWithAnyToken("/v1/whoami", VolumeApi::whoami)
                 .resource("/openapi.json", Json.TYPE, "/openapi.json")
                 .resource("/tidepool.proto", "text/plain; charset=utf-8", "/tidepool.proto");
     }

@@ -5,6 +5,7 @@ import dev.tidepool.server.gateway.access.Tokens;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.time.Instant;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Finds out who is calling, from a request's token. Loopback is no exception: other users and web pages reach it too. */
@@ -17,12 +18,12 @@ public final class Doorman {
         this.tokens = tokens;
     }
 
-    Caller admit(HttpHeaders headers, Caller.Role needed) {
-        if (needed == Caller.Role.NONE) {
+    Caller admit(HttpHeaders headers, Set<Caller.Role> roles) {
+        if (roles.contains(Caller.Role.NONE)) {
             return Caller.ANYONE;
         }
         Caller caller = identify(headers.get(HttpHeaderNames.AUTHORIZATION));
-        if (!caller.role().covers(needed)) {
+        if (!roles.contains(caller.role())) {
             throw new Problem(Code.FORBIDDEN, "a " + caller.role().label() + "'s token does not allow this");
         }
         return caller;

@@ -121,7 +121,7 @@ final class Intake extends SimpleChannelInboundHandler<HttpObject> {
     private void admit(Channel channel, Visit current) {
         Routes.Route route = routes.find(current.head.method(), current.path);
         current.handler = route.handler();
-        current.caller = doorman.admit(current.head.headers(), route.needs());
+        current.caller = doorman.admit(current.head.headers(), route.roles());
         if (current.caller.role() != Caller.Role.NONE) {
             room.vouchFor(channel instanceof Http2StreamChannel ? channel.parent() : channel);
             room.enter();

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -21,17 +22,21 @@ public final class Routes {
     /**
      * One thing that can be asked.
      *
-     * @param needs the least role that may ask
+     * @param roles who may ask. With {@code NONE} among them, no token is needed
      * @param handler runs on the server's thread and must not block. It may throw a {@link Problem}
      */
-    record Route(Caller.Role needs, Consumer<Exchange> handler) {}
+    record Route(Set<Caller.Role> roles, Consumer<Exchange> handler) {}
 
     public Routes get(String path, Caller.Role needs, Consumer<Exchange> handler) {
-        return add("GET " + path, new Route(needs, handler));
+        return add("GET " + path, new Route(EnumSet.of(needs, Caller.Role.OPERATOR), handler));
+    }
+
+    public Routes getWithAnyToken(String path, Consumer<Exchange> handler) {
+        return add("GET " + path, new Route(EnumSet.complementOf(EnumSet.of(Caller.Role.NONE)), handler));
     }
 
     public Routes post(String path, Caller.Role needs, Consumer<Exchange> handler) {
-        return add("POST " + path, new Route(needs, handler));
+        return add("POST " + path, new Route(EnumSet.of(needs, Caller.Role.OPERATOR), handler));
     }
 
     /** Serves a file from the class path to anyone. */

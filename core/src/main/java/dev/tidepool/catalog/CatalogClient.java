@@ -40,6 +40,8 @@ public final class CatalogClient {
         NAMED,
         /** The catalog does not name this cell and never will, so its seats may be dropped. */
         DISOWNED,
+        /** Another cell has the name. If that one is sealed, a recovery may yet hand the name to this one. */
+        RIVALLED,
         UNKNOWN
     }
 
@@ -108,8 +110,10 @@ public final class CatalogClient {
             Entries entries = reply.answer();
             if (entries == null || entries.full()) {
                 done.accept(Fate.UNKNOWN);
+            } else if (entries.first().names(state.cell())) {
+                done.accept(Fate.NAMED);
             } else {
-                done.accept(entries.first().names(state.cell()) ? Fate.NAMED : Fate.DISOWNED);
+                done.accept(entries.first().location() == null || state.deleted() ? Fate.DISOWNED : Fate.RIVALLED);
             }
         });
     }

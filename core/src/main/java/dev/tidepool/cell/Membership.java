@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * @param generation how often the seats have been changed
  */
 public record Membership(long generation, List<Seat> seats) implements Writable {
+    /** No node ever has it, so a seat that names it never votes. */
+    public static final int NO_INCARNATION = 0;
+
     public Membership {
         if (seats.size() != Seat.PER_CELL) {
             throw new IllegalArgumentException("a cell has " + Seat.PER_CELL + " seats, not " + seats.size());
@@ -42,6 +45,16 @@ public record Membership(long generation, List<Seat> seats) implements Writable 
             }
         }
         return null;
+    }
+
+    /** Whether a recovery has ended the cell. Such a state was not decided: it is a guess, and it is the last. */
+    public boolean isSealed() {
+        for (Seat seat : seats) {
+            if (seat.incarnation() != NO_INCARNATION) {
+                return false;
+            }
+        }
+        return true;
     }
 
     public List<Integer> nodes() {

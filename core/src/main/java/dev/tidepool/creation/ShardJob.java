@@ -122,6 +122,10 @@ final class ShardJob {
             order.done.accept(Creation.existing(name, entry.location()));
             return;
         }
+        if (heritage.replaces() != 0 && entry.cell() != heritage.replaces()) {
+            order.done.accept(Creation.without(Status.FAILED, "it was recovered by another run, and deleted since"));
+            return;
+        }
         if (order.key != null && order.key.stamp() <= entry.horizon()) {
             order.done.accept(Creation.FORGOTTEN);
             return;

@@ -156,7 +156,10 @@ final class Backlog {
             giveUp(operation, Outcome.Reason.FORGOTTEN);
             return true;
         }
-        operation.missingFrom(state);
+        // A sealed state does not show what the lost members decided.
+        if (!state.membership().isSealed()) {
+            operation.missingFrom(state);
+        }
         return false;
     }
 

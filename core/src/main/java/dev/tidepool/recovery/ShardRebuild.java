@@ -71,7 +71,7 @@ public final class ShardRebuild {
         return cells.stream()
                 .filter(cell -> !cell.deleted())
                 .filter(cell -> known.names(cell.cell()) || cell.record().epoch() > known.epoch())
-                .max(Comparator.comparing((CellState cell) -> !Wreck.isSealed(cell))
+                .max(Comparator.comparing((CellState cell) -> !cell.membership().isSealed())
                         .thenComparingLong(cell -> cell.record().epoch())
                         .thenComparing(cell -> known.names(cell.cell()))
                         .thenComparingLong(cell -> cell.receipts().nextStamp())

@@ -2,11 +2,13 @@ package dev.tidepool.recovery;
 
 import dev.tidepool.catalog.Page;
 import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Keys;
 import dev.tidepool.cell.Location;
 import dev.tidepool.cell.Membership;
 import dev.tidepool.cell.Receipts;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Vote;
+import dev.tidepool.creation.Heritage;
 import dev.tidepool.member.Replica;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,8 +19,8 @@ public final class Wreck {
     /** More slots and swaps than any cell goes through, so a sealed state outranks whatever a lost member holds. */
     private static final long SEAL_LEAD = 1L << 48;
 
-    /** No node ever has it, so a seat that names it never votes. */
-    private static final int NO_INCARNATION = 0;
+    /** The lost members may have decided any takeover, so no promote may be told that its own did not happen. */
+    private static final long ANY_TAKEOVERS = -1;
 
     private final String name;
     private final Location listed;
@@ -80,9 +82,23 @@ public final class Wreck {
         return state != null && state.deleted();
     }
 
+    /**
+     * The highest stamp of any write in {@link #image}. The receipts themselves are not passed on: a pending vote may
+     * have lost, and its receipt would then grant an epoch a second time.
+     */
+    private long horizon() {
+        CellState state = likeliest();
+        return state == null ? 0 : state.receipts().nextStamp() - 1;
+    }
+
     @Nullable
     CellState likeliest() {
         return newest == null || vote == null ? newest : vote.value().applyTo(newest);
+    }
+
+    /** What the cell that takes over its name starts with. {@code nowUs} is a time after it was lost. */
+    public Heritage heritage(Keys keys, long nowUs) {
+        return new Heritage(keys, Math.max(nowUs, horizon()), cell());
     }
 
     Page.Volume asListed() {
@@ -103,12 +119,12 @@ public final class Wreck {
      * member that asks. It keeps the contents, so a recovery that is cut short can be run again.
      */
     CellState sealed() {
-        if (newest != null && isSealed(newest)) {
+        if (newest != null && newest.membership().isSealed()) {
             return newest;
         }
         Location last = newest == null ? listed : newest.location();
         List<Seat> seats = last.nodes().stream()
-                .map(node -> new Seat(node, NO_INCARNATION, 0))
+                .map(node -> new Seat(node, Membership.NO_INCARNATION, 0))
                 .toList();
         var nobody = new Membership(last.generation() + SEAL_LEAD, seats);
         Image image = image();
@@ -118,14 +134,10 @@ public final class Wreck {
                 nobody,
                 name,
                 image.record(),
-                0,
+                ANY_TAKEOVERS,
                 deleted(),
                 image.keys(),
-                Receipts.NONE);
-    }
-
-    static boolean isSealed(CellState state) {
-        return state.membership().seats().stream().allMatch(seat -> seat.incarnation() == NO_INCARNATION);
+                new Receipts(horizon(), List.of()));
     }
 
     /** The later of {@link #image} and one from a backup. Another cell's image is used only for want of any. */

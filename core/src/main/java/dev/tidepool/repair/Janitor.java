@@ -1,11 +1,17 @@
 package dev.tidepool.repair;
 
 import dev.tidepool.catalog.CatalogClient;
+import dev.tidepool.catalog.Entries;
 import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Location;
+import dev.tidepool.driver.Route;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.member.Replica;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.rpc.Priority;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Frees what is no longer needed. Time only decides when to ask: a row goes on proof, never on silence. */
 final class Janitor {
@@ -56,6 +62,10 @@ final class Janitor {
         catalog.settle(state, Priority.BACKGROUND, CATALOG_NS, fate -> {
             switch (fate) {
                 case DISOWNED -> replicas.drop(state.cell());
+                case RIVALLED -> {
+                    retireIfRivalAnswers(state, done);
+                    return;
+                }
                 case UNKNOWN -> agenda.add(Chore.RETIRE, state.cell());
                 case NAMED -> {
                     if (retirePointer(state.cell(), done)) {
@@ -66,6 +76,30 @@ final class Janitor {
             done.run();
         });
         return true;
+    }
+
+    /**
+     * A recovery seals a cell before it builds the replacement, and may claim the name any time later. So only a rival
+     * that still answers shows that this cell is nobody's replacement. A sealed cell, too, stays until its own answers.
+     */
+    private void retireIfRivalAnswers(CellState state, Runnable done) {
+        Consumer<@Nullable CellState> judge = rival -> {
+            if (rival == null) {
+                agenda.add(Chore.RETIRE, state.cell());
+            } else {
+                replicas.drop(state.cell());
+            }
+            done.run();
+        };
+        catalog.lookUp(List.of(state.name()), true, Priority.BACKGROUND, CATALOG_NS, reply -> {
+            Entries entries = reply.answer();
+            Location named = entries == null ? null : entries.first().location();
+            if (named == null || named.cell() == state.cell()) {
+                judge.accept(null);
+            } else {
+                steps.read(new Route(state.name(), named, null), judge);
+            }
+        });
     }
 
     /** A former member's state may be the only copy of a swap, and the only way from a stale location to the cell. */

@@ -62,7 +62,11 @@ final class Steps {
 
     /** Gives the cell's newest state, having finished any slot left open; or null. */
     void read(CellState known, Consumer<@Nullable CellState> done) {
-        drive(known, Transaction.READ, done);
+        read(new Route(known), done);
+    }
+
+    void read(Route route, Consumer<@Nullable CellState> done) {
+        drive(route, Transaction.READ, done);
     }
 
     /** Gives a state past the known generation, whether this plan or a rival's decided it; or null. */
@@ -84,7 +88,7 @@ final class Steps {
                                 end.accept(newest != null && newest.generation() > known.generation() ? newest : null));
                 return;
             }
-            drive(known, new Action.Reseat(next), after -> {
+            drive(new Route(known), new Action.Reseat(next), after -> {
                 if (after == null) {
                     tardy.forEach(node -> missed(node, startNs));
                 } else if (granted.size() == plan.asked().size()) {
@@ -163,13 +167,13 @@ final class Steps {
         }
     }
 
-    private void drive(CellState known, Action action, Consumer<@Nullable CellState> done) {
-        driver.submit(new Route(known), new Request(action, Priority.BACKGROUND, DRIVE_NS), outcome -> {
+    private void drive(Route route, Action action, Consumer<@Nullable CellState> done) {
+        driver.submit(route, new Request(action, Priority.BACKGROUND, DRIVE_NS), outcome -> {
             if (outcome.effort().hints() > 0) {
                 budget.window().refused();
             }
             if (outcome instanceof Outcome.Answered answered) {
-                replicas.catchUp(known.cell(), answered.state());
+                replicas.catchUp(route.cell(), answered.state());
                 done.accept(answered.state());
             } else {
                 done.accept(null);

@@ -91,7 +91,7 @@ class CreationTest {
             results.forEach(each ->
                     assertEquals(named, Objects.requireNonNull(each.route()).cell()));
             for (CellState state : world.cells()) {
-                assertEquals(state.cell() == named ? Fate.NAMED : Fate.DISOWNED, world.settle(state));
+                assertEquals(state.cell() == named ? Fate.NAMED : Fate.RIVALLED, world.settle(state));
             }
         }
     }

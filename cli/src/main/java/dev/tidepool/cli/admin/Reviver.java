@@ -6,6 +6,7 @@ import dev.tidepool.creation.Heritage;
 import dev.tidepool.creation.NewVolume;
 import dev.tidepool.driver.Route;
 import dev.tidepool.recovery.Image;
+import dev.tidepool.recovery.Wreck;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.topology.Site;
 import java.util.ArrayList;
@@ -56,12 +57,14 @@ public final class Reviver {
         }
     }
 
-    /** {@code replaces} is the sealed cell that has the name, or 0 to revive the volume only if the name is free. */
-    public void add(Image image, Copies copies, long replaces) {
-        var heritage = new Heritage(image.keys(), era.nowUs(), replaces);
+    /** {@code replaces} is the sealed cell that has the name, or null to revive the volume only if the name is free. */
+    public void add(Image image, Copies copies, @Nullable Wreck replaces) {
+        Heritage heritage = replaces == null
+                ? new Heritage(image.keys(), era.nowUs(), 0)
+                : replaces.heritage(image.keys(), era.nowUs());
         long first = era.epochAfter(image.record().epoch());
         batch.add(new NewVolume(image.name(), copies.primary(), copies.secondary(), first, heritage));
-        if (batch.size() >= (replaces == 0 ? BATCH : Heritage.MAX_REPLACEMENTS)) {
+        if (batch.size() >= (replaces == null ? BATCH : Heritage.MAX_REPLACEMENTS)) {
             flush();
         }
     }

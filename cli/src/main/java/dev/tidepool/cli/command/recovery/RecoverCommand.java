@@ -175,10 +175,7 @@ public final class RecoverCommand implements Callable<Integer> {
         try (Progress progress = console.progress("volumes recovered", chosen.size())) {
             for (int i = 0; i < chosen.size(); i++) {
                 Image image = chosen.get(i);
-                reviver.add(
-                        image,
-                        Objects.requireNonNull(copies.of(image)),
-                        wreckOf.apply(image).cell());
+                reviver.add(image, Objects.requireNonNull(copies.of(image)), wreckOf.apply(image));
                 progress.reach(i + 1L);
             }
             return reviver.finish();

@@ -64,7 +64,7 @@ public final class RestoreCommand implements Callable<Integer> {
             BackupFile.read(file, image -> {
                 Reviver.Copies holders = copies.of(image);
                 if (holders != null) {
-                    reviver.add(image, holders, 0);
+                    reviver.add(image, holders, null);
                 }
                 progress.reach(seen.incrementAndGet());
             });

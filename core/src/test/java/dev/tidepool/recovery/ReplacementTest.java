@@ -1,0 +1,223 @@
+package dev.tidepool.recovery;
+
+import static dev.tidepool.env.Scheduler.MS;
+import static dev.tidepool.env.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidepool.catalog.Page;
+import dev.tidepool.catalog.ShardMap;
+import dev.tidepool.cell.Action;
+import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Seat;
+import dev.tidepool.cell.Transaction;
+import dev.tidepool.creation.Creation;
+import dev.tidepool.creation.Creator;
+import dev.tidepool.creation.NewVolume;
+import dev.tidepool.driver.Outcome;
+import dev.tidepool.driver.Request;
+import dev.tidepool.member.Replica;
+import dev.tidepool.repair.Pool;
+import dev.tidepool.roster.NodeRole;
+import dev.tidepool.roster.RosterChange;
+import dev.tidepool.roster.RosterView;
+import dev.tidepool.rpc.Priority;
+import dev.tidepool.rpc.Rpc;
+import dev.tidepool.store.Table;
+import dev.tidepool.testing.SimHost;
+import dev.tidepool.volumes.Volumes;
+import dev.tidepool.wire.Bytes;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A lost cell is replaced while time passes, for the recovery or for a client. */
+class ReplacementTest {
+    private static final Bytes KEY = Bytes.utf8("k");
+    private static final Bytes VALUE = Bytes.utf8("v");
+    private static final long ERA = 1_800_000_000_000_000L;
+    private static final int WRITER = -2;
+
+    /** Long enough for the scrub to find a cell that has no name, and for its retention to end. */
+    private static final long NEGLECT_NS = 200 * SECOND;
+
+    private final Pool pool = new Pool(1, 21, 7, 1, 1);
+    private final List<Integer> members = pool.members(0);
+    private final int survivor = members.get(Seat.PER_CELL - 1);
+    private final CellState first = ((Outcome.Answered) pool.run(0, Transaction.READ)).state();
+    private final RosterView roster = pool.at(survivor).node().roster().view();
+    private final SimHost recovery = pool.network.start(-3);
+    private final Rpc recoveryRpc = rpcOn(recovery);
+    private final Volumes writer = client(WRITER);
+    private final Volumes bystander = client(-4);
+    private final List<Outcome> outcomes = new ArrayList<>();
+
+    @Test
+    void aRecoveryThatIsSuspendedBeforeItsClaimLosesNothing() {
+        pool.run(0, Transaction.put("s0", 1, KEY, VALUE));
+        var creations = new ArrayList<Creation>();
+        suspendBeforeClaim(loseAndSeal(), creations);
+        pool.clock.runFor(NEGLECT_NS);
+        recovery.resume();
+        pool.clock.runFor(NEGLECT_NS);
+
+        assertThat(creations).singleElement().extracting(Creation::status).isEqualTo(Creation.Status.CREATED);
+        assertThat(value()).isEqualTo(VALUE);
+        assertThat(volumeRows()).hasSize(Seat.PER_CELL);
+    }
+
+    @Test
+    void theCellOfAKilledRecoveryGoesOnceAnotherHasFinished() {
+        pool.run(0, Transaction.put("s0", 1, KEY, VALUE));
+        Wreck wreck = loseAndSeal();
+        suspendBeforeClaim(wreck, new ArrayList<>());
+        recovery.kill();
+        pool.clock.runFor(NEGLECT_NS);
+        assertThat(replace(pool.client, wreck).status()).isEqualTo(Creation.Status.CREATED);
+        pool.clock.runFor(NEGLECT_NS);
+
+        assertThat(value()).isEqualTo(VALUE);
+        assertThat(volumeRows()).hasSize(Seat.PER_CELL);
+    }
+
+    @Test
+    void aLateRecoveryDoesNotBringBackAVolumeThatWasRecoveredAndDeleted() {
+        Wreck wreck = loseAndSeal();
+        replace(pool.client, wreck);
+        assertThat(run(bystander, new Action.Delete())).isInstanceOf(Outcome.Answered.class);
+
+        assertThat(replace(recoveryRpc, wreck).status()).isEqualTo(Creation.Status.FAILED);
+        assertThat(run(bystander, Transaction.READ)).isInstanceOf(Outcome.NotApplied.class);
+    }
+
+    /** A stamp of 0 stands for no key, and the last is from a clock that is ahead of the nodes'. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, ERA - 1_000_000, ERA + 1_000_000})
+    void aWaitingWriteThatTheRecoveryKeptIsNotAppliedAgain(long stamp) {
+        Request.Key key = stamp == 0 ? null : new Request.Key(7, stamp);
+        leaveWaiting(new Request(Transaction.cas(KEY, Bytes.EMPTY, VALUE), Priority.CLIENT, 120 * SECOND, key));
+        replace(recoveryRpc, loseAndSeal());
+        assertThat(value()).isEqualTo(VALUE);
+        run(bystander, Transaction.cas(KEY, VALUE, Bytes.EMPTY));
+
+        assertThat(finishWaiting()).isInstanceOf(Outcome.Unknown.class);
+        assertThat(value()).isEqualTo(Bytes.EMPTY);
+    }
+
+    /** The lost members decided it, and a backup may have it. */
+    @Test
+    void aWaitingWriteThatNoSurvivorSawIsNotAppliedAgain() {
+        run(writer, Transaction.READ);
+        pool.network.cut(from -> from == WRITER, members.subList(Seat.MAJORITY, Seat.PER_CELL)::contains);
+        leaveWaiting(Request.of(Transaction.cas(KEY, Bytes.EMPTY, VALUE), 120 * SECOND));
+        replace(recoveryRpc, loseAndSeal());
+
+        assertThat(finishWaiting()).isInstanceOf(Outcome.Unknown.class);
+        assertThat(value()).isEqualTo(Bytes.EMPTY);
+    }
+
+    @Test
+    void aWaitingPromoteThatTookEffectIsNotCalledRefused() {
+        leaveWaiting(Request.of(new Action.Promote("s1", 1), 120 * SECOND));
+        Wreck wreck = loseAndSeal();
+        assertThat(wreck.image().record().primary()).isEqualTo("s1");
+        replace(recoveryRpc, wreck);
+
+        assertThat(finishWaiting()).isInstanceOf(Outcome.Unknown.class);
+    }
+
+    @Test
+    void aLaterWriteOnTheOldRouteReachesTheNewCell() {
+        run(writer, Transaction.READ);
+        replace(recoveryRpc, loseAndSeal());
+        var cas = Transaction.cas(KEY, Bytes.EMPTY, VALUE);
+        var keyed = new Request(cas, Priority.CLIENT, 10 * SECOND, new Request.Key(7, ERA + 1));
+
+        assertThat(pool.<Outcome>await(done -> writer.submit("v0", keyed, done)))
+                .isInstanceOf(Outcome.Answered.class);
+        assertThat(value()).isEqualTo(VALUE);
+    }
+
+    /** The members vote for the request, and the writer hears no more. */
+    private void leaveWaiting(Request request) {
+        run(writer, Transaction.READ);
+        writer.submit("v0", request, outcomes::add);
+        var voter = pool.at(members.get(0)).node().replicas();
+        assertThat(pool.clock.runUntil(() -> voter.pledge(first).vote() != null, SECOND))
+                .isTrue();
+        pool.network.cut(from -> true, to -> to == WRITER);
+        pool.clock.runFor(50 * MS);
+        assertThat(outcomes).isEmpty();
+    }
+
+    private Outcome finishWaiting() {
+        pool.network.heal();
+        pool.clock.runUntil(() -> !outcomes.isEmpty(), 130 * SECOND);
+        return outcomes.get(0);
+    }
+
+    private Wreck loseAndSeal() {
+        var removal = new RosterChange();
+        for (int node : members.subList(0, Seat.MAJORITY)) {
+            pool.kill(node);
+            removal.setRole(Objects.requireNonNull(roster.node(node)).name(), NodeRole.REMOVED);
+        }
+        pool.change(removal);
+        pool.clock.runFor(SECOND);
+        var salvage = new Salvage(new RollCall(recoveryRpc, roster));
+        List<Wreck> wrecks =
+                pool.await(done -> salvage.examine(List.of(new Page.Volume("v0", first.location())), done));
+        pool.await(done -> salvage.seal(wrecks, () -> done.accept(true)));
+        return wrecks.get(0);
+    }
+
+    private void suspendBeforeClaim(Wreck wreck, List<Creation> creations) {
+        int sealed = volumeRows().size();
+        new Creator(recoveryRpc, roster).create(successor(wreck), creations::add);
+        assertThat(pool.clock.runUntil(() -> volumeRows().size() == sealed + Seat.PER_CELL, 5 * SECOND))
+                .isTrue();
+        recovery.pause();
+    }
+
+    private Creation replace(Rpc rpc, Wreck wreck) {
+        return pool.await(done -> new Creator(rpc, roster).create(successor(wreck), done));
+    }
+
+    private static NewVolume successor(Wreck wreck) {
+        return new NewVolume("v0", "s0", null, ERA, wreck.heritage(wreck.image().keys(), ERA));
+    }
+
+    private List<CellState> volumeRows() {
+        var states = new ArrayList<CellState>();
+        for (int node : roster.nodeIds()) {
+            pool.at(node).store().scan(Table.REPLICAS, 0, 1_000, (cell, row) -> {
+                CellState state = Replica.decode(row).state();
+                if (state != null && !state.isSystem()) {
+                    states.add(state);
+                }
+            });
+        }
+        return states;
+    }
+
+    private Bytes value() {
+        Outcome outcome = run(bystander, Transaction.get(KEY));
+        assertThat(outcome).isInstanceOf(Outcome.Answered.class);
+        return ((Outcome.Answered) outcome).result().values().get(0);
+    }
+
+    private Outcome run(Volumes client, Action action) {
+        return pool.await(done -> client.submit("v0", Request.of(action, 10 * SECOND), done));
+    }
+
+    private Volumes client(int id) {
+        return new Volumes(rpcOn(pool.network.start(id)), new ShardMap(roster, null));
+    }
+
+    private Rpc rpcOn(SimHost host) {
+        return new Rpc(host, host, new SplittableRandom(pool.client.random().nextLong()));
+    }
+}

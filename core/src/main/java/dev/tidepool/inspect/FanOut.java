@@ -12,26 +12,31 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Puts one question to many nodes, at a pace that keeps both the asker's loop and its socket free. */
-final class FanOut<Q extends Writable, R extends Writable> {
+public final class FanOut<Q extends Writable, R extends Writable> {
     /** 3,000 nodes are asked within half a second. */
     private static final int BURST = 16;
 
     private static final long BURST_PAUSE_NS = 2 * Scheduler.MS;
 
     private final Rpc rpc;
-    private final Method<Q, R> method;
-    private final Priority priority;
-    private final long patienceNs;
+    private final Asker<Q, R> asker;
 
-    FanOut(Rpc rpc, Method<Q, R> method, Priority priority, long patienceNs) {
+    /** Asks one node. {@code done} runs once, with null if there is no answer. */
+    interface Asker<Q, R> {
+        void ask(int node, Q request, Consumer<@Nullable R> done);
+    }
+
+    public FanOut(Rpc rpc, Method<Q, R> method, Priority priority, long patienceNs) {
+        this(rpc, (node, request, done) -> rpc.ask(List.of(node), method, priority, request, patienceNs, done));
+    }
+
+    FanOut(Rpc rpc, Asker<Q, R> asker) {
         this.rpc = rpc;
-        this.method = method;
-        this.priority = priority;
-        this.patienceNs = patienceNs;
+        this.asker = asker;
     }
 
     /** {@code done} runs once, later, with the answers by node. */
-    void ask(List<Integer> nodes, Q request, Consumer<Map<Integer, R>> done) {
+    public void ask(List<Integer> nodes, Q request, Consumer<Map<Integer, R>> done) {
         rpc.scheduler().soon(nodes.isEmpty() ? () -> done.accept(Map.of()) : new Round(nodes, request, done)::burst);
     }
 
@@ -52,7 +57,7 @@ final class FanOut<Q extends Writable, R extends Writable> {
         void burst() {
             for (int end = Math.min(nodes.size(), asked + BURST); asked < end; asked++) {
                 int node = nodes.get(asked);
-                rpc.ask(List.of(node), method, priority, request, patienceNs, answer -> heard(node, answer));
+                asker.ask(node, request, answer -> heard(node, answer));
             }
             if (asked < nodes.size()) {
                 rpc.scheduler().after(BURST_PAUSE_NS, this::burst);

@@ -7,14 +7,14 @@ import dev.tidepool.wire.Writable;
 
 /** The requests of inspection. */
 final class InspectMethods {
-    static final Method<Nothing, Vitals> VITALS = new Method<>(80, "inspect.vitals", Nothing::read, Vitals::read);
+    static final Method<Nothing, Vitals> VITALS = new Method<>(88, "inspect.vitals", Nothing::read, Vitals::read);
     static final Method<Nothing, Opinion> OPINION = new Method<>(81, "inspect.opinion", Nothing::read, Opinion::read);
     static final Method<Scenario, Impact> SCAN = new Method<>(82, "inspect.scan", Scenario::read, Impact::read);
     static final Method<CellId, Holding> HOLDING =
             new Method<>(83, "inspect.holding", in -> new CellId(in.int64()), Holding::read);
 
     /** Asks a node to survey the cluster from where it stands. */
-    static final Method<Nothing, Sighting> SURVEY = new Method<>(84, "inspect.survey", Nothing::read, Sighting::read);
+    static final Method<Nothing, Sighting> SURVEY = new Method<>(89, "inspect.survey", Nothing::read, Sighting::read);
 
     static final Method<Vouch, Inspector.Vouched> VOUCH =
             new Method<>(85, "inspect.vouch", in -> new Vouch(in.int32(), in.bool()), Inspector.Vouched::read);

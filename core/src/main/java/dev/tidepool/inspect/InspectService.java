@@ -5,6 +5,7 @@ import dev.tidepool.inspect.InspectMethods.Vouch;
 import dev.tidepool.member.Replica;
 import dev.tidepool.repair.Parts;
 import dev.tidepool.repair.Repair;
+import dev.tidepool.roster.NodeVersion;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Nothing;
 import dev.tidepool.rpc.Responder;
@@ -12,9 +13,12 @@ import dev.tidepool.store.Standing;
 import dev.tidepool.store.Store;
 import dev.tidepool.volumes.Volumes;
 import java.util.ArrayDeque;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A node's side of inspection. */
@@ -35,6 +39,7 @@ public final class InspectService {
     private final WaitLog waits;
     private final Inspector inspector;
     private final ArrayDeque<Consumer<Sighting>> surveyWaiters = new ArrayDeque<>();
+    private final Map<Fact, Supplier<@Nullable Object>> reporters = new EnumMap<>(Fact.class);
     private @Nullable Sighting kept;
     private Runnable onVouch = () -> {};
     private boolean folderIsACopy;
@@ -59,6 +64,7 @@ public final class InspectService {
         dispatcher.serve(InspectMethods.SCAN, this::count);
         dispatcher.serve(InspectMethods.HOLDING, (id, responder) -> responder.answer(holding(id.cell())));
         dispatcher.serve(InspectMethods.SURVEY, (nothing, responder) -> survey(responder::answer));
+        V1Inspection.serve(this, dispatcher);
         dispatcher.serve(InspectMethods.VOUCH, this::vouch);
         dispatcher.serve(InspectMethods.WAITS, (report, responder) -> {
             waits.heard(report);
@@ -102,7 +108,22 @@ public final class InspectService {
                 parts.health().cutOff(),
                 oldSeats,
                 repair.census(),
-                waits.recent())));
+                waits.recent(),
+                facts())));
+    }
+
+    /** Adds a fact to this node's vitals, as the value's text. Null leaves it out, which a survey of thousands needs. */
+    public void report(Fact fact, Supplier<@Nullable Object> value) {
+        reporters.put(fact, value);
+    }
+
+    private Facts facts() {
+        Facts facts = Facts.NONE.with(Fact.VERSION, NodeVersion.OWN);
+        for (var reporter : reporters.entrySet()) {
+            Object value = reporter.getValue().get();
+            facts = value == null ? facts : facts.with(reporter.getKey(), value);
+        }
+        return facts;
     }
 
     /** The cluster as this node sees it. All who ask at about the same time share one survey. */

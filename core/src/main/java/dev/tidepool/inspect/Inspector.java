@@ -63,37 +63,40 @@ public final class Inspector {
     /** Asks who is there, and then has those count their cells as if the scopes were stopped as well. */
     public void survey(List<Scope> stopping, Consumer<Sighting> done) {
         List<Integer> nodes = roster.nodeIds();
-        new FanOut<>(rpc, InspectMethods.VITALS, Priority.CLIENT, PATIENCE_NS).ask(nodes, Nothing.NOTHING, vitals -> {
-            var absent = new ArrayList<Integer>();
-            var present = new ArrayList<Integer>();
-            var earlier = new ArrayList<Scenario.Earlier>();
-            for (int node : nodes) {
-                Vitals own = vitals.get(node);
-                if (own == null || own.diskFault() != null) {
-                    absent.add(node);
-                } else {
-                    present.add(node);
-                    own.oldSeats()
-                            .forEach(old -> earlier.add(new Scenario.Earlier(node, old.incarnation(), old.standing())));
-                }
-            }
-            count(present, new Scenario(absent, earlier, stopping), List.copyOf(vitals.values()), done);
-        });
+        new FanOut<Nothing, Vitals>(rpc, (node, nothing, heard) -> askVitals(node, heard))
+                .ask(nodes, Nothing.NOTHING, vitals -> {
+                    var absent = new ArrayList<Integer>();
+                    var present = new ArrayList<Integer>();
+                    var earlier = new ArrayList<Scenario.Earlier>();
+                    for (int node : nodes) {
+                        Vitals own = vitals.get(node);
+                        if (own == null || own.diskFault() != null) {
+                            absent.add(node);
+                        } else {
+                            present.add(node);
+                            own.oldSeats()
+                                    .forEach(old ->
+                                            earlier.add(new Scenario.Earlier(node, old.incarnation(), old.standing())));
+                        }
+                    }
+                    count(present, new Scenario(absent, earlier, stopping), List.copyOf(vitals.values()), done);
+                });
     }
 
     /** Has a node survey the cluster, which shows that node's side of a cut. Null if it does not answer. */
     public void surveyFrom(int node, Consumer<@Nullable Sighting> done) {
-        rpc.ask(List.of(node), InspectMethods.VITALS, Priority.CLIENT, Nothing.NOTHING, PATIENCE_NS, there -> {
+        askVitals(node, there -> {
             if (there == null) {
                 done.accept(null);
             } else {
-                rpc.ask(
-                        List.of(node),
+                rpc.askOrElse(
+                        node,
                         InspectMethods.SURVEY,
                         Priority.CLIENT,
                         Nothing.NOTHING,
                         SURVEY_PATIENCE_NS,
-                        done);
+                        done,
+                        () -> V1Inspection.askSurvey(rpc, node, SURVEY_PATIENCE_NS, done));
             }
         });
     }
@@ -104,7 +107,7 @@ public final class Inspector {
     }
 
     public void vouch(int node, boolean evenIfCopied, Consumer<Vouched> done) {
-        rpc.ask(List.of(node), InspectMethods.VITALS, Priority.CLIENT, Nothing.NOTHING, PATIENCE_NS, vitals -> {
+        askVitals(node, vitals -> {
             if (vitals == null) {
                 done.accept(Vouched.SILENT);
                 return;
@@ -118,6 +121,17 @@ public final class Inspector {
                     SCAN_PATIENCE_NS,
                     outcome -> done.accept(outcome == null ? Vouched.UNKNOWN : outcome));
         });
+    }
+
+    private void askVitals(int node, Consumer<@Nullable Vitals> done) {
+        rpc.askOrElse(
+                node,
+                InspectMethods.VITALS,
+                Priority.CLIENT,
+                Nothing.NOTHING,
+                PATIENCE_NS,
+                done,
+                () -> V1Inspection.askVitals(rpc, node, PATIENCE_NS, done));
     }
 
     private void count(List<Integer> present, Scenario scenario, List<Vitals> vitals, Consumer<Sighting> done) {

@@ -4,6 +4,8 @@ import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
 import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
 
 /**
  * All that one survey found, by node id.
@@ -14,11 +16,19 @@ import java.util.List;
 public record Sighting(List<Vitals> vitals, Opinion opinion, Impact impact, List<Integer> uncounted)
         implements Writable {
     static Sighting read(WireReader in) {
-        return new Sighting(in.list(Vitals::read), Opinion.read(in), Impact.read(in), in.list(WireReader::int32));
+        return read(in, Vitals::read);
+    }
+
+    static Sighting read(WireReader in, Function<WireReader, Vitals> readVitals) {
+        return new Sighting(in.list(readVitals), Opinion.read(in), Impact.read(in), in.list(WireReader::int32));
     }
 
     @Override
     public void write(WireWriter out) {
-        out.list(vitals).value(opinion).value(impact).list(uncounted, WireWriter::int32);
+        write(out, WireWriter::value);
+    }
+
+    void write(WireWriter out, BiConsumer<WireWriter, Vitals> writeVitals) {
+        out.list(vitals, writeVitals).value(opinion).value(impact).list(uncounted, WireWriter::int32);
     }
 }

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param diskFault why it can save nothing just now, or null
  * @param cutOff whether it cannot reach most of the cluster
+ * @param facts where all that is new goes, since the encoding of the rest cannot change
  */
 public record Vitals(
         int node,
@@ -21,7 +22,8 @@ public record Vitals(
         boolean cutOff,
         List<OldSeats> oldSeats,
         Census census,
-        Waits recentWaits)
+        Waits recentWaits,
+        Facts facts)
         implements Writable {
     public long suspectSeats() {
         return oldSeats.stream()
@@ -30,7 +32,15 @@ public record Vitals(
                 .sum();
     }
 
+    Vitals with(Facts others) {
+        return new Vitals(node, incarnation, diskFault, cutOff, oldSeats, census, recentWaits, others);
+    }
+
     static Vitals read(WireReader in) {
+        return readWithoutFacts(in).with(Facts.read(in));
+    }
+
+    static Vitals readWithoutFacts(WireReader in) {
         return new Vitals(
                 in.int32(),
                 in.int32(),
@@ -38,11 +48,17 @@ public record Vitals(
                 in.bool(),
                 in.list(OldSeats::read),
                 Census.read(in),
-                Waits.read(in));
+                Waits.read(in),
+                Facts.NONE);
     }
 
     @Override
     public void write(WireWriter out) {
+        writeWithoutFacts(out);
+        out.value(facts);
+    }
+
+    void writeWithoutFacts(WireWriter out) {
         out.int32(node).int32(incarnation).optional(diskFault, WireWriter::text).bool(cutOff);
         out.list(oldSeats).value(census).value(recentWaits);
     }

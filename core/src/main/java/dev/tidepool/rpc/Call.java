@@ -16,6 +16,7 @@ final class Call<Q extends Writable, R extends Writable> implements Rpc.Listener
     private final Q request;
     private final long deadlineNs;
     private final BiConsumer<Integer, @Nullable R> done;
+    private final @Nullable Runnable ifNotUnderstood;
     private final Rpc.Exchange<Q, R> exchange;
     private final int doublings;
     private Scheduler.Timer timer = () -> {};
@@ -28,13 +29,15 @@ final class Call<Q extends Writable, R extends Writable> implements Rpc.Listener
             Priority priority,
             Q request,
             long timeoutNs,
-            BiConsumer<Integer, @Nullable R> done) {
+            BiConsumer<Integer, @Nullable R> done,
+            @Nullable Runnable ifNotUnderstood) {
         Invariant.check(!nodes.isEmpty(), "there is nobody to ask");
         this.rpc = rpc;
         this.nodes = nodes;
         this.request = request;
         this.deadlineNs = rpc.scheduler().nowNs() + timeoutNs;
         this.done = done;
+        this.ifNotUnderstood = ifNotUnderstood;
         // With several nodes, the next may be idle.
         this.doublings = priority == Priority.BACKGROUND && nodes.size() == 1 ? Pacing.UNHURRIED_DOUBLINGS : 0;
         this.exchange = rpc.open(method, priority, this);
@@ -53,6 +56,15 @@ final class Call<Q extends Writable, R extends Writable> implements Rpc.Listener
     @Override
     public void busy(int node, long retryAfterNs) {
         pause(retryAfterNs);
+    }
+
+    @Override
+    public void notUnderstood(int node) {
+        if (ifNotUnderstood != null) {
+            timer.cancel();
+            exchange.close();
+            ifNotUnderstood.run();
+        }
     }
 
     private void pause(long pauseNs) {

@@ -78,7 +78,28 @@ public final class Rpc {
             Q request,
             long timeoutNs,
             BiConsumer<Integer, @Nullable R> done) {
-        new Call<>(this, nodes, method, priority, request, timeoutNs, done).send();
+        new Call<>(this, nodes, method, priority, request, timeoutNs, done, null).send();
+    }
+
+    /** As {@link #ask}, of one node. If its release lacks the method, {@code notUnderstood} runs in place of {@code done}. */
+    public <Q extends Writable, R extends Writable> void askOrElse(
+            int node,
+            Method<Q, R> method,
+            Priority priority,
+            Q request,
+            long timeoutNs,
+            Consumer<@Nullable R> done,
+            Runnable notUnderstood) {
+        new Call<>(
+                        this,
+                        List.of(node),
+                        method,
+                        priority,
+                        request,
+                        timeoutNs,
+                        (by, reply) -> done.accept(reply),
+                        notUnderstood)
+                .send();
     }
 
     /** Opens an exchange whose sending and repeating the caller does itself. It must be closed. */
@@ -112,6 +133,9 @@ public final class Rpc {
 
         /** The node did nothing, and asks to be left alone for a while. */
         default void busy(int node, long retryAfterNs) {}
+
+        /** The node did nothing, as its release lacks the method or cannot read the request. */
+        default void notUnderstood(int node) {}
     }
 
     /** Requests that share one id, and their replies. */
@@ -160,7 +184,10 @@ public final class Rpc {
             if (kind == Envelope.QUEUED) {
                 return () -> {};
             }
-            throw new MalformedException("the node did not understand " + method.name());
+            if (kind == Envelope.NOT_UNDERSTOOD) {
+                return () -> listener.notUnderstood(node);
+            }
+            throw new MalformedException("a reply to " + method.name() + " is of an unknown kind");
         }
     }
 }

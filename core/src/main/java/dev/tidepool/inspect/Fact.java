@@ -1,0 +1,13 @@
+package dev.tidepool.inspect;
+
+/** What a node can add to its {@link Vitals}. A tag is sent, so it is never changed or used again. */
+public enum Fact {
+    /** As {@link dev.tidepool.roster.NodeVersion#toString} gives it. */
+    VERSION(1);
+
+    final int tag;
+
+    Fact(int tag) {
+        this.tag = tag;
+    }
+}

@@ -94,7 +94,7 @@ class CommandsTest {
         run("create c s1 s2").exitsWith(Exit.OK);
         run("delete c").exitsWith(Exit.OK);
         assertThat(run("read c").exitsWith(Exit.NOT_APPLIED)).contains("no-such-volume");
-        assertThat(run("create c s3").exitsWith(Exit.OK)).startsWith("ok: epoch 2,");
+        assertThat(run("create c s3").exitsWith(Exit.OK)).startsWith("ok: epoch 3,");
     }
 
     @Test

@@ -67,6 +67,14 @@ public record CatalogEntry(
                 .toList();
     }
 
+    /**
+     * The lowest epoch that the name's next volume can start in. One epoch is skipped: a volume with no secondary that
+     * began right after the last would take a promote from that epoch for the repeat of a granted one.
+     */
+    public long nextEpoch() {
+        return epoch == 0 ? 1 : epoch + 2;
+    }
+
     public boolean names(long wanted) {
         return location != null && cell == wanted;
     }

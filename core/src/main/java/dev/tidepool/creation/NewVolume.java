@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A volume to create.
  *
- * @param leastEpoch its first epoch, unless an earlier volume of this name got that far
+ * @param leastEpoch its first epoch, unless that is less than two above the last of an earlier volume of this name
  */
 public record NewVolume(
         String name, String primary, @Nullable String secondary, long leastEpoch, Heritage heritage) {

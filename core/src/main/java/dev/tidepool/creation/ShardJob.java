@@ -1,5 +1,6 @@
 package dev.tidepool.creation;
 
+import dev.tidepool.catalog.CatalogReply;
 import dev.tidepool.catalog.Entries;
 import dev.tidepool.cell.Amendment;
 import dev.tidepool.cell.CatalogEntry;
@@ -130,7 +131,7 @@ final class ShardJob {
             order.done.accept(Creation.FORGOTTEN);
             return;
         }
-        long epoch = Math.max(order.leastEpoch, entry.epoch() + 1);
+        long epoch = Math.max(order.leastEpoch, entry.nextEpoch());
         long cell = shop.rpc().random().nextLong();
         long horizon = Math.max(entry.horizon(), heritage.horizon());
         var plan = new NewCell.Plan(
@@ -169,7 +170,7 @@ final class ShardJob {
         amendments.addAll(claims);
         shop.catalog().amend(amendments, shop.priority(), shop.timeoutNs(), reply -> {
             for (int i = 0; i < made.size(); i++) {
-                Creation creation = judge(made.get(i), claims.get(i), reply.answer(), burials.size() + i);
+                Creation creation = judge(made.get(i), claims.get(i), reply, burials.size() + i);
                 if (creation == null) {
                     open.add(made.get(i));
                 } else {
@@ -184,7 +185,9 @@ final class ShardJob {
     }
 
     /** Null if the claim is lost for good and the name is still free. */
-    private static @Nullable Creation judge(Order order, Amendment.Claim claim, @Nullable Entries entries, int index) {
+    private static @Nullable Creation judge(
+            Order order, Amendment.Claim claim, CatalogReply<Entries> reply, int index) {
+        Entries entries = reply.answer();
         if (entries == null) {
             return Creation.without(Status.UNKNOWN, "the catalog did not confirm it in time");
         }
@@ -199,9 +202,12 @@ final class ShardJob {
         if (entry.location() != null) {
             return Creation.existing(claim.name(), entry.location());
         }
-        return entries.full()
-                ? Creation.without(
-                        Status.FAILED, "its catalog shard is full: the cluster was founded for fewer volumes than this")
-                : null;
+        if (!entries.full()) {
+            return null;
+        }
+        // A refusal for want of room leaves the claim valid, so a copy that another member holds may yet find room.
+        return Creation.without(
+                reply.effort().attempts() == 0 ? Status.FAILED : Status.UNKNOWN,
+                "its catalog shard is full: the cluster was founded for fewer volumes than this");
     }
 }

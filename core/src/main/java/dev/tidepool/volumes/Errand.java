@@ -84,7 +84,12 @@ final class Errand {
             deleted = state;
             follow(state.cell());
         } else if (request.action() instanceof Action.Delete && state.deleted()) {
-            bury(state, () -> done.accept(new Outcome.Answered(answered.result(), state, total())));
+            bury(
+                    state,
+                    buried -> done.accept(
+                            buried
+                                    ? new Outcome.Answered(answered.result(), state, total())
+                                    : new Outcome.Unknown(Outcome.Reason.NO_MAJORITY, total())));
         } else {
             done.accept(new Outcome.Answered(answered.result(), state, total()));
         }
@@ -110,27 +115,27 @@ final class Errand {
             giveUp(Outcome.Reason.GONE, 0, entries.first().horizon());
         } else if (deleted == null || deleted.cell() != location.cell()) {
             send(finder.adopt(name, location));
-        } else if (request.action() instanceof Action.Delete) {
-            bury(deleted, this::reportNoSuchVolume);
         } else {
-            reportNoSuchVolume();
+            bury(deleted, this::reportNoSuchVolume);
         }
     }
 
-    /** A deletion is reported only once the name is free, so that it can be created again at once. */
-    private void bury(CellState state, Runnable then) {
+    /**
+     * A deletion takes effect when the catalog frees the name, which is all that a creator looks at. So whoever meets a
+     * deleted cell finishes the deletion before telling anyone of it.
+     */
+    private void bury(CellState state, Consumer<Boolean> then) {
         finder.routes.drop(name, state.cell());
-        finder.catalog.settle(state, request.priority(), leftNs(), fate -> {
-            if (fate == CatalogClient.Fate.DISOWNED) {
-                then.run();
-            } else {
-                done.accept(new Outcome.Unknown(Outcome.Reason.NO_MAJORITY, total()));
-            }
-        });
+        finder.catalog.settle(
+                state, request.priority(), leftNs(), fate -> then.accept(fate == CatalogClient.Fate.DISOWNED));
     }
 
-    private void reportNoSuchVolume() {
-        done.accept(new Outcome.NotApplied(Outcome.Reason.GONE, 0, total()));
+    private void reportNoSuchVolume(boolean buried) {
+        if (buried) {
+            done.accept(new Outcome.NotApplied(Outcome.Reason.GONE, 0, total()));
+        } else {
+            giveUp(Outcome.Reason.NO_MAJORITY, 0, 0);
+        }
     }
 
     /** Another try of a keyed write may have reached a cell, unless there is none and the last one never saw it. */

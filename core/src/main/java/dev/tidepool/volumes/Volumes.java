@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * Runs requests against volumes by name, for one party. Idle, it has no timer unless {@link #keepFresh} was called.
  *
  * <p>"No such volume" is {@link Outcome.NotApplied} with {@link Outcome.Reason#GONE}, and is linearizable. The verdict
- * {@link Verdict#DELETED} is never passed on. An {@link Action.Delete} is answered once the name is free again.
+ * {@link Verdict#DELETED} is never passed on. Neither that nor the answer to an {@link Action.Delete} comes before
+ * the name is free again.
  */
 public final class Volumes implements Driver.Locator {
     /** For volumes that the party does not hold. */

@@ -56,10 +56,10 @@ class DiscoveryTest {
         world.created("v");
 
         Result result = world.answer(stale, "v", TAKE_OVER).result();
-        assertEquals(new Result(Verdict.REFUSED, new VolumeRecord(3, "s0", "s1"), List.of()), result);
+        assertEquals(new Result(Verdict.REFUSED, new VolumeRecord(4, "s0", "s1"), List.of()), result);
         world.dropSeats(first.location());
         assertEquals(
-                3, world.answer(staler, "v", Transaction.READ).result().record().epoch());
+                4, world.answer(staler, "v", Transaction.READ).result().record().epoch());
     }
 
     @Test
@@ -93,7 +93,7 @@ class DiscoveryTest {
 
         world.drive(world.created("v"), new Action.Delete());
         assertNoSuchVolume(world.run(world.volumes(), "v", new Action.Delete()));
-        assertEquals(3, Objects.requireNonNull(world.created("v").record()).epoch());
+        assertEquals(5, Objects.requireNonNull(world.created("v").record()).epoch());
     }
 
     @Test

@@ -114,7 +114,7 @@ class StoredDataTest {
                                 .status())
                         .isEqualTo(Creation.Status.CREATED);
                 assertThat(ok(client.blocking().read("deleted")).record().epoch())
-                        .isEqualTo(3);
+                        .isEqualTo(4);
             }
         }
     }

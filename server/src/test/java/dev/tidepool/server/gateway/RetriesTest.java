@@ -59,7 +59,7 @@ class RetriesTest extends ServedCluster {
         assertThat(first.key(key).post("delete", "{'volume':'v'}").summary()).isEqualTo("200 ok");
         assertThat(second.get("/v1/read?volume=v").summary()).isEqualTo("404 not_applied no_such_volume");
         assertThat(first.post("create", "{'volume':'v','primary':'spare'}").at("/record/epoch"))
-                .isEqualTo("2");
+                .isEqualTo("3");
 
         assertThat(second.key(key).post("delete", "{'volume':'v'}").at("/outcome"))
                 .isEqualTo("unknown");
@@ -82,7 +82,7 @@ class RetriesTest extends ServedCluster {
         assertThat(first.key(Http.keyAt(Instant.now().plusSeconds(1)))
                         .post("create", create)
                         .at("/record/epoch"))
-                .isEqualTo("2");
+                .isEqualTo("3");
     }
 
     @Test

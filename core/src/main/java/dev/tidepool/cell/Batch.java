@@ -1,5 +1,6 @@
 package dev.tidepool.cell;
 
+import dev.tidepool.env.Invariant;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
@@ -35,7 +36,10 @@ public record Batch(List<Command> commands) implements Writable {
                 added.add(new Receipts.Receipt(command.id(), command.stamp(), effect.result()));
             }
         }
-        return state.inNextSlot(before.receipts().with(added));
+        CellState after = state.inNextSlot(before.receipts().with(added));
+        Invariant.check(after.slot() == before.slot() + 1, "a decided slot is not the next one");
+        Invariant.check(after.canFollow(before), "a decision took back an epoch, a generation or a deletion");
+        return after;
     }
 
     private static boolean isNew(Command command, Receipts earlier, List<Receipts.Receipt> inThisSlot) {

@@ -70,6 +70,17 @@ public record CellState(
         return isSystem() ? MAX_SYSTEM_KEY_BYTES : MAX_VOLUME_KEY_BYTES;
     }
 
+    /**
+     * Whether this can be a later state of the same cell. A seal can follow any state, since it is made from what
+     * recovery could find. Differences are compared, so that a number at the end of its range has a next one too.
+     */
+    public boolean canFollow(CellState earlier) {
+        boolean nothingWentBack = record.epoch() - earlier.record.epoch() >= 0
+                && generation() - earlier.generation() >= 0
+                && (deleted || !earlier.deleted);
+        return cell == earlier.cell && slot - earlier.slot > 0 && (nothingWentBack || membership.isSealed());
+    }
+
     /** Whether a takeover ended this epoch, or it ended too long ago to tell. */
     public boolean mayHaveBeenTakenOver(long epoch) {
         long age = record.epoch() - 1 - epoch;

@@ -14,7 +14,11 @@ import org.jspecify.annotations.Nullable;
 public record Accept(
         long cell, long slot, Vote vote, @Nullable CellState carried) implements Writable {
     public static Accept read(WireReader in) {
-        return new Accept(in.int64(), in.varint(), Vote.read(in), in.optional(CellState::read));
+        var accept = new Accept(in.int64(), in.varint(), Vote.read(in), in.optional(CellState::read));
+        WireReader.require(
+                accept.vote.ballot().outranks(Ballot.TAKEOVER) || accept.vote.equals(Vote.TAKEOVER),
+                "only the takeover needs no first phase");
+        return accept;
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.tidepool.consensus;
 
+import dev.tidepool.env.Invariant;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
@@ -21,14 +22,21 @@ public record Ballot(long round, long random) implements Comparable<Ballot>, Wri
 
     public static final Ballot TOP_LIGHT = new Ballot(FIRST_DURABLE_ROUND - 1, Long.MAX_VALUE - 1);
 
+    /** Far enough from the end of the range that outbidding cannot overflow. */
+    private static final long MAX_ROUND = 1L << 62;
+
     /** An urgent ballot is a promote's. Other drivers give way to it. */
     public static Ballot draw(long round, boolean urgent, RandomGenerator random) {
+        Invariant.check(round > 0, "a drawn ballot must outrank the takeover");
         return new Ballot(round, (random.nextLong(Long.MAX_VALUE - 1) & ~1L) | (urgent ? 1 : 0));
     }
 
     public static Ballot read(WireReader in) {
         long round = in.varint();
-        return new Ballot(round, round == 0 ? in.int8() : in.int64());
+        var ballot = new Ballot(round, round == 0 ? in.int8() : in.int64());
+        boolean drawn = round > 0 && round < MAX_ROUND && ballot.random >= 0 && ballot.random <= TOP_LIGHT.random;
+        WireReader.require(drawn || ballot.isNone() || ballot.equals(TAKEOVER), "no driver makes this ballot");
+        return ballot;
     }
 
     @Override

@@ -28,14 +28,22 @@ public record Status(
 
     public static final Status NO_SUCH_CELL = new Status(-1, null, null, false, Ballot.NONE, null);
 
+    /** Far enough from the end of the range that a driver can count on from it. */
+    private static final long MAX_SLOT = 1L << 62;
+
     public static Status read(WireReader in) {
-        return new Status(
+        var status = new Status(
                 in.varint() - 1,
                 in.optional(CellState::read),
                 in.optional(Seat::read),
                 in.bool(),
                 Ballot.read(in),
                 in.optional(Vote::read));
+        WireReader.require(status.slot >= -1 && status.slot < MAX_SLOT, "a slot is out of range");
+        WireReader.require(status.state == null || status.state.slot() == status.slot, "a state is of another slot");
+        WireReader.require(
+                status.vote == null || !status.vote.ballot().outranks(status.promised), "a vote is above its promise");
+        return status;
     }
 
     @Override

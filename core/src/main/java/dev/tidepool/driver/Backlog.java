@@ -8,6 +8,7 @@ import dev.tidepool.cell.Effect;
 import dev.tidepool.cell.Result;
 import dev.tidepool.cell.Verdict;
 import dev.tidepool.cell.VolumeRecord;
+import dev.tidepool.env.Invariant;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.Priority;
 import java.util.ArrayList;
@@ -254,6 +255,8 @@ final class Backlog {
     }
 
     private void finish(Operation operation, Outcome outcome) {
+        Invariant.check(!operation.finished, "an operation ended twice");
+        operation.finished = true;
         operation.deadline.cancel();
         scheduler.soon(() -> operation.done.accept(outcome));
     }

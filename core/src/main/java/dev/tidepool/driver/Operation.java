@@ -26,6 +26,8 @@ final class Operation {
     /** Whether members were asked to vote for its takeover, which carries no id. */
     boolean claimed;
 
+    boolean finished;
+
     private final long id;
 
     /** Whether other drivers may propose it too, at any time. */

@@ -143,6 +143,9 @@ final class Poll<Q extends Writable> implements Rpc.Listener<Status> {
 
     @Override
     public void answered(int node, Status status) {
+        if (!route.admits(status)) {
+            return;
+        }
         Status earlier = replies.get(node);
         if (earlier == null || earlier.slot() <= status.slot()) {
             replies.put(node, status);

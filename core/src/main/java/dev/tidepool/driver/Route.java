@@ -3,6 +3,8 @@ package dev.tidepool.driver;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Location;
 import dev.tidepool.cell.VolumeRecord;
+import dev.tidepool.consensus.Status;
+import dev.tidepool.env.Invariant;
 import org.jspecify.annotations.Nullable;
 
 /** What one party knows of a cell. The driver keeps it up to date; it only ever moves forward. */
@@ -59,7 +61,15 @@ public final class Route {
         return moved;
     }
 
+    /** Whether a reply can be counted: one that is ahead must bring a state that can follow the known one. */
+    boolean admits(Status status) {
+        CellState news = status.state();
+        return status.slot() <= slot()
+                || (news != null && news.cell() == cell() && (state == null || news.canFollow(state)));
+    }
+
     void learn(CellState newer) {
+        Invariant.check(state == null || newer.canFollow(state), "a driver's slot or epoch went back");
         state = newer;
         if (record == null || record.epoch() < newer.record().epoch()) {
             record = newer.record();

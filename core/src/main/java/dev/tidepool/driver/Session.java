@@ -10,6 +10,7 @@ import dev.tidepool.consensus.Consensus;
 import dev.tidepool.consensus.Query;
 import dev.tidepool.consensus.Status;
 import dev.tidepool.consensus.Vote;
+import dev.tidepool.env.Invariant;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.Priority;
@@ -165,7 +166,7 @@ final class Session implements Poll.Owner, Backlog.Owner, Brake.Round {
     @Override
     public void heard(Status status) {
         CellState news = status.state();
-        if (news != null && news.cell() == route.cell() && news.slot() > route.slot()) {
+        if (news != null && news.slot() > route.slot()) {
             learn(news, true);
         }
         CellState state = route.state();
@@ -250,6 +251,7 @@ final class Session implements Poll.Owner, Backlog.Owner, Brake.Round {
     }
 
     private CellState decide(CellState before, Vote chosen) {
+        Invariant.check(before.slot() == route.slot(), "a decided slot is not the next one");
         CellState after = chosen.value().applyTo(before);
         driver.announcer.announce(before, chosen.value(), after, priority);
         learn(after, false);

@@ -6,6 +6,7 @@ import dev.tidepool.consensus.Ballot;
 import dev.tidepool.consensus.Quorum;
 import dev.tidepool.consensus.Status;
 import dev.tidepool.consensus.Vote;
+import dev.tidepool.env.Invariant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,7 @@ final class Tally {
         for (Seat seat : state.membership().seats()) {
             Status status = replies.get(seat.node());
             if (status != null) {
+                Invariant.check(status.slot() <= slot, "a reply is counted against a state that it is ahead of");
                 heard++;
                 if (seat.equals(status.seat())) {
                     voters.add(status);

@@ -2,7 +2,9 @@ package dev.tidepool.member;
 
 import dev.tidepool.cell.CellState;
 import dev.tidepool.consensus.Ballot;
+import dev.tidepool.env.Invariant;
 import dev.tidepool.rpc.Responder;
+import dev.tidepool.store.LogStore;
 import dev.tidepool.store.Store;
 import dev.tidepool.store.Table;
 import dev.tidepool.wire.Writable;
@@ -99,14 +101,19 @@ public final class Replicas {
         };
     }
 
-    /** Needs no sync: the state is a fact whoever knows it, and the sync of the next vote covers it. */
+    /**
+     * Needs no sync: the state is a fact whoever knows it, and the sync of the next vote covers it. A state that cannot
+     * follow the node's own is passed over like an older one, and an install reports it as diverged.
+     */
     Replica learn(Replica before, CellState decided) {
         CellState old = before.state();
-        if (old != null && old.slot() >= decided.slot()) {
+        if (old != null && (old.slot() >= decided.slot() || !decided.canFollow(old))) {
             return before;
         }
         Replica after = before.learn(node, decided);
-        put(decided.cell(), after);
+        if (!put(decided.cell(), before, after)) {
+            return before;
+        }
         if (old != null) {
             closeSlot(old, decided);
         }
@@ -120,7 +127,7 @@ public final class Replicas {
     private void closeSlot(CellState old, CellState decided) {
         Ballot promised = pledge(old).promised();
         if (promised.isUrgent() && decided.record().epoch() == old.record().epoch()) {
-            put(decided.cell(), new Pledge(decided.slot() + 1, promised, null));
+            put(decided.cell(), blankAfter(decided), new Pledge(decided.slot() + 1, promised, null));
         } else if (store.get(Table.PLEDGES, decided.cell()) != null) {
             store.remove(Table.PLEDGES, decided.cell());
         }
@@ -130,16 +137,31 @@ public final class Replicas {
     public Pledge pledge(CellState state) {
         byte[] row = store.get(Table.PLEDGES, state.cell());
         Pledge pledge = row == null ? null : Pledge.decode(row);
-        return pledge != null && pledge.slot() == state.slot() + 1
-                ? pledge
-                : new Pledge(state.slot() + 1, Ballot.NONE, null);
+        return pledge != null && pledge.slot() == state.slot() + 1 ? pledge : blankAfter(state);
     }
 
-    void put(long cell, Replica replica) {
-        store.put(Table.REPLICAS, cell, replica.encode());
+    private static Pledge blankAfter(CellState state) {
+        return new Pledge(state.slot() + 1, Ballot.NONE, null);
     }
 
-    void put(long cell, Pledge pledge) {
-        store.put(Table.PLEDGES, cell, pledge.encode());
+    /** False if the row is too large for the log, which no batch of a sound driver makes it. */
+    boolean put(long cell, Replica before, Replica after) {
+        CellState old = before.state();
+        CellState state = after.state();
+        Invariant.check(state == null || state.cell() == cell, "a state is filed under another cell");
+        Invariant.check(
+                old == null || (state != null && (state.canFollow(old) || state.equals(old))),
+                "a member's slot or epoch went back");
+        byte[] row = after.encode();
+        boolean fits = row.length <= LogStore.MOST_VALUE_BYTES;
+        if (fits) {
+            store.put(Table.REPLICAS, cell, row);
+        }
+        return fits;
+    }
+
+    void put(long cell, Pledge before, Pledge after) {
+        after.checkFollows(before);
+        store.put(Table.PLEDGES, cell, after.encode());
     }
 }

@@ -62,8 +62,9 @@ public final class Seating {
                 return Optional.of(new Seat(replicas.node(), grant.incarnation(), grant.serial()));
             }
         }
-        replicas.put(cell, replica.with(new Replica.Grant(store.incarnation(), serial, generation)));
-        return Optional.of(new Seat(replicas.node(), store.incarnation(), serial));
+        return replicas.put(cell, replica, replica.with(new Replica.Grant(store.incarnation(), serial, generation)))
+                ? Optional.of(new Seat(replicas.node(), store.incarnation(), serial))
+                : Optional.empty();
     }
 
     /**

@@ -65,7 +65,7 @@ public final class Voter {
             syncThenAnswer(post, new Pledge(pledge.slot(), ballot, Vote.TAKEOVER), responder, true);
         } else if (ballot.isLight()) {
             var promise = new Pledge(pledge.slot(), ballot, pledge.vote());
-            replicas.put(query.cell(), promise);
+            replicas.put(query.cell(), pledge, promise);
             Status status = post.status(promise);
             store.whenWritten(() -> show(status, query.cell(), responder));
         } else {
@@ -126,7 +126,7 @@ public final class Voter {
             return;
         }
         long cell = post.state().cell();
-        replicas.put(cell, pledge);
+        replicas.put(cell, post.pledge(), pledge);
         unsynced.merge(cell, 1, Integer::sum);
         Status status = post.status(withValue ? pledge : withoutValue(pledge));
         awaitingSync++;

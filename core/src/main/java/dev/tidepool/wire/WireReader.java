@@ -121,7 +121,8 @@ public final class WireReader {
         return position < buffer.length;
     }
 
-    private static void require(boolean holds, String otherwise) {
+    /** For a reader's own rules: input that breaks one is malformed. */
+    public static void require(boolean holds, String otherwise) {
         if (!holds) {
             throw new MalformedException(otherwise);
         }

@@ -6,13 +6,12 @@ import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.transport.AddressBook;
 import dev.tidepool.transport.ClusterFile;
 import dev.tidepool.transport.EventLoop;
+import dev.tidepool.transport.KernelRandom;
 import dev.tidepool.transport.Transport;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.security.SecureRandom;
 import java.util.List;
 import java.util.Set;
-import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
@@ -25,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 public final class ClientLoop implements AutoCloseable {
     static final System.Logger LOG = System.getLogger(TidepoolClient.class.getName());
 
-    private final SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());
+    private final KernelRandom random = new KernelRandom();
     private final Set<Pending> clients = ConcurrentHashMap.newKeySet();
     private final CompletableFuture<Void> ready = new CompletableFuture<>();
     private final ClusterFile cluster;

@@ -21,6 +21,11 @@ final class Stoppable implements Scheduler {
     }
 
     @Override
+    public long wallOffsetNs() {
+        return loop.wallOffsetNs();
+    }
+
+    @Override
     public Timer after(long delayNs, Runnable task) {
         return loop.after(delayNs, unlessStopped(task));
     }

@@ -30,6 +30,9 @@ final class Session implements Poll.Owner, Backlog.Owner, Brake.Round {
 
     private static final long LOCATE_INTERVAL_NS = Scheduler.SECOND / 2;
 
+    /** Far above the wall clock's grain. A false alarm costs one round trip. */
+    private static final long CLOCK_JUMP_NS = 50 * Scheduler.MS;
+
     private final Driver driver;
     private final Rpc rpc;
     private final Route route;
@@ -46,6 +49,7 @@ final class Session implements Poll.Owner, Backlog.Owner, Brake.Round {
     /** Of an ordinary client's round. While it is held there is no poll. */
     private Brake.@Nullable Place place;
 
+    private long wallOffsetAtBallotNs;
     private int failedHelps;
     private long nextLocateNs;
 
@@ -138,6 +142,7 @@ final class Session implements Poll.Owner, Backlog.Owner, Brake.Round {
     @Override
     public void go() {
         long lastEpoch = failedHelps >= MAX_FAILED_HELPS ? Action.ANY_EPOCH : backlog.lastEpochToWrite();
+        wallOffsetAtBallotNs = rpc.scheduler().wallOffsetNs();
         Ballot ballot = lastEpoch == 0 ? Ballot.NONE : contention.nextBallot(priority == Priority.FAILOVER);
         String claimant = driver.shortcuts == Shortcuts.TAKEOVERS && failedHelps == 0 ? backlog.claim() : null;
         backlog.beginSurvey();
@@ -146,6 +151,15 @@ final class Session implements Poll.Owner, Backlog.Owner, Brake.Round {
                 new Survey(ballot, lastEpoch),
                 Consensus.QUERY,
                 carried -> new Query(route.cell(), route.slot(), ballot, lastEpoch, claimant, carried));
+    }
+
+    /** After a jump of the clock this may be a resumed copy of a process that gave the ballot another value. */
+    private void propose(CellState before, Vote vote) {
+        if (Math.abs(rpc.scheduler().wallOffsetNs() - wallOffsetAtBallotNs) > CLOCK_JUMP_NS) {
+            survey();
+        } else {
+            askForVotes(before, vote);
+        }
     }
 
     private void askForVotes(CellState before, Vote vote) {
@@ -200,7 +214,7 @@ final class Session implements Poll.Owner, Backlog.Owner, Brake.Round {
             survey();
         } else if (wantsSlot && tally.promised(ballot)) {
             Vote earlier = tally.highestVote(status -> status.promised().equals(ballot));
-            askForVotes(state, new Vote(ballot, earlier != null ? earlier.value() : backlog.propose(state)));
+            propose(state, new Vote(ballot, earlier != null ? earlier.value() : backlog.propose(state)));
         } else {
             replies.carryState();
             if (wantsSlot) {

@@ -8,6 +8,14 @@ public interface Scheduler {
     /** Monotonic, from an arbitrary origin. No answer's correctness depends on it. */
     long nowNs();
 
+    /**
+     * The wall clock less {@link #nowNs}, if there is a wall clock. It jumps when the time is set, and when a process is
+     * resumed from a snapshot of its memory and learns the time.
+     */
+    default long wallOffsetNs() {
+        return 0;
+    }
+
     Timer after(long delayNs, Runnable task);
 
     /** Runs the task once the messages at hand are delivered, before the loop sleeps: the place to end a batch. */

@@ -24,6 +24,7 @@ public final class SimHost implements Network, Scheduler {
     private long messagesSent;
     private long bytesSent;
     private long wakeUps;
+    private long wallOffsetNs;
 
     SimHost(SimNetwork network, Scheduler clock, int id, long run) {
         this.network = network;
@@ -91,6 +92,15 @@ public final class SimHost implements Network, Scheduler {
     @Override
     public long nowNs() {
         return clock.nowNs();
+    }
+
+    public void stepWallClock(long byNs) {
+        wallOffsetNs += byNs;
+    }
+
+    @Override
+    public long wallOffsetNs() {
+        return wallOffsetNs;
     }
 
     @Override

@@ -15,17 +15,16 @@ import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.transport.AddressBook;
 import dev.tidepool.transport.ClusterFile;
 import dev.tidepool.transport.EventLoop;
+import dev.tidepool.transport.KernelRandom;
 import dev.tidepool.transport.KeyRing;
 import dev.tidepool.transport.KeyWatcher;
 import dev.tidepool.transport.Party;
 import dev.tidepool.transport.Transport;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.security.SecureRandom;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Objects;
-import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
@@ -195,7 +194,7 @@ public final class NodeProcess implements AutoCloseable {
                 loop,
                 board == null ? party : new Headless(party, board),
                 disk.store(),
-                new SplittableRandom(new SecureRandom().nextLong()));
+                new KernelRandom());
         assembled.roster().view().followNodes(peer -> socket.addresses().put(peer.id(), peer.address()));
         assembled.tellTime(() -> ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()));
         if (FolderOrigin.isElsewhere(

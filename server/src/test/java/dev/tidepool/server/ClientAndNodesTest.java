@@ -15,6 +15,7 @@ import dev.tidepool.creation.NewVolume;
 import dev.tidepool.driver.Request;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.topology.NodeInfo;
+import dev.tidepool.transport.KernelRandom;
 import dev.tidepool.transport.KeyRing;
 import dev.tidepool.transport.LinkFilter;
 import dev.tidepool.wire.Bytes;
@@ -75,6 +76,15 @@ class ClientAndNodesTest {
                 .isInstanceOfSatisfying(
                         Reply.NotApplied.class,
                         gone -> assertThat(gone.reason()).isEqualTo(Reply.Reason.NO_SUCH_VOLUME));
+    }
+
+    @Test
+    void idsAndBallotsComeFromNoGeneratorThatASnapshotWouldCopy() throws IOException {
+        try (ClientLoop home = ClientLoop.open(cluster.cluster)) {
+            assertThat(List.of(
+                            home.rpc().random(), cluster.process(0).node().rpc().random()))
+                    .hasOnlyElementsOfType(KernelRandom.class);
+        }
     }
 
     @Test

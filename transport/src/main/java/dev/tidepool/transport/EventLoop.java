@@ -78,6 +78,11 @@ public final class EventLoop implements Scheduler, Executor, AutoCloseable {
         return System.nanoTime() - originNs;
     }
 
+    @Override
+    public long wallOffsetNs() {
+        return System.currentTimeMillis() * MS - nowNs();
+    }
+
     /** The task never runs early, nor before the next read. An idle loop wakes up to a millisecond late. */
     @Override
     public Timer after(long delayNs, Runnable task) {

@@ -48,12 +48,12 @@ final class Inbox {
         return node != null;
     }
 
-    void enrol(Party party) {
-        requesters.put(party.session, party);
+    void enrol(long session, Party party) {
+        requesters.put(session, party);
     }
 
-    void withdraw(Party party) {
-        requesters.remove(party.session);
+    void withdraw(long session) {
+        requesters.remove(session);
     }
 
     /** Takes any bytes at all, from the start of a heap buffer to its limit. */
@@ -70,7 +70,7 @@ final class Inbox {
             return;
         }
         SessionKey key = header.reply()
-                ? party.keyFor(header.keyId())
+                ? party.keyFor(header.session(), header.keyId())
                 : sealer.keyOf(header.session(), header.keyId(), callers.keyOf(header.session()));
         int length = key == null ? -1 : sealer.open(key, packet.array(), packet.limit(), payload);
         if (key == null || length < 0) {
@@ -79,6 +79,13 @@ final class Inbox {
         }
         if (!header.reply() && !callers.admit(header.session(), key, Header.counter(packet))) {
             traffic.add(Count.REPLAYED);
+            if (callers.isBehindWindow(header.session(), Header.counter(packet))) {
+                party.refuseAsTooOld(header, key, source);
+            }
+            return;
+        }
+        if (header.reply() && length == 0) {
+            party.fellBehindIn(header.session());
             return;
         }
         if (!header.reply()) {

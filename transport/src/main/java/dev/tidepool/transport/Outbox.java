@@ -13,11 +13,14 @@ final class Outbox {
     private static final int MAX_OPEN_PACKETS = 128;
 
     private final Sink sink;
+    private final Runnable beforeBurst;
     private final long[] hashes = new long[MAX_OPEN_PACKETS];
     private final List<Addressee> routes = new ArrayList<>(MAX_OPEN_PACKETS);
     private final List<ByteBuffer> payloads = new ArrayList<>();
 
-    Outbox(Sink sink) {
+    /** {@code beforeBurst} runs before each run of payloads that go to the sink, once all their bytes are fixed. */
+    Outbox(Sink sink, Runnable beforeBurst) {
+        this.beforeBurst = beforeBurst;
         this.sink = sink;
     }
 
@@ -25,18 +28,24 @@ final class Outbox {
         if (message.length > MAX_WHOLE_BYTES) {
             flush();
             Addressee inPieces = addressee.asFragment();
+            beforeBurst.run();
             Fragments.split(message).forEach(payload -> sink.send(inPieces, payload, payload.length));
             return;
         }
         int place = placeOf(addressee);
         ByteBuffer payload = payloads.get(place);
         if (payload.remaining() < Short.BYTES + message.length) {
+            beforeBurst.run();
             send(place);
         }
         payload.putShort((short) message.length).put(message);
     }
 
     void flush() {
+        if (routes.isEmpty()) {
+            return;
+        }
+        beforeBurst.run();
         for (int place = 0; place < routes.size(); place++) {
             send(place);
         }

@@ -1,10 +1,10 @@
 package dev.tidepool.transport;
 
 import dev.tidepool.env.Network;
+import dev.tidepool.env.Scheduler;
 import dev.tidepool.transport.Traffic.Count;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
-import java.security.SecureRandom;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -12,18 +12,20 @@ import org.jspecify.annotations.Nullable;
 public final class Party implements Network {
     static final int CLIENT = 0;
 
-    private static final SecureRandom RANDOM = new SecureRandom();
+    /** Heavy reordering also makes packets too old, and replies can still come in the session before the current one. */
+    private static final long LEAST_RENEWAL_GAP_NS = Scheduler.SECOND;
 
     final int node;
-    final long session;
     final @Nullable LinkFilter filter;
 
     private final Transport transport;
 
     // Everyone who answers a session seals under its key. Each counts from a random point among 2^96 nonces.
-    private final int noncePrefix;
     private long counter;
 
+    private long session;
+    private long formerSession;
+    private long nextRenewalNs;
     private @Nullable SessionKey key;
     private boolean enrolled;
     private RequestListener requests = (caller, request) -> {};
@@ -33,9 +35,10 @@ public final class Party implements Network {
         this.transport = transport;
         this.node = node;
         this.filter = filter;
-        this.session = RANDOM.nextLong();
-        this.noncePrefix = RANDOM.nextInt();
-        this.counter = RANDOM.nextLong();
+        var random = new KernelRandom(); // Not the socket's, which belongs to the loop.
+        this.session = random.nextLong();
+        this.formerSession = session;
+        this.counter = random.nextLong();
     }
 
     @Override
@@ -51,10 +54,10 @@ public final class Party implements Network {
         }
         if (!enrolled) {
             enrolled = true;
-            transport.inbox.enrol(this);
+            transport.inbox.enrol(session, this);
         }
         int keyId = transport.sealer.activeKeyId();
-        key = Objects.requireNonNull(keyFor(keyId));
+        key = Objects.requireNonNull(keyFor(session, keyId));
         var header = new Header(false, false, keyId, session, node, destination);
         transport.send(new Addressee(this, header, key, address), request);
     }
@@ -72,15 +75,40 @@ public final class Party implements Network {
     /** Stops hearing replies, and lets the socket forget this party. */
     public void close() {
         enrolled = true;
-        transport.inbox.withdraw(this);
+        transport.inbox.withdraw(session);
+        transport.inbox.withdraw(formerSession);
     }
 
     @Nullable
-    SessionKey keyFor(int keyId) {
-        return transport.sealer.keyOf(session, keyId, key);
+    SessionKey keyFor(long ofSession, int keyId) {
+        return transport.sealer.keyOf(ofSession, keyId, ofSession == session ? key : null);
     }
 
-    void writeWithNextNonce(Header header, ByteBuffer packet) {
+    /**
+     * A node has heard much later packets of this session. If another copy of this process sent them, the node would
+     * take all of ours for replays, so the party goes on in a new session.
+     */
+    void fellBehindIn(long ofSession) {
+        long nowNs = transport.loop().nowNs();
+        if (ofSession != session || nowNs < nextRenewalNs) {
+            return;
+        }
+        nextRenewalNs = nowNs + LEAST_RENEWAL_GAP_NS;
+        if (formerSession != session) {
+            transport.inbox.withdraw(formerSession);
+        }
+        formerSession = session;
+        session = transport.random.nextLong();
+        key = null;
+        transport.inbox.enrol(session, this);
+    }
+
+    /** Tells the sender of a request that its packet was too old. A reply that holds no message says so. */
+    void refuseAsTooOld(Header request, SessionKey sealedWith, InetSocketAddress source) {
+        transport.sendEmpty(new Addressee(this, request.ofReply(), sealedWith, source));
+    }
+
+    void writeWithNextNonce(Header header, int noncePrefix, ByteBuffer packet) {
         header.write(packet, noncePrefix, counter++);
     }
 

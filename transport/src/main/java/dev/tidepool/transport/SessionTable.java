@@ -70,6 +70,12 @@ final class SessionTable {
         return true;
     }
 
+    /** Whether a packet that was not admitted is older than all that are remembered, and so no mere duplicate. */
+    boolean isBehindWindow(long session, long counter) {
+        int row = rowFor(session);
+        return counter - table[row + NEWEST] < -gap(row, WINDOW - 1);
+    }
+
     private boolean slide(int row, long counter) {
         long ahead = counter - table[row + NEWEST];
         if (ahead > 0) {

@@ -24,8 +24,11 @@ public final class Transport {
     /** Clients hear only what they asked for, and read it all before they ask for more or take silence for loss. */
     private static final int REPLIES_PER_TURN = 8_192;
 
+    private static final byte[] NOTHING = {};
+
     final Sealer sealer;
     final Inbox inbox;
+    final KernelRandom random = new KernelRandom();
 
     private final EventLoop loop;
     private final DatagramChannel channel;
@@ -33,13 +36,15 @@ public final class Transport {
     private final int receiveBufferBytes;
     private final AddressBook addresses;
     private final Traffic traffic = new Traffic();
-    private final Outbox outbox = new Outbox(this::filter);
+    private final Outbox outbox = new Outbox(this::filter, this::drawNoncePrefix);
     private final Detours detours;
 
     // The kernel wants direct memory, and the cipher is fastest on arrays. The spare byte reveals an overlong packet.
     private final ByteBuffer direct = ByteBuffer.allocateDirect(Header.MAX_PACKET_BYTES + 1);
     private final ByteBuffer incoming = ByteBuffer.allocate(Header.MAX_PACKET_BYTES + 1);
     private final ByteBuffer outgoing = ByteBuffer.allocate(Header.MAX_PACKET_BYTES);
+
+    private int noncePrefix;
 
     private Transport(EventLoop loop, DatagramChannel channel, ClusterFile cluster, AddressBook addresses)
             throws IOException {
@@ -124,6 +129,19 @@ public final class Transport {
         }
     }
 
+    void sendEmpty(Addressee addressee) {
+        drawNoncePrefix();
+        filter(addressee, NOTHING, 0);
+    }
+
+    /**
+     * Two copies of one process have the same counters, and must not seal different bytes under one nonce. One draw
+     * serves a burst: copies that part within it seal the same bytes.
+     */
+    private void drawNoncePrefix() {
+        noncePrefix = random.nextInt();
+    }
+
     private void filter(Addressee addressee, byte[] payload, int length) {
         int verdict =
                 Detours.verdict(addressee.from(), addressee.header().destination(), LinkFilter.Direction.OUTBOUND);
@@ -136,7 +154,7 @@ public final class Transport {
 
     @SuppressWarnings("ByteBufferBackingArray") // The buffer is never a slice.
     private void transmit(Addressee addressee, byte[] payload, int length) {
-        addressee.from().writeWithNextNonce(addressee.header(), outgoing.clear());
+        addressee.from().writeWithNextNonce(addressee.header(), noncePrefix, outgoing.clear());
         int packetBytes = sealer.seal(addressee.key(), payload, length, outgoing.array());
         direct.clear().put(outgoing.array(), 0, packetBytes).flip();
         try {

@@ -9,14 +9,13 @@ import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.transport.AddressBook;
 import dev.tidepool.transport.ClusterFile;
 import dev.tidepool.transport.EventLoop;
+import dev.tidepool.transport.KernelRandom;
 import dev.tidepool.transport.Party;
 import dev.tidepool.transport.Transport;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
-import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -43,7 +42,7 @@ final class Connection implements AutoCloseable {
         addresses = AddressBook.of(cluster);
         Party party = Transport.open(loop, new InetSocketAddress(0), cluster, addresses)
                 .client(null);
-        rpc = loop.call(() -> new Rpc(party, loop, new SplittableRandom(new SecureRandom().nextLong())));
+        rpc = loop.call(() -> new Rpc(party, loop, new KernelRandom()));
         editor = loop.call(() -> new RosterEditor(rpc, cluster.seedIds(), this::meet));
     }
 

@@ -3,14 +3,13 @@ package dev.tidepool.server.disk;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.store.DiskException;
 import dev.tidepool.store.LogStore;
+import dev.tidepool.transport.KernelRandom;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.Executor;
 import java.util.function.IntSupplier;
@@ -64,7 +63,7 @@ public final class DiskStore implements AutoCloseable {
             }
             var disk = new FileDisk(dataDir, loop, extraSyncMs);
             opened.add(disk);
-            var random = new SplittableRandom(new SecureRandom().nextLong());
+            var random = new KernelRandom();
             var host = new LogStore.Host(disk, mark, scheduler, random, LogStore.DEFAULT_SEGMENT_BYTES);
             LogStore store = LogStore.open(host, cluster, node);
             mark.noteHome(new SharedMemoryMark.Home(dataDir.toRealPath(), mounts.holding(dataDir)));

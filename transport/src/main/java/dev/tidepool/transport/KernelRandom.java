@@ -1,0 +1,40 @@
+package dev.tidepool.transport;
+
+import dev.tidepool.env.Invariant;
+import java.io.FileInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.random.RandomGenerator;
+
+/**
+ * The source of request ids, ballots, sessions and nonces. Each draw asks the kernel, because a generator or a buffer
+ * in the process would repeat itself in a process that is resumed from a snapshot of its memory. {@code SecureRandom}
+ * has such a buffer. A draw neither blocks nor allocates. One thread at a time.
+ */
+public final class KernelRandom implements RandomGenerator {
+    /** A stream and not a channel, which one interrupted thread would close for all. */
+    private static final InputStream KERNEL = open();
+
+    private final byte[] bytes = new byte[Long.BYTES];
+    private final ByteBuffer view = ByteBuffer.wrap(bytes);
+
+    @Override
+    public long nextLong() {
+        try {
+            Invariant.check(KERNEL.read(bytes) == bytes.length, "the kernel gave too few random bytes");
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return view.getLong(0);
+    }
+
+    private static InputStream open() {
+        try {
+            return new FileInputStream("/dev/urandom");
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -62,6 +62,8 @@ test('keys hold any bytes, and a retry is not applied again', async () => {
 test('the secondary takes over, and the old primary is told who did', async () => {
   const west = { token: WEST_TOKEN };
   assert.equal((await call(secure, 'Promote', { server: 'west', epoch: 1 }, west)).record.epoch, 2);
+  const mistyped = call(secure, 'Attach', { server: 'west', epoch: 2, secondary: 'sapre' }, west);
+  assert.equal((await fails(mistyped, 'FAILED_PRECONDITION', 'refused')).metadata.get('tidepool-reason')[0], 'no_such_server');
   await call(secure, 'Attach', { server: 'west', epoch: 2, secondary: 'spare' }, west);
   const error = await fails(call(plain, 'Check', { server: 'east', epoch: 1 }), 'FAILED_PRECONDITION', 'refused');
   const { record } = Tidepool.service.Check.responseDeserialize(error.metadata.get('tidepool-reply-bin')[0]);

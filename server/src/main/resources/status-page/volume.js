@@ -8,10 +8,11 @@ export function explanation(found) {
   const verdict = el(`div.notice.${TONES[found.finding] ?? "warn"}`, el("b", `${found.volume}: ${word(found.finding)}. `), found.why,
     found.command === null ? null : el("pre", found.command));
   if (found.cell === null) return [verdict];
+  const known = found.confirmed ? "" : "last known ";
   const facts = [
     `Cell ${found.cell}`,
-    ...(found.epoch === null ? [] : [`epoch ${found.epoch}`]),
-    ...found.copies.map((copy) => `${copy.role} ${copy.server} in ${place(copy.site)}`),
+    ...(found.epoch === null ? [] : [`${known}epoch ${found.epoch}`]),
+    ...found.copies.map((copy) => `${known}${copy.role} ${copy.server} in ${place(copy.site)}`),
   ];
   const members = found.members.map((member) => [member.node, place(member.site), member.machine ?? "?", badge(member.presence), member.detail]);
   return [verdict, el("p", facts.join(" · ")), table(["Member", "Zone / rack", "Machine", "State", ""], members)];

@@ -54,6 +54,9 @@ class CommandsTest {
         assertThat(run("check a --server s1 --epoch 1").exitsWith(Exit.REFUSED))
                 .isEqualTo("refused: epoch 2, primary s2, no secondary");
         run("promote a --server s1 --epoch 2").exitsWith(Exit.REFUSED);
+        assertThat(run("explain a").exitsWith(Exit.OK)).contains(", epoch 2", "  primary: s2");
+        assertThat(run("attach a s33 --server s2 --epoch 2").exitsWith(Exit.REFUSED))
+                .isEqualTo("refused (no-such-server): epoch 2, primary s2, no secondary");
         run("attach a s3 --server s2 --epoch 2").exitsWith(Exit.OK);
         assertThat(run("read a --json").exitsWith(Exit.OK))
                 .contains("\"outcome\":\"ok\"", "\"record\":{\"epoch\":3,\"primary\":\"s2\",\"secondary\":\"s3\"}");

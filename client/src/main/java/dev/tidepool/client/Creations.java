@@ -9,6 +9,7 @@ import dev.tidepool.rpc.Rpc;
 import dev.tidepool.topology.NodeInfo;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -39,7 +40,7 @@ final class Creations {
     void create(NewVolume volume, Consumer<Creation> done) {
         afterFetch(fetched -> {
             if (fetched) {
-                creator.create(volume, done);
+                roster.seekServers(volume.servers(), () -> creator.create(volume, done));
             } else {
                 done.accept(NO_ROSTER);
             }
@@ -49,6 +50,8 @@ final class Creations {
     /** {@code progress} hears how many volumes have ended, and {@code done} how each did, in the order given. */
     void createAll(List<NewVolume> volumes, IntConsumer progress, Consumer<List<Creation>> done) {
         var results = new ArrayList<>(Collections.nCopies(volumes.size(), NO_ROSTER));
+        var servers = new HashSet<String>();
+        volumes.forEach(volume -> servers.addAll(volume.servers()));
         var listener = new Creator.Listener() {
             private int ended;
 
@@ -60,7 +63,9 @@ final class Creations {
         };
         afterFetch(fetched -> {
             if (fetched) {
-                creator.createAll(volumes, Creator.Share.ALL, listener, () -> done.accept(results));
+                roster.seekServers(
+                        servers,
+                        () -> creator.createAll(volumes, Creator.Share.ALL, listener, () -> done.accept(results)));
             } else {
                 done.accept(results);
             }

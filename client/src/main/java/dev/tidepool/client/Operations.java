@@ -22,7 +22,10 @@ public interface Operations<R> {
         return submit(volume, new Action.Promote(server, epoch));
     }
 
-    /** Names a new secondary, in the next epoch, if {@code primary} and {@code epoch} are current. */
+    /**
+     * Names a new secondary, in the next epoch, if {@code primary} and {@code epoch} are current. It is refused if the
+     * cluster is known to have no such storage server.
+     */
     default R attach(String volume, String primary, long epoch, String secondary) {
         return submit(volume, new Action.Attach(primary, epoch, secondary));
     }

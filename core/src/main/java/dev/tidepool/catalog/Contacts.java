@@ -20,6 +20,11 @@ public interface Contacts {
     /** Hears that a cell is not found where its route says, so its nodes may have new addresses. */
     default void doubtAddresses() {}
 
+    /** Whether the party has a roster of its own that lists this storage server. */
+    default boolean hasServer(String server) {
+        return false;
+    }
+
     /** For a client at this site, if it knows its site. */
     static Contacts of(NodeDirectory directory, @Nullable Site site) {
         return new Nearby(directory::nodeIds, directory::node, directory::met, directory::doubt, site);

@@ -44,6 +44,11 @@ public final class ShardMap implements Contacts {
         return inOrder(location, random);
     }
 
+    @Override
+    public boolean hasServer(String server) {
+        return roster.server(server) != null;
+    }
+
     List<Integer> inOrder(Location shard, RandomGenerator random) {
         var members = new ArrayList<>(shard.nodes());
         Collections.rotate(members, Math.floorMod(site == null ? shard.cell() : random.nextLong(), Seat.PER_CELL));

@@ -10,7 +10,9 @@ public enum Verdict {
     /** The keys would have outgrown {@link CellState#maxKeyBytes}. */
     TOO_LARGE,
     /** The volume was deleted. */
-    DELETED;
+    DELETED,
+    /** An attach named a storage server that the cluster lacks. No cell decides this, so it is never stored. */
+    NO_SUCH_SERVER;
 
     static final List<Verdict> ALL = List.of(values());
 }

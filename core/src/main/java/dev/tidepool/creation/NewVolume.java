@@ -1,5 +1,6 @@
 package dev.tidepool.creation;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,5 +16,9 @@ public record NewVolume(
 
     public NewVolume(String name, String primary, @Nullable String secondary) {
         this(name, primary, secondary, 1);
+    }
+
+    public List<String> servers() {
+        return secondary == null ? List.of(primary) : List.of(primary, secondary);
     }
 }

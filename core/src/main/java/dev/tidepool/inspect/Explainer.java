@@ -5,7 +5,12 @@ import dev.tidepool.catalog.Entries;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Location;
 import dev.tidepool.cell.Seat;
+import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.VolumeRecord;
+import dev.tidepool.driver.Driver;
+import dev.tidepool.driver.Outcome;
+import dev.tidepool.driver.Request;
+import dev.tidepool.driver.Route;
 import dev.tidepool.inspect.Explanation.Copy;
 import dev.tidepool.inspect.Explanation.Finding;
 import dev.tidepool.inspect.Explanation.Member;
@@ -14,6 +19,7 @@ import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.topology.NodeInfo;
+import dev.tidepool.volumes.Volumes;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
@@ -22,18 +28,26 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Finds a volume's cell, asks each member what it holds, and puts that into words. */
+/** Finds a volume's cell, asks each member what it holds, reads it if it can, and puts that into words. */
 final class Explainer {
     /** Each pointer leads to a later generation, and the catalog is seldom more than one behind. */
     private static final int MAX_POINTERS_FOLLOWED = 4;
 
+    private static final String DELETED_OR_REUSED = "A volume of this name has been deleted. Its catalog shard has no"
+            + " quorum from here, so it is not known whether the name has been used again.";
+
+    private static final String UNCONFIRMED =
+            " The cell could not be read, so its primary is not known: the record shown may have been overtaken.";
+
     private final RosterView roster;
+    private final Driver driver;
     private final CatalogClient catalog;
     private final FanOut<InspectMethods.CellId, Holding> holdings;
 
-    Explainer(Rpc rpc, RosterView roster, CatalogClient catalog) {
+    Explainer(Rpc rpc, RosterView roster, Volumes volumes) {
         this.roster = roster;
-        this.catalog = catalog;
+        this.driver = volumes.driver();
+        this.catalog = volumes.catalog();
         holdings = new FanOut<>(rpc, InspectMethods.HOLDING, Priority.CLIENT, Inspector.PATIENCE_NS);
     }
 
@@ -47,7 +61,7 @@ final class Explainer {
             Entries entries = reply.answer();
             Location location = entries == null ? null : entries.first().location();
             if (location != null) {
-                visit(volume, location, null, MAX_POINTERS_FOLLOWED, done);
+                new Visit(volume, fresh, done).ask(location);
             } else if (entries != null) {
                 done.accept(
                         Explanation.withoutCell(volume, Finding.NO_SUCH_VOLUME, "There is no volume of this name."));
@@ -63,30 +77,72 @@ final class Explainer {
         });
     }
 
-    private void visit(
-            String volume, Location location, @Nullable CellState known, int pointersLeft, Consumer<Explanation> done) {
-        holdings.ask(location.nodes(), new InspectMethods.CellId(location.cell()), held -> {
-            CellState newest = known;
-            for (Holding holding : held.values()) {
-                CellState state = holding.replica().state();
-                if (state != null && (newest == null || state.slot() > newest.slot())) {
-                    newest = state;
+    /** One look at the cell that the catalog names. */
+    private final class Visit {
+        private final String volume;
+        private final boolean namedNow;
+        private final Consumer<Explanation> done;
+        private int pointersLeft = MAX_POINTERS_FOLLOWED;
+        private @Nullable CellState newest;
+        private boolean read;
+
+        Visit(String volume, boolean namedNow, Consumer<Explanation> done) {
+            this.volume = volume;
+            this.namedNow = namedNow;
+            this.done = done;
+        }
+
+        void ask(Location location) {
+            holdings.ask(location.nodes(), new InspectMethods.CellId(location.cell()), held -> {
+                held.values().forEach(holding -> learn(holding.replica().state()));
+                goOn(location, held);
+            });
+        }
+
+        private void learn(@Nullable CellState state) {
+            if (state != null && (newest == null || state.slot() > newest.slot())) {
+                newest = state;
+            }
+        }
+
+        private void goOn(Location location, Map<Integer, Holding> held) {
+            CellState state = newest;
+            if (state != null && state.generation() > location.generation() && pointersLeft-- > 0) {
+                ask(state.location());
+            } else if (state != null && state.deleted()) {
+                done.accept(
+                        namedNow
+                                ? Explanation.withoutCell(
+                                        volume, Finding.NO_SUCH_VOLUME, "The volume has been deleted.")
+                                : Explanation.withoutCell(volume, Finding.CATALOG_UNREACHABLE, DELETED_OR_REUSED));
+            } else {
+                Explanation seen = describe(volume, location, state, held, read);
+                if (read || state == null || seen.finding() != Finding.CAN_COMMIT) {
+                    done.accept(seen);
+                } else {
+                    read(state, () -> goOn(location, held), () -> done.accept(seen));
                 }
             }
-            if (newest != null && newest.generation() > location.generation() && pointersLeft > 0) {
-                visit(volume, newest.location(), newest, pointersLeft - 1, done);
-            } else if (newest != null && newest.deleted()) {
-                done.accept(Explanation.withoutCell(volume, Finding.NO_SUCH_VOLUME, "The volume has been deleted."));
-            } else {
-                done.accept(describe(volume, location, newest, held));
-            }
-        });
+        }
+
+        /** Members hear of a promote late or never, and until then only their votes, in a quorum, show it. */
+        private void read(CellState known, Runnable answered, Runnable unanswered) {
+            driver.submit(new Route(known), Request.of(Transaction.READ, Inspector.PATIENCE_NS), outcome -> {
+                if (outcome instanceof Outcome.Answered answer) {
+                    read = true;
+                    learn(answer.state());
+                    answered.run();
+                } else {
+                    unanswered.run();
+                }
+            });
+        }
     }
 
     private Explanation describe(
-            String volume, Location location, @Nullable CellState state, Map<Integer, Holding> held) {
+            String volume, Location location, @Nullable CellState state, Map<Integer, Holding> held, boolean read) {
         List<Member> members = location.nodes().stream()
-                .map(node -> member(node, state, held.get(node)))
+                .map(node -> member(node, state, held.get(node), read))
                 .sorted(Comparator.comparing((Member member) -> String.valueOf(member.site()))
                         .thenComparing(Member::node))
                 .toList();
@@ -96,11 +152,12 @@ final class Explainer {
         return new Explanation(
                 volume,
                 commits ? Finding.CAN_COMMIT : Finding.CANNOT_COMMIT,
-                why(prognosis, members, Prognosis.slack(presences)),
+                why(prognosis, members, Prognosis.slack(presences)) + (read || state == null ? "" : UNCONFIRMED),
                 HexFormat.of().toHexDigits(location.cell()),
                 state == null ? null : state.slot(),
                 state == null ? null : state.record().epoch(),
                 state == null ? List.of() : copies(state.record()),
+                read,
                 members,
                 commits ? Prognosis.slack(presences) : null,
                 switch (prognosis) {
@@ -118,7 +175,7 @@ final class Explainer {
                 : List.of(primary, new Copy("secondary", secondary, roster.server(secondary)));
     }
 
-    private Member member(int node, @Nullable CellState state, @Nullable Holding holding) {
+    private Member member(int node, @Nullable CellState state, @Nullable Holding holding, boolean read) {
         Seat seat = state == null ? null : state.membership().seatOf(node);
         boolean removed = roster.role(node) == NodeRole.REMOVED;
         Presence presence = removed
@@ -128,7 +185,8 @@ final class Explainer {
             case VOTING ->
                 lag(
                         Objects.requireNonNull(state),
-                        Objects.requireNonNull(holding).replica().state());
+                        Objects.requireNonNull(holding).replica().state(),
+                        read);
             case SUSPECT -> "rebooted, so its disk may be an old copy";
             case ABSENT -> holding == null ? "does not answer" : "disk fault: " + holding.diskFault();
             case LOST -> removed ? "removed from the cluster" : "answers, but no longer has this seat";
@@ -139,9 +197,17 @@ final class Explainer {
                 : new Member(info.name(), info.site(), info.machine(), presence, detail);
     }
 
-    private static String lag(CellState newest, @Nullable CellState own) {
+    private static String lag(CellState newest, @Nullable CellState own, boolean read) {
         long slots = newest.slot() - (own == null ? -1 : own.slot());
-        return slots == 0 ? "up to date" : Words.count(slots, "slot") + " behind; the next request brings it level";
+        if (slots == 0) {
+            return read ? "up to date" : "has the record shown";
+        }
+        boolean promoted = own != null
+                && own.record().epoch() < newest.record().epoch()
+                && newest.record().secondary() == null;
+        return slots == 1 && promoted
+                ? "not told yet that the last promote was granted, which is normal"
+                : Words.count(slots, "slot") + " behind; the next write brings it level";
     }
 
     private static String why(Prognosis prognosis, List<Member> members, int slack) {

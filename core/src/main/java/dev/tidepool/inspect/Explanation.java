@@ -5,10 +5,10 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One volume's cell, as its members show it. This is a look and not a read: it takes no quorum, so the record may be
- * out of date, and nothing may act on it.
+ * One volume's cell, as its members show it.
  *
  * @param cell in hexadecimal
+ * @param confirmed whether the epoch and copies come from a linearizable read; otherwise they may be out of date
  * @param slack how many more members it can lose; null unless it can commit
  * @param why in words for an operator
  */
@@ -20,6 +20,7 @@ public record Explanation(
         @Nullable Long slot,
         @Nullable Long epoch,
         List<Copy> copies,
+        boolean confirmed,
         List<Member> members,
         @Nullable Integer slack,
         @Nullable String command) {
@@ -39,6 +40,6 @@ public record Explanation(
             String node, @Nullable Site site, @Nullable String machine, Presence presence, String detail) {}
 
     static Explanation withoutCell(String volume, Finding finding, String why) {
-        return new Explanation(volume, finding, why, null, null, null, List.of(), List.of(), null, null);
+        return new Explanation(volume, finding, why, null, null, null, List.of(), false, List.of(), null, null);
     }
 }

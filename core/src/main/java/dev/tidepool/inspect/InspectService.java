@@ -48,11 +48,10 @@ public final class InspectService {
         this.parts = parts;
         this.repair = repair;
         scheduler = parts.rpc().scheduler();
-        scanner = new Scanner(
-                parts.replicas().node(), parts.store(), parts.roster().view(), scheduler);
+        scanner = new Scanner(parts.replicas(), parts.store(), parts.roster().view(), scheduler);
         watch = new CatalogWatch(parts, repair);
         waits = new WaitLog(scheduler);
-        inspector = new Inspector(parts.rpc(), parts.roster().view(), volumes.catalog());
+        inspector = new Inspector(parts.rpc(), parts.roster().view(), volumes);
         parts.replicas().listen(scanner);
         volumes.onFailover(waits::record);
         // Left to the first survey, this pass over a large table would outlast the asker's patience.

@@ -1,12 +1,12 @@
 package dev.tidepool.inspect;
 
-import dev.tidepool.catalog.CatalogClient;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.inspect.InspectMethods.Vouch;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Nothing;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
+import dev.tidepool.volumes.Volumes;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
@@ -54,10 +54,10 @@ public final class Inspector {
         }
     }
 
-    public Inspector(Rpc rpc, RosterView roster, CatalogClient catalog) {
+    public Inspector(Rpc rpc, RosterView roster, Volumes volumes) {
         this.rpc = rpc;
         this.roster = roster;
-        explainer = new Explainer(rpc, roster, catalog);
+        explainer = new Explainer(rpc, roster, volumes);
     }
 
     /** Asks who is there, and then has those count their cells as if the scopes were stopped as well. */

@@ -2,6 +2,7 @@ package dev.tidepool.inspect;
 
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
+import dev.tidepool.consensus.Vote;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.member.Replica;
 import dev.tidepool.member.Replicas;
@@ -33,6 +34,7 @@ final class Scanner implements Replicas.Listener {
     private static final int BUSY_RETRY_MS = 200;
 
     private final int self;
+    private final Replicas replicas;
     private final Store store;
     private final RosterView roster;
     private final Scheduler scheduler;
@@ -47,8 +49,9 @@ final class Scanner implements Replicas.Listener {
 
     private record Finished(Scenario scenario, long changes, Impact impact) {}
 
-    Scanner(int self, Store store, RosterView roster, Scheduler scheduler) {
-        this.self = self;
+    Scanner(Replicas replicas, Store store, RosterView roster, Scheduler scheduler) {
+        this.self = replicas.node();
+        this.replicas = replicas;
         this.store = store;
         this.roster = roster;
         this.scheduler = scheduler;
@@ -82,7 +85,7 @@ final class Scanner implements Replicas.Listener {
             waiters.add(done);
             scans.put(scenario, waiters);
             var assessment = new Assessment(self, roster, scenario);
-            pass(0, (state, seat) -> assessment.judge(state), () -> {
+            pass(0, (state, seat) -> assessment.judge(asVotedFor(state)), () -> {
                 scans.remove(scenario);
                 if (scenario.stopping().isEmpty()) { // What a stop would do depends on where the copies are, too.
                     last = new Finished(scenario, changes, assessment.impact);
@@ -90,6 +93,13 @@ final class Scanner implements Replicas.Listener {
                 waiters.forEach(waiter -> waiter.accept(assessment.impact));
             });
         }
+    }
+
+    /** A granted promote may stay a vote for hours. Seats are left as decided, so that one member counts the cell. */
+    private CellState asVotedFor(CellState decided) {
+        Vote vote = replicas.pledge(decided).vote();
+        CellState voted = vote == null ? decided : vote.value().applyTo(decided);
+        return voted.generation() == decided.generation() ? voted : decided;
     }
 
     /** New seats are all of the running incarnation, so once there are no old ones this never scans again. */

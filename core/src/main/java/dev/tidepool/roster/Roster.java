@@ -30,6 +30,7 @@ public final class Roster {
     private final Ledger ledger;
     private final RosterView view;
     private final Gossip gossip;
+    private final ServerLookUp servers;
     private boolean announcementDue;
     private @Nullable String refusal;
 
@@ -46,6 +47,7 @@ public final class Roster {
         gossip = new Gossip(rpc, dispatcher, RosterMethods.TOPIC, ledger, peers);
         dispatcher.serve(RosterMethods.SAVE, this::save);
         Charter.serve(store, dispatcher);
+        servers = new ServerLookUp(this, seeds, rpc, dispatcher);
         long describedAt = Kind.NODE.key(self.id());
         long incarnationAt = Kind.INCARNATION.key(self.id());
         ledger.onChange(entry -> {
@@ -71,6 +73,10 @@ public final class Roster {
 
     public RosterView view() {
         return view;
+    }
+
+    public ServerLookUp servers() {
+        return servers;
     }
 
     public Gossip gossip() {

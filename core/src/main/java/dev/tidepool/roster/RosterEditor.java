@@ -5,10 +5,7 @@ import dev.tidepool.gossip.Entry;
 import dev.tidepool.gossip.Pull;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.topology.NodeInfo;
-import dev.tidepool.topology.Site;
 import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -100,17 +97,9 @@ public final class RosterEditor {
         });
     }
 
-    /**
-     * Seeds first, since they are known to run, then one node of each rack, then the rest. The order is fixed, so the
-     * next editor meets this change even if the copy that it fetched was stale.
-     */
     private List<Integer> holders(RosterChange change) {
         var nodes = new ArrayList<>(reader.view().nodes());
         nodes.addAll(change.nodes());
-        var holders = new LinkedHashSet<>(reader.seeds());
-        var racks = new HashSet<Site>();
-        nodes.stream().filter(node -> racks.add(node.site())).forEach(node -> holders.add(node.id()));
-        nodes.forEach(node -> holders.add(node.id()));
-        return List.copyOf(holders);
+        return Upload.order(reader.seeds(), nodes);
     }
 }

@@ -3,9 +3,11 @@ package dev.tidepool.roster;
 import dev.tidepool.gossip.Entry;
 import dev.tidepool.gossip.Topic;
 import dev.tidepool.rpc.Method;
+import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The requests about the roster. */
 final class RosterMethods {
@@ -17,7 +19,37 @@ final class RosterMethods {
             in -> new Save(in.bool(), TOPIC.readEntries(in)),
             in -> new Saved(TOPIC.readEntries(in)));
 
+    static final Method<ServerName, ServerReply> FIND_SERVER =
+            new Method<>(95, "roster.find-server", in -> new ServerName(in.text()), ServerReply::read);
+
     private RosterMethods() {}
+
+    record ServerName(String name) implements Writable {
+        @Override
+        public void write(WireWriter out) {
+            out.text(name);
+        }
+    }
+
+    /**
+     * A server's entry, or else the nodes that would be the first to have it.
+     *
+     * @param holders empty too if the node's copy is partial, so that it cannot say
+     */
+    record ServerReply(@Nullable Entry entry, List<Integer> holders) implements Writable {
+        static ServerReply read(WireReader in) {
+            Entry entry = in.optional(Entry::read);
+            if (entry != null) {
+                Kind.check(entry);
+            }
+            return new ServerReply(entry, in.list(WireReader::int32));
+        }
+
+        @Override
+        public void write(WireWriter out) {
+            out.optional(entry, WireWriter::value).list(holders, WireWriter::int32);
+        }
+    }
 
     /**
      * A page of an operator's change, answered once it is synced.

@@ -5,6 +5,8 @@ import dev.tidepool.gossip.Ledger;
 import dev.tidepool.gossip.Pull;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -54,6 +56,24 @@ public final class RosterReader {
     /** Asks one node, once. {@code DECLINED} says that it runs but is not ready, as before the cluster is founded. */
     public void fetchFrom(int node, Consumer<Pull.Result> done) {
         pull.from(node, false, done);
+    }
+
+    /** After a fetch: a server that the copy lacks may have been added a moment ago, and changes go to the seeds first. */
+    public void seekServers(Collection<String> names, Runnable done) {
+        var awaited = new HashSet<>(seeds);
+        if (view.missingServers(names).isEmpty()) {
+            done.run();
+            return;
+        }
+        for (int seed : List.copyOf(awaited)) {
+            fetchFrom(seed, result -> {
+                if (awaited.remove(seed)
+                        && (awaited.isEmpty() || view.missingServers(names).isEmpty())) {
+                    awaited.clear();
+                    done.run();
+                }
+            });
+        }
     }
 
     /** Ends as {@link #fetchFrom} would, but copies no page, so it can be put to every node at once. */

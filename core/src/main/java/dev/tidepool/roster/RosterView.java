@@ -9,6 +9,7 @@ import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.topology.Site;
 import dev.tidepool.wire.WireReader;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -144,6 +145,11 @@ public final class RosterView {
     public @Nullable Site server(String name) {
         Server server = read(Kind.SERVER.key(name), Server::read);
         return server != null && server.name().equals(name) ? server.site() : null;
+    }
+
+    /** Those of the names that this copy has no server for. */
+    public List<String> missingServers(Collection<String> names) {
+        return names.stream().filter(name -> server(name) == null).toList();
     }
 
     public void forEachServer(BiConsumer<String, Site> visitor) {

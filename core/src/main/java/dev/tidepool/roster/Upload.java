@@ -5,15 +5,19 @@ import dev.tidepool.gossip.Entry;
 import dev.tidepool.gossip.Topic;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
+import dev.tidepool.topology.NodeInfo;
+import dev.tidepool.topology.Site;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Sends entries to several nodes at once, page by page, and replaces a node that stops answering by the next. */
 final class Upload {
     /** So that a change outlives any three disks, like a write to a cell. */
-    private static final int COPIES = 4;
+    static final int COPIES = 4;
 
     /** Bounds the wait when most of the cluster is unreachable: 16 timeouts in a row. */
     private static final int MAX_NODES_TRIED = 64;
@@ -47,6 +51,18 @@ final class Upload {
             }
         }
         pages.add(new RosterMethods.Save(founds, entries.subList(first, entries.size())));
+    }
+
+    /**
+     * Seeds first, since they are known to run, then one node of each rack, then the rest. The order is fixed, so the
+     * next editor meets this change even if the copy that it fetched was stale.
+     */
+    static List<Integer> order(List<Integer> seeds, List<NodeInfo> nodes) {
+        var holders = new LinkedHashSet<>(seeds);
+        var racks = new HashSet<Site>();
+        nodes.stream().filter(node -> racks.add(node.site())).forEach(node -> holders.add(node.id()));
+        nodes.forEach(node -> holders.add(node.id()));
+        return List.copyOf(holders);
     }
 
     void start(Runnable done) {

@@ -3,6 +3,7 @@ package dev.tidepool.volumes;
 import dev.tidepool.catalog.CatalogClient;
 import dev.tidepool.catalog.Contacts;
 import dev.tidepool.catalog.Entries;
+import dev.tidepool.cell.Action;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Location;
 import dev.tidepool.driver.Driver;
@@ -43,6 +44,7 @@ public final class Volumes implements Driver.Locator {
     private final Driver driver;
     private final RouteCache routes;
     private final Finder finder;
+    private final AttachGuard attaches;
     private FailoverListener failovers = (waitNs, answered) -> {};
     private boolean refreshing;
 
@@ -60,6 +62,7 @@ public final class Volumes implements Driver.Locator {
         this.routes = new RouteCache(cachedRoutes);
         this.driver = new Driver(rpc, this, shortcuts);
         this.finder = new Finder(rpc, contacts, routes, driver.brake());
+        this.attaches = new AttachGuard(rpc, contacts, routes, this::run);
     }
 
     /**
@@ -68,6 +71,14 @@ public final class Volumes implements Driver.Locator {
      * @throws IllegalArgumentException if the name is not a valid one, or the action is too large
      */
     public void submit(String name, Request request, Consumer<Outcome> done) {
+        if (request.action() instanceof Action.Attach attach) {
+            attaches.submit(name, request, attach, done);
+        } else {
+            run(name, request, done);
+        }
+    }
+
+    private void run(String name, Request request, Consumer<Outcome> done) {
         var errand = new Errand(rpc.scheduler(), driver, finder, name, request, timed(request, done));
         Route route = routes.get(name);
         if (route != null) {

@@ -4,6 +4,7 @@ import static dev.tidepool.env.Scheduler.MS;
 import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.inspect.Explanation.Finding;
@@ -33,6 +34,31 @@ class InspectTest {
         assertThat(explanation.slack()).isEqualTo(3);
         assertThat(explanation.copies()).extracting(Explanation.Copy::server).containsExactly("s3", "s4");
         assertThat(explain(pool, pool.id(0), "nothing").finding()).isEqualTo(Finding.NO_SUCH_VOLUME);
+    }
+
+    @Test
+    void aPromoteThatOnlyTheVotesHoldIsShown() {
+        var pool = new Pool(9, 18, RACKS, 1, 1);
+        pool.run(0, new Action.Promote("s1", 1));
+        assertThat(whatIf(pool, "rack:r1").loseAllCopies()).isEqualTo(1);
+        assertThat(whatIf(pool, "rack:r0").failOver()).isZero();
+
+        Explanation explanation = explain(pool, pool.id(0), "v0");
+        assertThat(explanation.confirmed()).isTrue();
+        assertThat(explanation.epoch()).isEqualTo(2);
+        assertThat(explanation.copies()).extracting(Explanation.Copy::server).containsExactly("s1");
+        assertThat(explanation.members()).allMatch(member -> member.detail().startsWith("not told yet"));
+    }
+
+    @Test
+    void withoutAQuorumThePrimaryIsSaidToBeUnknown() {
+        var pool = new Pool(10, 7, 7, 1, 1);
+        pool.run(0, new Action.Promote("s1", 1));
+        IntStream.range(3, 7).forEach(node -> pool.kill(pool.id(node)));
+        Explanation explanation = explain(pool, pool.id(0), "v0");
+        assertThat(explanation.confirmed()).isFalse();
+        assertThat(explanation.why()).contains("its primary is not known");
+        assertThat(explanation.members()).noneMatch(member -> member.detail().equals("up to date"));
     }
 
     @Test

@@ -1,5 +1,6 @@
 package dev.tidepool.harborline;
 
+import dev.tidepool.cell.Verdict;
 import dev.tidepool.client.Reply;
 import dev.tidepool.client.TidepoolClient;
 import java.io.IOException;
@@ -89,7 +90,9 @@ final class Steward {
         if (reply instanceof Reply.Answered answer) {
             copy.learn(answer.record());
             promotingFromEpoch = -1;
-            pause = answer.record().hasCopyOn(self) ? Duration.ZERO : PEER_LOST_AFTER;
+            // The attach is repeated until an operator adds the recruit to the cluster.
+            boolean unlisted = answer instanceof Reply.Refused refused && refused.why() == Verdict.NO_SUCH_SERVER;
+            pause = answer.record().hasCopyOn(self) && !unlisted ? Duration.ZERO : PEER_LOST_AFTER;
             answeredOnce = true;
         }
         quietUntilNs = System.nanoTime() + pause.toNanos();

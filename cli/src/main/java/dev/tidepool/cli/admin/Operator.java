@@ -1,6 +1,5 @@
 package dev.tidepool.cli.admin;
 
-import dev.tidepool.catalog.CatalogClient;
 import dev.tidepool.catalog.ShardMap;
 import dev.tidepool.catalog.Shards;
 import dev.tidepool.cli.console.CommandFailure;
@@ -18,6 +17,7 @@ import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.transport.ClusterFile;
+import dev.tidepool.volumes.Volumes;
 import dev.tidepool.wire.Writable;
 import dev.tidepool.workload.format.BadInputException;
 import java.io.IOException;
@@ -163,8 +163,7 @@ public final class Operator implements AutoCloseable {
         return connection.start(done -> {
             RosterView view = editor.reader().view();
             work.accept(
-                    new Inspector(connection.rpc, view, new CatalogClient(connection.rpc, new ShardMap(view, null))),
-                    done);
+                    new Inspector(connection.rpc, view, new Volumes(connection.rpc, new ShardMap(view, null))), done);
         });
     }
 

@@ -3,16 +3,11 @@ package dev.tidepool.cli.admin;
 import dev.tidepool.creation.Creation;
 import dev.tidepool.creation.Creator;
 import dev.tidepool.creation.NewVolume;
-import dev.tidepool.gossip.Pull;
 import dev.tidepool.roster.RosterReader;
 import dev.tidepool.workload.format.BadInputException;
 import java.util.Collection;
 import java.util.List;
-import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /** Creates volumes, once the roster has their storage servers. */
 public final class VolumeMaker {
@@ -27,26 +22,16 @@ public final class VolumeMaker {
     }
 
     public Creation create(NewVolume volume) {
-        requireServers(Stream.of(volume.primary(), volume.secondary())
-                .filter(Objects::nonNull)
-                .toList());
+        requireServers(volume.servers());
         return connection.await(done -> new Creator(connection.rpc, reader.view()).create(volume, done));
     }
 
     /** Fetches a roster that has these storage servers, or says which one the cluster lacks. */
     void requireServers(Collection<String> names) {
-        Supplier<Optional<String>> missing = () -> names.stream()
-                .filter(name -> reader.view().server(name) == null)
-                .findFirst();
         operator.fetchRoster();
-        if (connection.call(missing).isPresent()) {
-            // It may have been added a moment ago. Changes go to the seeds first.
-            connection.cluster.seedIds().stream()
-                    .map(seed -> connection.<Pull.Result>start(done -> reader.fetchFrom(seed, done)))
-                    .toList()
-                    .forEach(CompletableFuture::join);
-        }
-        connection.call(missing).ifPresent(name -> {
+        List<String> missing = connection.await(done ->
+                reader.seekServers(names, () -> done.accept(reader.view().missingServers(names))));
+        missing.stream().findFirst().ifPresent(name -> {
             throw new BadInputException(
                     "there is no storage server named '" + name + "'; `tidepool add-servers` adds it");
         });

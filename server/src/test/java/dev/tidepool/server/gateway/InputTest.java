@@ -69,6 +69,9 @@ class InputTest extends ServedCluster {
                 });
         assertThat(first.write("put", PUT.formatted("x".repeat(9_000))).summary())
                 .isEqualTo("409 refused too_large");
+        assertThat(first.write("attach", "{'volume':'v','server':'east','epoch':1,'secondary':'sapre'}")
+                        .summary())
+                .isEqualTo("409 refused no_such_server");
         assertThat(first.write("put", PUT.formatted("x".repeat(2_000_000))).status())
                 .isEqualTo(413);
         assertThat(first.get("/v1/read?volume=%FF").message()).contains("UTF-8");

@@ -21,7 +21,7 @@ import picocli.CommandLine.Parameters;
         name = "explain",
         header = "Show a volume's cell, where its members are, and why it can or cannot commit.",
         description = {
-            "It asks each member and takes no quorum, so the epoch shown may be out of date: `read` gives one to act on.",
+            "The epoch and copies are those that `read` gives. Without a quorum it shows the last known ones, and says so.",
             "Exits with 5 if the cell cannot commit, 1 if there is no such volume, and 3 if the catalog does not answer."
         })
 public final class ExplainCommand implements Callable<Integer> {
@@ -61,10 +61,12 @@ public final class ExplainCommand implements Callable<Integer> {
         if (found.cell() == null) {
             return text.toString();
         }
+        String known = found.confirmed() ? "" : "last known ";
         text.line("\nCell " + found.cell()
-                + (found.slot() == null ? "" : ", slot " + found.slot() + ", epoch " + found.epoch()));
+                + (found.slot() == null ? "" : ", slot " + found.slot() + ", " + known + "epoch " + found.epoch()));
         found.copies()
-                .forEach(copy -> text.line("  " + copy.role() + ": " + copy.server() + " in " + place(copy.site())));
+                .forEach(copy ->
+                        text.line("  " + known + copy.role() + ": " + copy.server() + " in " + place(copy.site())));
         var rows = new ArrayList<>(List.of(List.of("member", "zone/rack", "machine", "state", "")));
         found.members()
                 .forEach(member -> rows.add(List.of(

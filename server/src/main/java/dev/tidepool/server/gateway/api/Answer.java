@@ -72,6 +72,11 @@ record Answer(Code code, Reply reply) {
                         code,
                         "too_large",
                         "a volume's keys and values take at most " + CellState.MAX_VOLUME_KEY_BYTES + " bytes");
+            case NO_SUCH_SERVER ->
+                reply(
+                        code,
+                        "no_such_server",
+                        "the secondary is not a known storage server; `tidepool add-servers` adds one");
             case REFUSED, DELETED ->
                 reply(code, "condition_failed", "the server, the epoch or an expected value is not the current one");
         };

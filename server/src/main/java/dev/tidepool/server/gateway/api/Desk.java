@@ -24,12 +24,13 @@ final class Desk {
     }
 
     void create(NewVolume volume, Request.@Nullable Key key, BiConsumer<Creation, @Nullable VolumeRecord> done) {
-        creator.create(
+        Runnable create = () -> creator.create(
                 volume,
                 key,
                 creation -> done.accept(
                         creation,
                         creation.route() == null ? null : creation.route().record()));
+        node.roster().servers().learn(volume.servers(), create);
     }
 
     void submit(String volume, Request request, Consumer<Outcome> done) {

@@ -1,0 +1,57 @@
+package dev.tidepool.roster;
+
+import dev.tidepool.env.Scheduler;
+import dev.tidepool.gossip.Entry;
+import dev.tidepool.roster.RosterMethods.ServerReply;
+import dev.tidepool.rpc.Dispatcher;
+import dev.tidepool.rpc.Rpc;
+import java.util.List;
+
+/** A node's side of {@link ServerSearch}: it answers others, and asks them about servers that its own copy lacks. */
+public final class ServerLookUp {
+    /** Any {@link Upload#COPIES} of them include one that saved a change, unless that many were silent at the time. */
+    private static final int HOLDERS = 2 * Upload.COPIES - 1;
+
+    private static final long TIMEOUT_NS = Scheduler.SECOND;
+
+    private final Roster roster;
+    private final List<Integer> seeds;
+    private final Rpc rpc;
+
+    ServerLookUp(Roster roster, List<Integer> seeds, Rpc rpc, Dispatcher dispatcher) {
+        this.roster = roster;
+        this.seeds = seeds;
+        this.rpc = rpc;
+        dispatcher.serve(RosterMethods.FIND_SERVER, (server, responder) -> responder.answer(reply(server.name())));
+    }
+
+    /** Runs the task once this copy has each of the servers that others are found to have; at once if it has all. */
+    public void learn(List<String> servers, Runnable then) {
+        List<String> missing = roster.view().missingServers(servers);
+        if (missing.isEmpty()) {
+            then.run();
+            return;
+        }
+        new ServerSearch(rpc, missing.get(0), this::holders, node -> {}, finding -> {
+                    Entry entry = finding.entry();
+                    roster.view().ledger.merge(entry == null ? List.of() : List.of(entry));
+                    learn(missing.subList(1, missing.size()), then);
+                })
+                .start(TIMEOUT_NS);
+    }
+
+    private ServerReply reply(String server) {
+        RosterView view = roster.view();
+        return view.server(server) != null
+                ? new ServerReply(view.ledger.get(Kind.SERVER.key(server)), List.of())
+                : new ServerReply(null, roster.ready() ? holders() : List.of());
+    }
+
+    private List<Integer> holders() {
+        RosterView view = roster.view();
+        return Upload.order(seeds, view.nodes()).stream()
+                .filter(node -> view.node(node) != null && view.role(node) != NodeRole.REMOVED)
+                .limit(HOLDERS)
+                .toList();
+    }
+}

@@ -1,0 +1,159 @@
+package dev.tidepool.roster;
+
+import dev.tidepool.cell.Seat;
+import dev.tidepool.env.Scheduler;
+import dev.tidepool.gossip.Entry;
+import dev.tidepool.roster.RosterMethods.ServerName;
+import dev.tidepool.roster.RosterMethods.ServerReply;
+import dev.tidepool.rpc.Priority;
+import dev.tidepool.rpc.Rpc;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds out whether the cluster has a storage server. Any node's yes will do, since servers are never removed. A no may
+ * be stale, so it takes most of the nodes that every change is saved on first.
+ */
+public final class ServerSearch implements Rpc.Listener<ServerReply> {
+    /** After a rack's death, up to three of a cell's members are silent. Two rounds then reach a live one. */
+    private static final int NODES_PER_ROUND = 2;
+
+    private static final long FIRST_PAUSE_NS = 4 * Scheduler.MS;
+    private static final long MAX_PAUSE_NS = 500 * Scheduler.MS;
+
+    /** Only a name that is mistyped or brand new waits for this, and only if one of the holders is silent. */
+    private static final long HOLDERS_PATIENCE_NS = 500 * Scheduler.MS;
+
+    private final Scheduler scheduler;
+    private final Rpc.Exchange<ServerName, ServerReply> exchange;
+    private final ServerName question;
+    private final Supplier<List<Integer>> contacts;
+    private final IntConsumer onMet;
+    private final Consumer<Finding> done;
+    private final ArrayDeque<Integer> unasked = new ArrayDeque<>();
+    private final Set<Integer> lacking = new HashSet<>();
+    private final Set<Integer> unable = new HashSet<>();
+    private List<Integer> holders = List.of();
+    private Scheduler.Timer timer = () -> {};
+    private long deadlineNs;
+    private long pauseNs = FIRST_PAUSE_NS;
+
+    /** With no entry, and not {@code absent}, too few nodes could say. */
+    public record Finding(@Nullable Entry entry, boolean absent) {}
+
+    /** {@code contacts} are any nodes, best first. {@code onMet} hears of others that are about to be asked. */
+    public ServerSearch(
+            Rpc rpc, String server, Supplier<List<Integer>> contacts, IntConsumer onMet, Consumer<Finding> done) {
+        this.scheduler = rpc.scheduler();
+        this.question = new ServerName(server);
+        this.contacts = contacts;
+        this.onMet = onMet;
+        this.done = done;
+        this.exchange = rpc.open(RosterMethods.FIND_SERVER, Priority.CLIENT, this);
+    }
+
+    /** The finding comes once, and never from within this call. */
+    public void start(long timeoutNs) {
+        deadlineNs = scheduler.nowNs() + timeoutNs;
+        ask();
+    }
+
+    @Override
+    public void answered(int node, ServerReply reply) {
+        if (reply.entry() != null) {
+            end(new Finding(reply.entry(), false));
+        } else if (reply.holders().isEmpty()) {
+            cannotSay(node);
+        } else {
+            lacking.add(node);
+            if (holders.isEmpty()) {
+                turnTo(reply.holders());
+            } else {
+                concludeIfAllHeard();
+            }
+        }
+    }
+
+    @Override
+    public void busy(int node, long retryAfterNs) {
+        cannotSay(node);
+    }
+
+    @Override
+    public void notUnderstood(int node) {
+        cannotSay(node);
+    }
+
+    private void cannotSay(int node) {
+        if (!unable.add(node)) {
+            return;
+        }
+        if (!holders.isEmpty()) {
+            concludeIfAllHeard();
+        } else if (unable.size() >= Seat.MAJORITY) {
+            conclude();
+        } else {
+            askContacts(1);
+        }
+    }
+
+    private void turnTo(List<Integer> first) {
+        holders = first;
+        holders.forEach(onMet::accept);
+        long nowNs = scheduler.nowNs();
+        deadlineNs = nowNs + Math.min(HOLDERS_PATIENCE_NS, (deadlineNs - nowNs) / 2);
+        pauseNs = FIRST_PAUSE_NS;
+        timer.cancel();
+        ask();
+    }
+
+    private void ask() {
+        if (holders.isEmpty()) {
+            askContacts(NODES_PER_ROUND);
+        } else {
+            exchange.send(unheardHolders(), question);
+        }
+        long leftNs = Math.max(0, deadlineNs - scheduler.nowNs());
+        timer = leftNs > pauseNs ? scheduler.after(pauseNs, this::ask) : scheduler.after(leftNs, this::conclude);
+        pauseNs = Math.min(2 * pauseNs, MAX_PAUSE_NS);
+    }
+
+    private void askContacts(int count) {
+        if (unasked.isEmpty()) {
+            unasked.addAll(contacts.get());
+            unasked.removeAll(unable);
+        }
+        for (int i = 0; i < count && !unasked.isEmpty(); i++) {
+            exchange.send(List.of(unasked.remove()), question);
+        }
+    }
+
+    private List<Integer> unheardHolders() {
+        return holders.stream()
+                .filter(node -> !lacking.contains(node) && !unable.contains(node))
+                .toList();
+    }
+
+    /** A majority would do if at most three holders missed the change. Hearing them all covers more. */
+    private void concludeIfAllHeard() {
+        if (unheardHolders().isEmpty()) {
+            conclude();
+        }
+    }
+
+    private void conclude() {
+        end(new Finding(null, holders.stream().filter(lacking::contains).count() >= Upload.COPIES));
+    }
+
+    private void end(Finding finding) {
+        timer.cancel();
+        exchange.close();
+        done.accept(finding);
+    }
+}

@@ -1,0 +1,102 @@
+package dev.tidepool.volumes;
+
+import dev.tidepool.catalog.Contacts;
+import dev.tidepool.catalog.Shards;
+import dev.tidepool.cell.Action;
+import dev.tidepool.cell.Result;
+import dev.tidepool.cell.Transaction;
+import dev.tidepool.cell.Verdict;
+import dev.tidepool.driver.Outcome;
+import dev.tidepool.driver.Request;
+import dev.tidepool.driver.Route;
+import dev.tidepool.roster.ServerSearch;
+import dev.tidepool.rpc.Rpc;
+import dev.tidepool.topology.Names;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Refuses an attach whose secondary is known not to exist, as it would drop the real one. The cell's own members are
+ * asked first, so an attach needs nobody that it did not need anyway. If they cannot say, it goes ahead.
+ */
+final class AttachGuard {
+    /** Servers are never removed, so one that was found need not be asked about again. */
+    private static final int MAX_REMEMBERED = 1_024;
+
+    private final Rpc rpc;
+    private final Contacts contacts;
+    private final RouteCache routes;
+    private final Runner runner;
+    private final Set<String> found = new LinkedHashSet<>();
+
+    /** Runs a request that needs no further check. */
+    interface Runner {
+        void run(String name, Request request, Consumer<Outcome> done);
+    }
+
+    AttachGuard(Rpc rpc, Contacts contacts, RouteCache routes, Runner runner) {
+        this.rpc = rpc;
+        this.contacts = contacts;
+        this.routes = routes;
+        this.runner = runner;
+    }
+
+    void submit(String name, Request request, Action.Attach attach, Consumer<Outcome> done) {
+        String server = attach.secondary();
+        if (contacts.hasServer(server) || found.contains(server)) {
+            runner.run(name, request, done);
+            return;
+        }
+        Names.check("volume", name);
+        long deadlineNs = rpc.scheduler().nowNs() + request.timeoutNs();
+        Runnable goAhead = () ->
+                runner.run(name, new Request(attach, request.priority(), leftNs(deadlineNs), request.key()), done);
+        Consumer<ServerSearch.Finding> decide = finding -> {
+            if (finding.entry() != null) {
+                remember(server);
+            }
+            if (finding.absent()) {
+                var read = new Request(Transaction.READ, request.priority(), leftNs(deadlineNs));
+                runner.run(name, read, outcome -> refuse(attach, outcome, goAhead, done));
+            } else {
+                goAhead.run();
+            }
+        };
+        new ServerSearch(rpc, server, () -> toAsk(name), contacts::met, decide).start(request.timeoutNs());
+    }
+
+    /** A refusal carries the current record. Past its epoch an attach is harmless, and may be a retry with a receipt. */
+    private static void refuse(Action.Attach attach, Outcome read, Runnable goAhead, Consumer<Outcome> done) {
+        if (!(read instanceof Outcome.Answered answered)) {
+            done.accept(read);
+        } else if (answered.result().record().epoch() > attach.epoch()) {
+            goAhead.run();
+        } else {
+            var refusal = new Result(Verdict.NO_SUCH_SERVER, answered.result().record(), List.of());
+            done.accept(new Outcome.Answered(refusal, answered.state(), answered.effort()));
+        }
+    }
+
+    private List<Integer> toAsk(String name) {
+        Route route = routes.get(name);
+        var nodes = new ArrayList<Integer>(
+                route == null ? List.of() : route.location().nodes());
+        Collections.rotate(nodes, rpc.random().nextInt());
+        nodes.addAll(contacts.toAsk(Shards.keyOf(name), rpc.random()));
+        return nodes;
+    }
+
+    private void remember(String server) {
+        if (found.add(server) && found.size() > MAX_REMEMBERED) {
+            found.remove(found.iterator().next());
+        }
+    }
+
+    private long leftNs(long deadlineNs) {
+        return Math.max(0, deadlineNs - rpc.scheduler().nowNs());
+    }
+}

@@ -1,0 +1,154 @@
+package dev.tidepool.volumes;
+
+import static dev.tidepool.env.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidepool.catalog.Contacts;
+import dev.tidepool.cell.Action;
+import dev.tidepool.cell.Result;
+import dev.tidepool.cell.Transaction;
+import dev.tidepool.cell.Verdict;
+import dev.tidepool.cell.VolumeRecord;
+import dev.tidepool.driver.Outcome;
+import dev.tidepool.driver.Request;
+import dev.tidepool.node.Node;
+import dev.tidepool.repair.Pool;
+import dev.tidepool.roster.RosterChange;
+import dev.tidepool.roster.RosterEditor;
+import dev.tidepool.roster.RosterReader;
+import dev.tidepool.roster.RosterView;
+import dev.tidepool.rpc.Priority;
+import dev.tidepool.rpc.RequestCount;
+import dev.tidepool.rpc.Rpc;
+import dev.tidepool.testing.SimHost;
+import dev.tidepool.topology.Site;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class AttachGuardTest {
+    private static final int CLIENT = -2;
+    private static final VolumeRecord FIRST = new VolumeRecord(1, "s0", "s1");
+
+    private final Pool pool = new Pool(1, 28, 7, 1, 1);
+    private final List<Integer> members = pool.members(0);
+    private final List<Integer> seeds = IntStream.range(0, 3).mapToObj(pool::id).toList();
+    private final RosterView roster = pool.at(pool.id(0)).node().roster().view();
+    private final SimHost host = pool.network.start(CLIENT);
+    private final Rpc rpc = new Rpc(host, host, new SplittableRandom(1));
+    private final Volumes client = new Volumes(rpc, Contacts.among(roster::nodeIds, roster::node, null));
+
+    @Test
+    void aMistypedServerIsRefusedByAClientAndByANode() {
+        var refusal = new Result(Verdict.NO_SUCH_SERVER, FIRST, List.of());
+        assertThat(run(client, attach("s22"))).isEqualTo(refusal);
+        assertThat(run(pool.at(pool.id(20)).node().volumes(), attach("s22"))).isEqualTo(refusal);
+        seeds.forEach(pool::kill);
+        assertThat(run(client, attach("s22"))).isEqualTo(refusal);
+        assertThat(run(client, attach("s2")).record()).isEqualTo(new VolumeRecord(2, "s0", "s2"));
+    }
+
+    @Test
+    void aMistypedServerDoesNotSlipThroughWhileTheClientIsCutOff() {
+        pool.network.isolate(party -> party == CLIENT);
+        pool.clock.after(5 * SECOND, pool.network::heal);
+        assertThat(run(client, attach("s22")).verdict()).isEqualTo(Verdict.NO_SUCH_SERVER);
+    }
+
+    @Test
+    void aServerThatGossipHasNotBroughtYetIsAccepted() {
+        run(client, Transaction.READ);
+        List<Integer> stale = addServerUnheard("new");
+        assertThat(stale).containsAnyElementsOf(members);
+        // The first answer comes from a member whose roster lacks it.
+        pool.network.cut(from -> from == CLIENT, to -> members.contains(to) && !stale.contains(to));
+        assertThat(run(client, attach("new")).verdict()).isEqualTo(Verdict.OK);
+    }
+
+    @Test
+    void aCreatorWithAStaleRosterLearnsOfANewServer() {
+        int stale = addServerUnheard("new").get(0);
+        var reader = new RosterReader(rpc, seeds);
+        pool.await(done -> reader.fetchFrom(stale, done::accept));
+        assertThat(reader.view().server("new")).isNull();
+        pool.await(done -> reader.seekServers(List.of("s0", "new"), () -> done.accept(true)));
+        assertThat(reader.view().server("new")).isNotNull();
+
+        Node node = pool.at(stale).node();
+        pool.network.heal();
+        pool.await(done -> node.roster().servers().learn(List.of("new", "mistyped"), () -> done.accept(true)));
+        assertThat(node.roster().view().missingServers(List.of("new", "mistyped")))
+                .containsExactly("mistyped");
+    }
+
+    @Test
+    void fourMembersAreAllThatAnAttachNeeds() {
+        run(client, Transaction.READ);
+        List<Integer> reached =
+                members.stream().filter(node -> !seeds.contains(node)).limit(4).toList();
+        pool.network.isolate(party -> party == CLIENT || reached.contains(party));
+        assertThat(run(client, attach("s2")).verdict()).isEqualTo(Verdict.OK);
+
+        // This one may have been added beyond the cut.
+        Request unheardOf = Request.of(new Action.Attach("s0", 2, "new"), 10 * SECOND);
+        assertThat(run(client, unheardOf).verdict()).isEqualTo(Verdict.OK);
+    }
+
+    @Test
+    void aRetryOfAnAttachThatWentAheadGetsItsFirstAnswer() {
+        var keyed = new Request(new Action.Attach("s0", 1, "s22"), Priority.CLIENT, 10 * SECOND, new Request.Key(7, 7));
+        run(client, Transaction.READ);
+        pool.network.cut(from -> from == CLIENT, to -> !members.contains(to) || seeds.contains(to));
+        Result first = run(client, keyed);
+        pool.network.heal();
+
+        assertThat(first.verdict()).isEqualTo(Verdict.OK);
+        assertThat(run(client, keyed)).isEqualTo(first);
+    }
+
+    @Test
+    void aServerIsAskedAboutOnceAndNeverByANodeThatHasIt() {
+        run(client, attach("s2"));
+        long asked = questions();
+        run(client, new Action.Attach("s0", 2, "s2"));
+        run(pool.at(pool.id(20)).node().volumes(), new Action.Attach("s0", 3, "s3"));
+        assertThat(asked).isEqualTo(2);
+        assertThat(questions()).isEqualTo(asked);
+    }
+
+    /** Saves it on four nodes, between which and the others nothing passes. Returns the others. */
+    private List<Integer> addServerUnheard(String server) {
+        pool.network.cut(from -> from >= 0, to -> to >= 0);
+        var editor = new RosterEditor(pool.client, seeds, node -> {});
+        var change = new RosterChange().addServer(server, new Site("z0", "r3"));
+        assertThat(pool.<Boolean>await(done -> editor.apply(change, problem -> done.accept(problem == null))))
+                .isTrue();
+        var stale = new ArrayList<>(roster.nodeIds());
+        stale.removeIf(node -> pool.at(node).node().roster().view().server(server) != null);
+        return stale;
+    }
+
+    private long questions() {
+        return roster.nodeIds().stream()
+                .flatMap(node -> pool.at(node).node().requestCounts().stream())
+                .filter(count -> count.method().equals("roster.find-server"))
+                .mapToLong(RequestCount::received)
+                .sum();
+    }
+
+    private static Action attach(String secondary) {
+        return new Action.Attach("s0", 1, secondary);
+    }
+
+    private Result run(Volumes party, Action action) {
+        return run(party, Request.of(action, 10 * SECOND));
+    }
+
+    private Result run(Volumes party, Request request) {
+        Outcome outcome = pool.await(done -> party.submit("v0", request, done));
+        assertThat(outcome).isInstanceOf(Outcome.Answered.class);
+        return ((Outcome.Answered) outcome).result();
+    }
+}

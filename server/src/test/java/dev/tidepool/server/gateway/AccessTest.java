@@ -109,7 +109,7 @@ class AccessTest extends ServedCluster {
     }
 
     @Test
-    void requestsWithoutATokenCannotCrowdOutAPromote() throws IOException {
+    void requestsWithoutATokenCannotCrowdOutAPromoteOrAProbe() throws IOException {
         Http guarded = Http.to(serve(2, Gateway.Security.PROXIED).url());
         String unfinished = "POST /v1/promote HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 9\r\n\r\n";
         var stalled = new ArrayList<Socket>();
@@ -119,7 +119,7 @@ class AccessTest extends ServedCluster {
                 stalled.get(i).getOutputStream().write(unfinished.getBytes(StandardCharsets.UTF_8));
                 assertThat(stalled.get(i).getInputStream().read()).isEqualTo('H');
             }
-            assertThat(guarded.raw("GET /openapi.json HTTP/1.0\r\n\r\n")).isEmpty();
+            assertThat(guarded.get("/healthz").summary()).isEqualTo("200 ok");
             assertThat(guarded.token(mint(Caller.Role.SERVER, "west"))
                             .post("promote", PROMOTE)
                             .summary())

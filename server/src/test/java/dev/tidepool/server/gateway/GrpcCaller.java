@@ -4,6 +4,7 @@ import com.google.protobuf.Message;
 import dev.tidepool.v1.Reply;
 import io.grpc.CallOptions;
 import io.grpc.ChannelCredentials;
+import io.grpc.ClientCall;
 import io.grpc.ClientInterceptors;
 import io.grpc.Grpc;
 import io.grpc.ManagedChannel;
@@ -15,6 +16,7 @@ import io.grpc.stub.MetadataUtils;
 import java.net.URI;
 import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.Future;
 
 /** A caller of one gateway, with grpc-java. */
 final class GrpcCaller implements AutoCloseable {
@@ -35,6 +37,14 @@ final class GrpcCaller implements AutoCloseable {
     }
 
     Reply call(String name, Message request, Map<String, String> headers, Duration deadline) {
+        return ClientCalls.blockingUnaryCall(newCall(name, request, headers, deadline), request);
+    }
+
+    Future<Reply> start(String name, Message request, Map<String, String> headers) {
+        return ClientCalls.futureUnaryCall(newCall(name, request, headers, Duration.ofSeconds(60)), request);
+    }
+
+    private ClientCall<Message, Reply> newCall(String name, Message request, Map<String, String> headers, Duration deadline) {
         MethodDescriptor<Message, Reply> method = MethodDescriptor.newBuilder(
                         ProtoUtils.marshaller(request.getDefaultInstanceForType()),
                         ProtoUtils.marshaller(Reply.getDefaultInstance()))
@@ -43,11 +53,8 @@ final class GrpcCaller implements AutoCloseable {
                 .build();
         var metadata = new Metadata();
         headers.forEach((key, value) -> metadata.put(header(key), value));
-        return ClientCalls.blockingUnaryCall(
-                ClientInterceptors.intercept(channel, MetadataUtils.newAttachHeadersInterceptor(metadata)),
-                method,
-                CallOptions.DEFAULT.withDeadlineAfter(deadline),
-                request);
+        return ClientInterceptors.intercept(channel, MetadataUtils.newAttachHeadersInterceptor(metadata))
+                .newCall(method, CallOptions.DEFAULT.withDeadlineAfter(deadline));
     }
 
     @Override

@@ -19,6 +19,9 @@ final class Quota {
     /** One storage server may have this part of either. An operator's share is not limited. */
     private static final int SHARES = 4;
 
+    /** A full lane takes a further part from callers with fewer than this under way, so a few cannot shut out the rest. */
+    private static final int MODEST = 16;
+
     /** Requests stay in the driver after their senders have gone. The small ones are bounded by their number. */
     static final int MAX_BYTES = 8 << 20;
 
@@ -41,10 +44,12 @@ final class Quota {
         }
 
         Runnable take(Caller caller, int sizeBytes) {
-            if (open == most || openBytes + sizeBytes > MAX_BYTES) {
+            int own = byCaller.getOrDefault(caller, 0);
+            int limit = own < MODEST ? most + most / SHARES : most;
+            if (open >= limit || openBytes + sizeBytes > MAX_BYTES) {
                 throw new Problem(Code.OVERLOADED, "this node has too many requests under way");
             }
-            if (caller.role() == Caller.Role.SERVER && byCaller.getOrDefault(caller, 0) == most / SHARES) {
+            if (caller.role() == Caller.Role.SERVER && own == most / SHARES) {
                 throw new Problem(Code.OVERLOADED, "this server has too many requests under way at this node");
             }
             open++;

@@ -13,6 +13,7 @@ import io.netty.handler.ssl.ApplicationProtocolConfig;
 import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -27,6 +28,9 @@ public final class HttpServer implements AutoCloseable {
             ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT,
             ApplicationProtocolNames.HTTP_2,
             ApplicationProtocolNames.HTTP_1_1);
+
+    /** How long an evicted connection whose caller reads nothing may keep its descriptor. */
+    private static final long GOODBYE_MS = 100;
 
     private final EventLoopGroup thread;
     private final InetSocketAddress address;
@@ -50,7 +54,9 @@ public final class HttpServer implements AutoCloseable {
                     protected void initChannel(Channel connection) {
                         room.connected(connection);
                         if (secure != null) {
-                            connection.pipeline().addLast(secure.newHandler(connection.alloc()));
+                            SslHandler handler = secure.newHandler(connection.alloc());
+                            handler.setCloseNotifyFlushTimeoutMillis(GOODBYE_MS);
+                            connection.pipeline().addLast(handler);
                         }
                         connection.pipeline().addLast(new Protocols(() -> new Intake(routes, doorman, room)));
                     }

@@ -3,7 +3,6 @@ package dev.tidepool.server.gateway.http;
 import dev.tidepool.server.gateway.access.Caller;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
-import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -45,6 +44,7 @@ final class Intake extends SimpleChannelInboundHandler<HttpObject> {
     private static final class Visit {
         final HttpRequest head;
         final String path;
+        final Room.Lease lease;
         final ByteArrayOutputStream body = new ByteArrayOutputStream();
         Caller caller = Caller.ANYONE;
         Consumer<Exchange> handler = unrouted -> {};
@@ -56,7 +56,8 @@ final class Intake extends SimpleChannelInboundHandler<HttpObject> {
         boolean inRoom;
         boolean guest;
 
-        Visit(HttpRequest head, Future<?> deadline) {
+        Visit(HttpRequest head, Room.Lease lease, Future<?> deadline) {
+            this.lease = lease;
             this.head = head;
             this.path = new QueryStringDecoder(head.uri()).rawPath();
             this.deadline = deadline;
@@ -73,7 +74,7 @@ final class Intake extends SimpleChannelInboundHandler<HttpObject> {
     protected void channelRead0(ChannelHandlerContext context, HttpObject part) {
         if (part instanceof HttpRequest head) {
             leave();
-            visit = new Visit(head, closeAfter(context, RECEIVE_SECONDS));
+            visit = new Visit(head, room.lease(context.channel()), closeAfter(context, RECEIVE_SECONDS));
         }
         Visit current = visit;
         if (current == null) {
@@ -87,7 +88,7 @@ final class Intake extends SimpleChannelInboundHandler<HttpObject> {
         }
         try {
             if (part instanceof HttpRequest) {
-                admit(context.channel(), current);
+                admit(current);
             }
             if (part instanceof HttpContent content && current.problem == null) {
                 append(current, content.content());
@@ -96,7 +97,7 @@ final class Intake extends SimpleChannelInboundHandler<HttpObject> {
             current.problem = problem;
         }
         if (!current.inRoom && !current.guest) {
-            current.guest = room.enterAsGuest();
+            current.guest = current.lease.enterAsGuest();
             if (!current.guest) {
                 leave();
                 context.close();
@@ -118,13 +119,12 @@ final class Intake extends SimpleChannelInboundHandler<HttpObject> {
         Protocols.drop(context, cause);
     }
 
-    private void admit(Channel channel, Visit current) {
+    private void admit(Visit current) {
         Routes.Route route = routes.find(current.head.method(), current.path);
         current.handler = route.handler();
         current.caller = doorman.admit(current.head.headers(), route.roles());
         if (current.caller.role() != Caller.Role.NONE) {
-            room.vouchFor(channel instanceof Http2StreamChannel ? channel.parent() : channel);
-            room.enter();
+            current.lease.enter(current.caller);
             current.inRoom = true;
         }
     }
@@ -136,7 +136,7 @@ final class Intake extends SimpleChannelInboundHandler<HttpObject> {
             throw new Problem(
                     Code.BODY_TOO_LARGE, "the body of a " + current.head.method() + " is at most " + limit + " bytes");
         }
-        room.grow(current.body.size(), size);
+        current.lease.growTo(size);
         current.body.writeBytes(ByteBufUtil.getBytes(bytes));
     }
 
@@ -146,6 +146,7 @@ final class Intake extends SimpleChannelInboundHandler<HttpObject> {
         context.channel().config().setAutoRead(stream);
         current.deadline.cancel(false);
         current.deadline = closeAfter(context, ANSWER_SECONDS);
+        current.lease.beginWork();
         boolean grpc = stream && Grpc.isCall(current.head.headers());
         var exchange = new Exchange(
                 current.head, grpc, current.caller, current.body.toByteArray(), context.executor(), response -> {
@@ -155,6 +156,7 @@ final class Intake extends SimpleChannelInboundHandler<HttpObject> {
                             HttpUtil.setKeepAlive(response, false);
                         }
                     }
+                    current.lease.beginAnswer(response.content().readableBytes());
                     context.writeAndFlush(response).addListener(sent -> {
                         leave();
                         if (sent.isSuccess() && keepAlive) {
@@ -181,11 +183,7 @@ final class Intake extends SimpleChannelInboundHandler<HttpObject> {
         visit = null;
         if (ended != null) {
             ended.deadline.cancel(false);
-            if (ended.inRoom) {
-                room.leave(ended.body.size());
-            } else if (ended.guest) {
-                room.leaveAsGuest();
-            }
+            ended.lease.leave();
         }
     }
 

@@ -28,9 +28,6 @@ final class Protocols extends ByteToMessageDecoder {
 
     private static final int PREFACE_BYTES = 3;
 
-    /** A client queues further calls on its own side. */
-    private static final int MAX_STREAMS = 256;
-
     private final Supplier<Intake> intakes;
 
     Protocols(Supplier<Intake> intakes) {
@@ -68,12 +65,15 @@ final class Protocols extends ByteToMessageDecoder {
 
     private void speakHttp2(ChannelPipeline pipeline) {
         // With a window as large as a body, no request waits a round trip for leave to go on.
+        // A client queues calls beyond the limit of streams, and a promote would wait there behind slow reads.
         Http2Settings settings = Http2Settings.defaultSettings()
-                .maxConcurrentStreams(MAX_STREAMS)
+                .maxConcurrentStreams(Room.MAX_REQUESTS)
                 .initialWindowSize(Intake.MAX_BODY_BYTES);
         pipeline.addLast(
                 Http2FrameCodecBuilder.forServer()
                         .initialSettings(settings)
+                        // Callers that hedge cancel many calls. A cancelled call keeps its quota until its work ends.
+                        .decoderEnforceMaxRstFramesPerWindow(0, 0)
                         .gracefulShutdownTimeoutMillis(0)
                         .build(),
                 new Http2MultiplexHandler(new ChannelInitializer<>() {

@@ -31,8 +31,11 @@ import org.junit.jupiter.api.Test;
 
 /** Whatever other callers hold open, a promote is answered. */
 class CrowdTest extends ServedCluster {
-    private static final ClaimRequest CLAIM =
-            ClaimRequest.newBuilder().setVolume("v").setServer("west").setEpoch(1).build();
+    private static final ClaimRequest CLAIM = ClaimRequest.newBuilder()
+            .setVolume("v")
+            .setServer("west")
+            .setEpoch(1)
+            .build();
 
     private final List<Socket> sockets = new ArrayList<>();
 

@@ -44,7 +44,8 @@ final class GrpcCaller implements AutoCloseable {
         return ClientCalls.futureUnaryCall(newCall(name, request, headers, Duration.ofSeconds(60)), request);
     }
 
-    private ClientCall<Message, Reply> newCall(String name, Message request, Map<String, String> headers, Duration deadline) {
+    private ClientCall<Message, Reply> newCall(
+            String name, Message request, Map<String, String> headers, Duration deadline) {
         MethodDescriptor<Message, Reply> method = MethodDescriptor.newBuilder(
                         ProtoUtils.marshaller(request.getDefaultInstanceForType()),
                         ProtoUtils.marshaller(Reply.getDefaultInstance()))

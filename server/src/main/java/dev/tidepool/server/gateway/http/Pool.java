@@ -6,7 +6,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
-
 /**
  * A bounded resource that nobody can keep from others by holding it. When it is full, a newcomer evicts the entry that
  * is least likely to be missed. Only on the server's thread.
@@ -68,8 +67,9 @@ final class Pool<K> {
     /** Enters a key as waiting, or returns false if the entry that is next to go may not be evicted. */
     boolean add(K key, Object owner, int weight, Runnable evict) {
         while (used + weight > capacity && !entries.isEmpty()) {
-            Map.Entry<K, Entry> victim =
-                    Collections.min(entries.entrySet(), Comparator.comparingInt(each -> each.getValue().rank()));
+            Map.Entry<K, Entry> victim = Collections.min(
+                    entries.entrySet(),
+                    Comparator.comparingInt(each -> each.getValue().rank()));
             Entry entry = victim.getValue();
             boolean greedy = entry.account.isOverShare() && !entry.account.owner.equals(owner);
             if (entry.state.compareTo(evictable) > 0 && !greedy) {

@@ -99,6 +99,19 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} takes no writes"
           action: Free some space, or replace the disk. Never restore a data folder from a copy.
+      - alert: TidepoolDataSetAside
+        expr: tidepool_set_aside_bytes > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} found its data void at a start, and keeps the files"
+          action: Its log says why. Once `tidepool status` finds every cell whole, delete the set-aside folders in its data folder.
+      - alert: TidepoolLogLinesDropped
+        expr: increase(tidepool_log_lines_dropped_total[10m]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is dropping lines of its log"
+          action: Whatever reads its standard error has stalled. The node itself is not held up.
       - alert: TidepoolSyncsSlow
         expr: histogram_quantile(0.9, rate(tidepool_sync_seconds_bucket[10m])) > 0.1
         for: 15m

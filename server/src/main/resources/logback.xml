@@ -5,7 +5,10 @@
       <pattern>%d{yyyy-MM-dd'T'HH:mm:ss.SSS'Z',UTC} %-5level %msg%n</pattern>
     </encoder>
   </appender>
-  <root level="${TIDEPOOL_LOG_LEVEL:-INFO}">
+  <appender name="queue" class="dev.tidepool.server.log.LogQueue">
     <appender-ref ref="stderr"/>
+  </appender>
+  <root level="${TIDEPOOL_LOG_LEVEL:-INFO}">
+    <appender-ref ref="queue"/>
   </root>
 </configuration>

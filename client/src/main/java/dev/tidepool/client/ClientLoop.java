@@ -22,8 +22,6 @@ import org.jspecify.annotations.Nullable;
  * does with thousands of clients. Those still have their own sessions, packets and locations.
  */
 public final class ClientLoop implements AutoCloseable {
-    static final System.Logger LOG = System.getLogger(TidepoolClient.class.getName());
-
     private final KernelRandom random = new KernelRandom();
     private final Set<Pending> clients = ConcurrentHashMap.newKeySet();
     private final CompletableFuture<Void> ready = new CompletableFuture<>();
@@ -142,7 +140,7 @@ public final class ClientLoop implements AutoCloseable {
     }
 
     private void failed(Throwable bug) {
-        LOG.log(System.Logger.Level.ERROR, "The Tidepool client has stopped, and must be opened again", bug);
+        ClientLog.log(System.Logger.Level.ERROR, "The Tidepool client has stopped, and must be opened again", bug);
         release();
     }
 

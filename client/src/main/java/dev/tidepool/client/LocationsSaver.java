@@ -54,7 +54,7 @@ final class LocationsSaver {
             }
         } catch (IOException | RuntimeException e) {
             if (!timer.isShutdown()) {
-                ClientLoop.LOG.log(Level.WARNING, "Cannot save the locations in " + file + ": " + e);
+                ClientLog.log(Level.WARNING, "Cannot save the locations in " + file + ": " + e);
             }
         }
     }

@@ -31,7 +31,7 @@ record SavedLocations(List<Seed> nodes, List<Route> routes) {
         } catch (NoSuchFileException firstStart) {
             return NONE;
         } catch (IOException | MalformedException e) {
-            ClientLoop.LOG.log(System.Logger.Level.WARNING, "Starting without the locations in " + file + ": " + e);
+            ClientLog.log(System.Logger.Level.WARNING, "Starting without the locations in " + file + ": " + e);
             return NONE;
         }
     }

@@ -62,7 +62,7 @@ public final class TidepoolClient implements Operations<CompletableFuture<Reply>
         keys = clusterFile == null
                 ? null
                 : new KeyWatcher(
-                        clusterFile, home.cluster(), home.transport(), news -> ClientLoop.LOG.log(Level.INFO, news));
+                        clusterFile, home.cluster(), home.transport(), news -> ClientLog.log(Level.INFO, news));
     }
 
     /** Opens a client with the default options. */
@@ -219,7 +219,7 @@ public final class TidepoolClient implements Operations<CompletableFuture<Reply>
         try {
             callbacks.execute(callback);
         } catch (RuntimeException | Error e) {
-            ClientLoop.LOG.log(Level.WARNING, "A callback of the Tidepool client failed", e);
+            ClientLog.log(Level.WARNING, "A callback of the Tidepool client failed", e);
         }
     }
 }

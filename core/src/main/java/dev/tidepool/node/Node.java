@@ -79,6 +79,7 @@ public final class Node {
         new Turnstile().serve(dispatcher);
         // Its cells may have been recovered without it, and must not answer beside their successors.
         replicas.abstainWhile(() -> roster.view().role(replicas.node()) == NodeRole.REMOVED);
+        roster.onRefusal(refusal::refuse);
         roster.start();
         health.start();
     }

@@ -14,12 +14,16 @@ import dev.tidepool.topology.NodeInfo;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A node's own copy of the roster: stored, gossiped, and kept truthful about the node itself. */
 public final class Roster {
     /** Two processes under one name overwrite each other for ever, so each does it no more often than this. */
     private static final long ANNOUNCE_PAUSE_NS = Scheduler.SECOND / 2;
+
+    /** Time for a stale copy to catch up, and for the news of a removal to be saved and passed on. */
+    private static final long REFUSAL_DELAY_NS = 5 * Scheduler.SECOND;
 
     private static final int DISK_FAULT_HINT_MS = 1_000;
 
@@ -33,6 +37,7 @@ public final class Roster {
     private final ServerLookUp servers;
     private boolean announcementDue;
     private @Nullable String refusal;
+    private Consumer<String> onRefusal = cause -> {};
 
     /** Loads the stored copy. The network must know the addresses of the seeds, which may include this node. */
     public Roster(NodeInfo self, List<Integer> seeds, Store store, Rpc rpc, Dispatcher dispatcher) {
@@ -93,6 +98,19 @@ public final class Roster {
         return refusal;
     }
 
+    /** Tells, a moment later, of this node's removal or of a {@link #refusal} that stands. Call it before the start. */
+    public void onRefusal(Consumer<String> listener) {
+        onRefusal = listener;
+        view.followRemovals(node -> {
+            if (node == self.id()) {
+                scheduler.after(
+                        REFUSAL_DELAY_NS,
+                        () -> listener.accept("it was removed from the cluster, for good. Disable its service, and"
+                                + " give any successor another name and an empty folder"));
+            }
+        });
+    }
+
     /** Tells every node where a catalog shard is. A location older than the known one is ignored. */
     public void publishShard(int shard, Location location) {
         ledger.merge(List.of(RosterChange.shardEntry(shard, location)));
@@ -107,6 +125,7 @@ public final class Roster {
         if (!self.equals(view.node(self.id()))) {
             refusal = Conflicts.find(view, List.of(self), Map.of());
             if (refusal != null) {
+                scheduler.after(REFUSAL_DELAY_NS, this::confirmRefusal);
                 return;
             }
             entries.add(ledger.next(Kind.NODE.key(self.id()), Kind.encode(self)));
@@ -117,6 +136,15 @@ public final class Roster {
                     ledger.next(Kind.INCARNATION.key(self.id()), Kind.encode(out -> out.int32(store.incarnation()))));
         }
         ledger.merge(entries);
+    }
+
+    private void confirmRefusal() {
+        String conflict = Conflicts.find(view, List.of(self), Map.of());
+        if (conflict == null) {
+            announce();
+        } else if (refusal != null) {
+            onRefusal.accept(conflict);
+        }
     }
 
     private void announceLater() {

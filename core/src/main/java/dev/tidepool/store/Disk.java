@@ -32,7 +32,7 @@ public interface Disk {
     /** Deletes a file sooner or later, or fails to. Its name is not used again by this process. */
     void delete(String name);
 
-    /** Durably moves files, in this order, to where they replace the set that was put aside before. */
+    /** Durably moves files, in this order, to where they are kept beside the sets that were put aside before. */
     void setAside(List<String> names);
 
     /** Hears how background work ended. */

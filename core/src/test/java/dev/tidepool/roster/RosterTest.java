@@ -155,6 +155,23 @@ class RosterTest {
     }
 
     @Test
+    void removedAndMislabelledNodesAreToldNotToRun() {
+        cluster.founded(0, 0);
+        var causes = new HashMap<String, String>();
+        Member removed = cluster.node(8);
+        Member stray = cluster.startEmpty(new NodeInfo("stray", new Site("z1", "r0"), "m", "127.0.0.1:2"));
+        for (Member member : List.of(removed, stray, cluster.node(7))) {
+            member.roster().onRefusal(cause -> causes.put(member.info().name(), cause));
+        }
+        assertThat(cluster.apply(new RosterChange().setRole(removed.info().name(), NodeRole.REMOVED)))
+                .isNull();
+        cluster.clock.runFor(20 * SECOND);
+        assertThat(causes).hasSize(2);
+        assertThat(causes.get(removed.info().name())).contains("removed");
+        assertThat(causes.get("stray")).contains("rack r0 would be in both");
+    }
+
+    @Test
     void namesThatGiveOneIdAreRefused() {
         cluster.founded(0, 0);
         var byId = new HashMap<Integer, String>();

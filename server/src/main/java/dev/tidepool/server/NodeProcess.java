@@ -7,8 +7,10 @@ import dev.tidepool.node.Node;
 import dev.tidepool.repair.RepairSettings;
 import dev.tidepool.server.disk.DiskStore;
 import dev.tidepool.server.disk.FolderOrigin;
+import dev.tidepool.server.disk.SetAside;
 import dev.tidepool.server.faults.FaultBoard;
 import dev.tidepool.server.faults.Headless;
+import dev.tidepool.server.log.LogQueue;
 import dev.tidepool.store.DiskException;
 import dev.tidepool.store.LogStore;
 import dev.tidepool.topology.NodeInfo;
@@ -95,6 +97,7 @@ public final class NodeProcess implements AutoCloseable {
         return start(config, bug -> {
             try {
                 LOG.error("Node {} halts", config.self().name(), bug);
+                LogQueue.drain();
             } finally {
                 Runtime.getRuntime().halt(EXIT_BUG);
             }
@@ -124,6 +127,10 @@ public final class NodeProcess implements AutoCloseable {
         return Objects.requireNonNull(disk).store();
     }
 
+    public SetAside setAside() {
+        return Objects.requireNonNull(disk).setAside();
+    }
+
     public EventLoop loop() {
         return loop;
     }
@@ -148,7 +155,11 @@ public final class NodeProcess implements AutoCloseable {
 
     /** Blocks until the node is {@link #refused} or closed, which SIGTERM and SIGINT now do. */
     public void runUntilShutdown() {
-        Runtime.getRuntime().addShutdownHook(new Thread(this::close, "shutdown"));
+        Runnable shutDown = () -> {
+            close();
+            LogQueue.drain();
+        };
+        Runtime.getRuntime().addShutdownHook(new Thread(shutDown, "shutdown"));
         CompletableFuture.anyOf(closed, refused).join();
     }
 
@@ -205,6 +216,8 @@ public final class NodeProcess implements AutoCloseable {
             assembled.inspection().folderIsACopy();
         }
         assembled.roster().view().followRemovals(socket.addresses()::ban);
+        disk.setAside().describe().ifPresent(LOG::warn);
+        ReachabilityLog.follow(assembled, socket, LOG);
         EventLog.follow(assembled, disk.store(), LOG);
         LOG.info("Node {} listens on {}", self.name(), config.bind());
         if (socket.receiveBufferBytes() < Transport.SOCKET_BUFFER_BYTES) {

@@ -1,6 +1,7 @@
 package dev.tidepool.transport;
 
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AddressBook implements AutoCloseable {
     private static final Pattern HOST_AND_PORT = Pattern.compile("(\\[[0-9a-fA-F:.]+]|[\\w.-]+):(\\d{1,5})");
-    private static final Pattern NUMERIC_HOST = Pattern.compile("\\[.*]|((25[0-5]|2[0-4]\\d|1?\\d?\\d)(\\.|$)){4}");
+    private static final Pattern NUMERIC_HOST = Pattern.compile("\\[.*]|((25[0-5]|2[0-4]\\d|1\\d\\d|[1-9]?\\d)(\\.(?!$)|$)){4}");
     private static final int LOOK_AGAIN_SECONDS = 10;
     private static final int MAX_LOOKUPS_AT_ONCE = 4;
 
@@ -114,6 +115,15 @@ public final class AddressBook implements AutoCloseable {
     /** From now on the node has no address. A removed one may come back with cells that were recovered without it. */
     public void ban(int node) {
         banned.add(node);
+    }
+
+    /** The {@code host:port} of each node whose host has never been found. */
+    public List<String> unresolved() {
+        return entries.entrySet().stream()
+                .filter(each -> each.getValue().address == null && !banned.contains(each.getKey()))
+                .map(each -> each.getValue().text)
+                .sorted()
+                .toList();
     }
 
     /** Each node's {@code host:port} as it was put. */

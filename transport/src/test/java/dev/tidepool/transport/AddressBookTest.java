@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidepool.env.Scheduler;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
@@ -26,6 +28,23 @@ class AddressBookTest {
             nowNs.set(10 * Scheduler.SECOND);
             awaitPortOfFirst(book, 2);
             assertThat(lookUpsOfFirst).hasValue(2);
+        }
+    }
+
+    @Test
+    void onlyALiteralAddressIsResolvedByTheCaller() {
+        Thread caller = Thread.currentThread();
+        var byCaller = new ArrayList<String>();
+        try (var book = new AddressBook(nowNs::get, address -> {
+            if (Thread.currentThread().equals(caller)) {
+                byCaller.add(address);
+            }
+            return AddressBook.parse(address);
+        })) {
+            var all = List.of("127.0.0.1:1", "[::1]:1", "127.0.0.1.:1", "127.0.0.01:1", "127.0.0.256:1", "n1:1");
+            all.forEach(address -> book.put(all.indexOf(address), address));
+            assertThat(byCaller).containsExactly("127.0.0.1:1", "[::1]:1");
+            assertThat(book.unresolved()).containsExactlyInAnyOrderElementsOf(all);
         }
     }
 

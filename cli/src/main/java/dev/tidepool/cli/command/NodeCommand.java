@@ -5,18 +5,18 @@ import dev.tidepool.cli.console.BadInput;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.client.rehearsal.Rehearsal;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.server.ListenAddress;
 import dev.tidepool.server.NodeProcess;
 import dev.tidepool.server.disk.DiskStore;
 import dev.tidepool.server.drill.Drill;
 import dev.tidepool.server.gateway.Gateway;
-import dev.tidepool.transport.AddressBook;
+import dev.tidepool.server.log.LogQueue;
 import dev.tidepool.workload.format.BadInputException;
 import dev.tidepool.workload.format.Node;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
@@ -52,7 +52,7 @@ public final class NodeCommand implements Callable<Integer> {
     @Mixin
     private final ClusterOption cluster = new ClusterOption();
 
-    @Option(names = "--bind", paramLabel = "HOST:PORT", description = "Where it listens. Default: its address.")
+    @Option(names = "--bind", paramLabel = "HOST:PORT", description = "Where it listens. Default: its address, or every interface if that is a name which this machine maps to loopback.")
     private @Nullable String bind;
 
     @Option(
@@ -77,12 +77,19 @@ public final class NodeCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
+        try {
+            return run();
+        } finally {
+            LogQueue.drain();
+        }
+    }
+
+    private int run() throws IOException {
         Node row = place.rowOf(name);
         String address = row.address();
         Topology.additionOf(List.of(row), List.of());
-        String listenOn = Objects.requireNonNullElse(bind, address);
-        BadInput.guard(() -> List.of(AddressBook.parse(address), AddressBook.parse(listenOn)));
-        cluster.read();
+        var seeds = cluster.read().seeds();
+        String listenOn = BadInput.guard(() -> ListenAddress.choose(address, bind, seeds));
         requireMarksInMemory();
         Gateway.Config serving = api.config(cluster.path(), address, listenOn);
         boolean isNew = !Files.exists(data);

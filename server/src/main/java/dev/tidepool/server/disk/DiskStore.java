@@ -58,9 +58,10 @@ public final class DiskStore implements AutoCloseable {
                     UUID.fromString(Files.readString(BOOT_ID).strip()));
             opened.add(mark);
             Mounts mounts = Mounts.ofThisMachine();
-            if (Files.notExists(dataDir.resolve(LogStore.IDENTITY_FILE))) {
-                refuseFalseEmptiness(dataDir, mark.lastHome(), mounts);
+            if (isEmpty(dataDir)) {
+                refuseWrongFolder(dataDir, mark.lastHome());
             }
+            refuseMissingDisk(dataDir, mark.lastHome(), mounts, markPath(markDir, cluster, node));
             var disk = new FileDisk(dataDir, loop, extraSyncMs);
             opened.add(disk);
             var random = new KernelRandom();
@@ -94,6 +95,10 @@ public final class DiskStore implements AutoCloseable {
         return store;
     }
 
+    public SetAside setAside() {
+        return disk.setAside;
+    }
+
     /** Frees the folder and the mark, once the loop has stopped. As in a crash, unwritten changes are lost. */
     @Override
     public void close() {
@@ -104,19 +109,29 @@ public final class DiskStore implements AutoCloseable {
         }
     }
 
-    /** A start on an empty folder makes the real one void. A typo or a missing mount must not do that. */
-    private static void refuseFalseEmptiness(Path dataDir, Optional<SharedMemoryMark.Home> last, Mounts mounts)
-            throws IOException {
+    /** A start on an empty folder makes the real one void. A typo must not do that. */
+    private static void refuseWrongFolder(Path dataDir, Optional<SharedMemoryMark.Home> last) {
         if (last.isPresent() && Files.exists(last.get().folder().resolve(LogStore.IDENTITY_FILE))) {
             throw new DiskException(dataDir + " is empty, but this node's data is in "
                     + last.get().folder() + ": start it there, or remove that folder to give its data up");
         }
-        mounts.missingAbove(dataDir, last.map(SharedMemoryMark.Home::mountPoint))
-                .ifPresent(point -> {
-                    throw new DiskException(
-                            dataDir + " is empty, and nothing is mounted on " + point
-                                    + ", which /etc/fstab or this node's last run had: mount its disk or a new one, or name another folder");
-                });
+    }
+
+    /** Nor must a missing mount, which shows an empty folder, or the old one that the disk was mounted over. */
+    private static void refuseMissingDisk(Path dataDir, Optional<SharedMemoryMark.Home> last, Mounts mounts, Path mark)
+            throws IOException {
+        // Under systemd, release 0.3.0 noted every folder as its own mount point.
+        Optional<Path> lastPoint = last.filter(home -> isEmpty(dataDir) || !home.mountPoint().equals(home.folder()))
+                .map(SharedMemoryMark.Home::mountPoint);
+        mounts.missingAbove(dataDir, lastPoint).ifPresent(point -> {
+            throw new DiskException("nothing is mounted on " + point + ", where /etc/fstab or this node's last run had"
+                    + " the disk of " + dataDir + ": mount that disk or a new one. To do without, take it out of"
+                    + " /etc/fstab and delete " + mark);
+        });
+    }
+
+    private static boolean isEmpty(Path dataDir) {
+        return Files.notExists(dataDir.resolve(LogStore.IDENTITY_FILE));
     }
 
     private static DiskException closing(List<AutoCloseable> opened, DiskException failure) {

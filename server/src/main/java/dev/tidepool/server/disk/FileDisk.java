@@ -29,8 +29,9 @@ import org.jspecify.annotations.Nullable;
 /** A folder of real files. Its state belongs to the event loop; one thread syncs the log, and another does chores. */
 final class FileDisk implements Disk, AutoCloseable {
     private static final String LOCK_FILE = "store.lock";
-    private static final String ASIDE_FOLDER = "set-aside";
     private static final int CLOSE_WAIT_SECONDS = 10;
+
+    final SetAside setAside;
 
     private final Path folder;
     private final Executor loop;
@@ -53,6 +54,7 @@ final class FileDisk implements Disk, AutoCloseable {
         this.extraSyncMs = extraSyncMs;
         createDurably(folder.toAbsolutePath());
         lock = LockedFile.open(folder, LOCK_FILE, "another node is using the data folder " + folder);
+        setAside = new SetAside(folder, choreThread);
     }
 
     @Override
@@ -179,19 +181,10 @@ final class FileDisk implements Disk, AutoCloseable {
 
     @Override
     public void setAside(List<String> names) {
-        Path aside = folder.resolve(ASIDE_FOLDER);
         try {
-            Files.createDirectories(aside);
-            for (Path earlier : children(aside)) {
-                Files.delete(earlier);
-            }
-            for (String name : names) {
-                Files.move(folder.resolve(name), aside.resolve(name));
-            }
-            syncFolder(aside);
-            syncFolder(folder);
+            setAside.add(names);
         } catch (IOException failure) {
-            throw explain("move void data to " + aside, failure);
+            throw explain("set aside the void data in " + folder, failure);
         }
     }
 

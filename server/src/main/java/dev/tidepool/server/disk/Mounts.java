@@ -4,14 +4,15 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells a folder whose disk is not mounted from an empty one.
@@ -24,7 +25,7 @@ record Mounts(List<Path> mounted, List<Path> declared) {
     private static final Path ROOT = Path.of("/");
 
     static Mounts ofThisMachine() throws IOException {
-        return new Mounts(pointsIn(Path.of("/proc/self/mounts")), pointsIn(Path.of("/etc/fstab")));
+        return new Mounts(mountedIn(Path.of("/proc/self/mountinfo")), declaredIn(Path.of("/etc/fstab")));
     }
 
     /** The mount point of the file system that holds the folder now. */
@@ -45,20 +46,51 @@ record Mounts(List<Path> mounted, List<Path> declared) {
                 .findFirst();
     }
 
-    /** Both tables are in the format of fstab(5). */
-    static List<Path> pointsIn(Path table) throws IOException {
-        var points = new ArrayList<Path>();
-        String text = Files.isReadable(table) ? new String(Files.readAllBytes(table), StandardCharsets.UTF_8) : "";
-        for (String line : text.lines().toList()) {
-            String[] fields = line.strip().split("\\s+", -1);
-            if (fields.length > 1 && !fields[0].startsWith("#") && fields[1].startsWith("/")) {
-                points.add(Path.of(OCTAL_ESCAPE
-                        .matcher(fields[1])
-                        .replaceAll(escape ->
-                                Matcher.quoteReplacement(Character.toString(Integer.parseInt(escape.group(1), 8))))));
-            }
+    /**
+     * The mount points in a table like /proc/self/mountinfo, but for folders that are only bound onto themselves. That
+     * is what systemd does to a service's writable folders, whether or not their disk is there.
+     */
+    static List<Path> mountedIn(Path table) throws IOException {
+        var byId = new LinkedHashMap<String, Mount>();
+        for (String[] row : rowsOf(table)) {
+            byId.put(row[0], new Mount(row[1], row[2], unescaped(row[3]), unescaped(row[4])));
         }
-        return points;
+        return byId.values().stream()
+                .filter(mount -> !mount.showsTheSameAs(byId.get(mount.parent)))
+                .map(Mount::point)
+                .toList();
+    }
+
+    /** The mount points in a table like /etc/fstab, likewise. */
+    static List<Path> declaredIn(Path table) throws IOException {
+        return rowsOf(table).stream()
+                .filter(row -> row[1].startsWith("/") && !unescaped(row[1]).equals(unescaped(row[0])))
+                .map(row -> unescaped(row[1]))
+                .toList();
+    }
+
+    private static List<String[]> rowsOf(Path table) throws IOException {
+        String text = Files.isReadable(table) ? new String(Files.readAllBytes(table), StandardCharsets.UTF_8) : "";
+        return text.lines()
+                .map(line -> line.strip().split("\\s+", -1))
+                .filter(row -> row.length > 1 && !row[0].startsWith("#"))
+                .toList();
+    }
+
+    private static Path unescaped(String field) {
+        return Path.of(OCTAL_ESCAPE
+                .matcher(field)
+                .replaceAll(
+                        escape -> Matcher.quoteReplacement(Character.toString(Integer.parseInt(escape.group(1), 8)))));
+    }
+
+    /** {@code root} is the folder of the device's file system that shows at {@code point}. */
+    private record Mount(String parent, String device, Path root, Path point) {
+        boolean showsTheSameAs(@Nullable Mount under) {
+            return under != null
+                    && device.equals(under.device)
+                    && root.equals(under.root.resolve(under.point.relativize(point)));
+        }
     }
 
     /** Follows the links in as much of the path as exists. */

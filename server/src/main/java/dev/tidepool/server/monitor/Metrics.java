@@ -5,6 +5,7 @@ import dev.tidepool.env.Scheduler;
 import dev.tidepool.inspect.Impact.Count;
 import dev.tidepool.repair.Census;
 import dev.tidepool.rpc.RequestCount;
+import dev.tidepool.server.log.LogQueue;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.transport.Traffic;
 import io.prometheus.metrics.model.snapshots.Labels;
@@ -61,6 +62,7 @@ final class Metrics {
                         down,
                         Labels.of("state", "held"),
                         held));
+        out.counter("log_lines_dropped", "Lines that were dropped as their reader was stalled.", LogQueue.dropped());
         Runtime jvm = Runtime.getRuntime();
         out.gauge("heap_used_bytes", "The heap in use, garbage included.", jvm.totalMemory() - jvm.freeMemory());
         out.gauge("heap_limit_bytes", "The most that the heap may grow to.", jvm.maxMemory());
@@ -95,6 +97,7 @@ final class Metrics {
                 "disk_fault",
                 "Whether the disk takes no writes.",
                 reading.vitals().diskFault() != null);
+        out.gauge("set_aside_bytes", "The size of the void data that starts have kept.", reading.setAsideBytes());
         out.gauge("log_bytes", "The size of the log's files.", reading.logBytes());
     }
 

@@ -29,6 +29,7 @@ record Reading(
         Waits waits,
         Histogram syncTimes,
         long syncLagNs,
+        long setAsideBytes,
         long logBytes) {
 
     static void take(NodeProcess process, Consumer<Reading> done) {
@@ -47,6 +48,7 @@ record Reading(
                         node.inspection().waits(),
                         store.syncTimes(),
                         store.syncLagNs(),
+                        process.setAside().bytes(),
                         store.logBytes())));
     }
 

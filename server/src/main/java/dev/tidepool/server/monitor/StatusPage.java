@@ -20,9 +20,10 @@ final class StatusPage {
     private StatusPage() {}
 
     static void addTo(Routes routes) {
+        byte[] index = Routes.read(FOLDER + "index.html");
         routes.get("/", Caller.Role.NONE, exchange -> {
             FullHttpResponse page =
-                    Exchange.response(Code.OK, "text/html; charset=utf-8", Routes.read(FOLDER + "index.html"), 0);
+                    Exchange.response(Code.OK, "text/html; charset=utf-8", index, 0);
             page.headers().set(HttpHeaderNames.CONTENT_SECURITY_POLICY, POLICY);
             exchange.send(page);
         });

@@ -65,7 +65,61 @@ class DiskStoreTest {
             assertThat(node.store.verdict().keepsData()).isFalse();
             assertThat(node.store.size(REPLICAS)).isZero();
         }
-        assertThat(root.resolve("copy/set-aside/segment-1")).isNotEmptyFile();
+        assertThat(root.resolve("copy")).isDirectoryRecursivelyContaining("glob:**/set-aside-*/segment-1");
+    }
+
+    @Test
+    void everyVoidSetIsKeptAndCountedUntilAnOperatorDeletesIt() throws Exception {
+        Path data = root.resolve("data");
+        Path ofTheLastRelease = Files.write(Files.createDirectories(data.resolve("set-aside")).resolve("a"), new byte[9]);
+        for (int start = 0; start < 2; start++) {
+            try (var node = new Node("data", 1)) {
+                node.save(1, 20);
+            }
+            Files.writeString(data.resolve(LogStore.IDENTITY_FILE), "damaged " + start);
+        }
+        try (var node = new Node("data", 1);
+                var files = Files.walk(data)) {
+            assertThat(files.filter(file -> file.toString().matches(".*/set-aside-.*/store.id")))
+                    .map(Files::readString)
+                    .containsExactlyInAnyOrder("damaged 0", "damaged 1");
+            SetAside kept = node.opened.setAside();
+            assertThat(kept.describe().orElseThrow()).contains("set-aside, set-aside-2");
+            long bytes = kept.bytes();
+            Files.delete(ofTheLastRelease);
+            while (kept.bytes() != bytes - 9) {
+                Thread.sleep(10);
+            }
+        }
+    }
+
+    @Test
+    void folderThatSystemdBindsOntoItselfIsNoDisk() throws Exception {
+        List<Path> mounted = Mounts.mountedIn(Files.writeString(root.resolve("mountinfo"), """
+                20 1 8:1 / / ro - ext4 /dev/sda1 rw
+                21 20 8:1 /var/lib/tidepool/n1 /var/lib/tidepool/n1 rw - ext4 /dev/sda1 rw
+                22 20 8:16 / /var/lib/tidepool/n2 rw - xfs /dev/sdb rw
+                23 22 8:16 / /var/lib/tidepool/n2 rw - xfs /dev/sdb rw
+                24 20 8:1 /elsewhere /srv rw - ext4 /dev/sda1 rw
+                25 24 8:1 /elsewhere/n3 /srv/n3 rw - ext4 /dev/sda1 rw
+                """));
+        assertThat(mounted).map(Path::toString).containsExactly("/", "/var/lib/tidepool/n2", "/srv");
+    }
+
+    @Test
+    void oldFolderUnderAMissingDiskIsRefusedButNotOneThatTheLastReleaseRanUnderSystemd() throws Exception {
+        new Node("disk/data", 1).close();
+        Path data = root.resolve("disk/data").toRealPath();
+        try (var mark = new SharedMemoryMark(root, 7, 1, UUID.randomUUID())) {
+            mark.noteHome(new SharedMemoryMark.Home(data, root.resolve("disk").toRealPath()));
+        }
+        assertThatThrownBy(() -> new Node("disk/data", 1)).hasMessageContaining("nothing is mounted on");
+        try (var mark = new SharedMemoryMark(root, 7, 1, UUID.randomUUID())) {
+            mark.noteHome(new SharedMemoryMark.Home(data, data));
+        }
+        try (var node = new Node("disk/data", 1)) {
+            assertThat(node.store.verdict()).isEqualTo(DiskVerdict.WHOLE);
+        }
     }
 
     @Test
@@ -119,7 +173,7 @@ class DiskStoreTest {
     void afterARebootOnlyTheFileSystemTableKnowsOfTheDisk() throws Exception {
         Path point = Files.createDirectory(root.resolve("my disk")).toRealPath();
         Path link = Files.createSymbolicLink(root.resolve("link"), point);
-        List<Path> declared = Mounts.pointsIn(Files.writeString(
+        List<Path> declared = Mounts.declaredIn(Files.writeString(
                 root.resolve("fstab"),
                 "#/dev/old " + root + " ext4\n\nUUID=1 / ext4\n/dev/a none swap\n /dev/b\t"
                         + point.toString().replace(" ", "\\040") + "/ xfs nofail 0 2\n"));

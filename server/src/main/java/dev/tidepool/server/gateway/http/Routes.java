@@ -41,9 +41,11 @@ public final class Routes {
 
     /** Serves a file from the class path to anyone. */
     public Routes resource(String path, String contentType, String resource) {
-        return get(path, Caller.Role.NONE, exchange -> exchange.reply(Code.OK, contentType, read(resource)));
+        byte[] content = read(resource);
+        return get(path, Caller.Role.NONE, exchange -> exchange.reply(Code.OK, contentType, content));
     }
 
+    /** It reads a file, so a handler must not call it. */
     public static byte[] read(String resource) {
         try (InputStream in = Objects.requireNonNull(Routes.class.getResourceAsStream(resource), resource)) {
             return in.readAllBytes();

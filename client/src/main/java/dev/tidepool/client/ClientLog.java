@@ -1,0 +1,38 @@
+package dev.tidepool.client;
+
+import java.lang.System.Logger.Level;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** The program's logger may block, so it is called on another thread. Lines are dropped once too many wait. */
+final class ClientLog {
+    private static final int MAX_LINES = 256;
+    private static final System.Logger LOG = System.getLogger(TidepoolClient.class.getName());
+
+    /** It has no thread while there is nothing to write. */
+    private static final Executor WRITER = new ThreadPoolExecutor(
+            0,
+            1,
+            1,
+            TimeUnit.SECONDS,
+            new ArrayBlockingQueue<>(MAX_LINES),
+            task -> {
+                var thread = new Thread(task, "tidepool-client-log");
+                thread.setDaemon(true);
+                return thread;
+            },
+            new ThreadPoolExecutor.DiscardPolicy());
+
+    private ClientLog() {}
+
+    static void log(Level level, String line) {
+        log(level, line, null);
+    }
+
+    static void log(Level level, String line, @Nullable Throwable cause) {
+        WRITER.execute(() -> LOG.log(level, line, cause));
+    }
+}

@@ -1,0 +1,76 @@
+package dev.tidepool.server;
+
+import dev.tidepool.server.gateway.Gateway;
+import dev.tidepool.transport.AddressBook;
+import dev.tidepool.transport.ClusterFile.Seed;
+import io.netty.util.NetUtil;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.NetworkInterface;
+import java.net.SocketException;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/** Chooses where a node listens, and refuses an address at which it could never take part. */
+public final class ListenAddress {
+    private ListenAddress() {}
+
+    /**
+     * Returns {@code host:port}. It may wait for a name server.
+     *
+     * @param bind the operator's own choice, if any
+     * @throws IllegalArgumentException with a message for the operator
+     */
+    public static String choose(String address, @Nullable String bind, List<Seed> seeds) {
+        return choose(address, bind, seeds, AddressBook::resolve);
+    }
+
+    static String choose(
+            String address, @Nullable String bind, List<Seed> seeds, Function<String, InetSocketAddress> nameServer) {
+        InetSocketAddress known = AddressBook.parse(address);
+        InetAddress literal = literalIn(address);
+        if (known.getPort() == 0 || (literal != null && literal.isAnyLocalAddress())) {
+            throw new IllegalArgumentException("nobody can send to " + address
+                    + ": give the address at which others reach this node, and use --bind for where it listens");
+        }
+        String listenOn = Objects.requireNonNullElse(bind, address);
+        InetAddress local = nameServer.apply(listenOn).getAddress();
+        if (local == null || local.isAnyLocalAddress()) {
+            return listenOn;
+        }
+        // Debian's /etc/hosts maps a machine's own name to 127.0.1.1, which is not what the name means to others.
+        if (bind == null && local.isLoopbackAddress() && !Gateway.isLoopback(known.getHostString())) {
+            LoggerFactory.getLogger(ListenAddress.class)
+                    .info(
+                            "This machine maps {} to loopback ({}), so the node listens on every interface",
+                            known.getHostString(),
+                            local.getHostAddress());
+            return "0.0.0.0:" + known.getPort();
+        }
+        if (!seeds.isEmpty() && seeds.stream().allMatch(seed -> isOutOfReach(literalIn(seed.address()), local))) {
+            throw new IllegalArgumentException("a node on " + listenOn + " can reach none of the cluster's seeds, such as "
+                    + seeds.get(0).address() + ": its address must be of their family, IPv4 or IPv6, and not on loopback");
+        }
+        return listenOn;
+    }
+
+    /** A seed with a host name is given the benefit of the doubt, so that no start waits for its look-up. */
+    private static boolean isOutOfReach(@Nullable InetAddress seed, InetAddress from) {
+        try {
+            return seed != null
+                    && (seed.getAddress().length != from.getAddress().length
+                            || (from.isLoopbackAddress()
+                                    && !seed.isLoopbackAddress()
+                                    && NetworkInterface.getByInetAddress(seed) == null));
+        } catch (SocketException cannotTell) {
+            return false;
+        }
+    }
+
+    private static @Nullable InetAddress literalIn(String address) {
+        return NetUtil.createInetAddressFromIpAddressString(AddressBook.parse(address).getHostString());
+    }
+}

@@ -1,0 +1,53 @@
+package dev.tidepool.server;
+
+import dev.tidepool.env.Scheduler;
+import dev.tidepool.inspect.Words;
+import dev.tidepool.node.Node;
+import dev.tidepool.transport.Transport;
+import java.util.List;
+import org.slf4j.Logger;
+
+/**
+ * Says why a node that has started takes no part. It must not exit for these causes, as they pass by themselves when
+ * the cluster is founded, or the network or the name server is back.
+ */
+final class ReachabilityLog {
+    private static final long FIRST_LOOK_NS = 10 * Scheduler.SECOND;
+    private static final long LOOK_AGAIN_NS = 60 * Scheduler.SECOND;
+
+    private final Node node;
+    private final Transport transport;
+    private final Logger log;
+
+    private ReachabilityLog(Node node, Transport transport, Logger log) {
+        this.node = node;
+        this.transport = transport;
+        this.log = log;
+    }
+
+    static void follow(Node node, Transport transport, Logger log) {
+        transport.loop().after(FIRST_LOOK_NS, new ReachabilityLog(node, transport, log)::look);
+    }
+
+    private void look() {
+        transport.loop().after(LOOK_AGAIN_NS, this::look);
+        List<String> unresolved = transport.addresses().unresolved();
+        if (!unresolved.isEmpty()) {
+            log.warn("No address is known for the host of {}", Words.some(unresolved));
+        }
+        if (!node.roster().ready()) {
+            log.warn(
+                    "No roster yet: the cluster is not founded, no seed is in reach over UDP, or the cluster file is of"
+                            + " another cluster or has old keys. Packets: {}",
+                    transport.traffic());
+        } else if (node.health().cutOff()
+                || node.health().diagnosis(node.roster().self().id()).silent()) {
+            log.warn(
+                    "This node and the others do not reach each other: check that UDP to {} arrives at {}, and that"
+                            + " the cluster file has the current keys. Packets: {}",
+                    node.roster().self().address(),
+                    transport.localAddress(),
+                    transport.traffic());
+        }
+    }
+}

@@ -4,8 +4,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One folder of files. Each method is called on the event loop, and may throw {@link DiskException}. A callback runs
- * on the loop later, with the failure or null.
+ * One folder of files. Each method is called on the event loop. Only those for start-up wait for the disk, or throw
+ * {@link DiskException}: {@link #list}, {@link #read}, {@link #syncNow} and {@link #setAside}. A callback runs on the
+ * loop later, with the failure or null.
  */
 public interface Disk {
     /** The names of all files, sorted. */
@@ -14,11 +15,20 @@ public interface Disk {
     /** The first {@code mostBytes} of a file, or all of a shorter one. */
     byte[] read(String name, int mostBytes);
 
-    /** Creates the file if need be. The bytes outlive the process, but not yet a reboot. */
+    /**
+     * Queues a write, which creates the file if need be. The next flush or sync does the queued writes in order. Once
+     * one has failed, no more are done, and every flush and sync fails, until {@link #abandonWrites}.
+     */
     void write(String name, int offset, byte[] bytes);
 
+    /** Makes the writes so far outlive the process, though not a reboot. It does not wait for a sync under way. */
+    void flush(Done done);
+
+    /** Forgets the queued writes, and a failed one. No flush or sync may be under way. */
+    void abandonWrites();
+
     /**
-     * Syncs what was written since the last sync began, and the names of new files. Only one runs at a time. After a
+     * Syncs the writes since the last sync began, and the names of new files. Only one runs at a time. After a
      * failure those writes may be lost although they can still be read, and no later sync saves them.
      */
     void sync(Done done);

@@ -33,6 +33,7 @@ final class GroupCommit {
     private long changedBytes;
     private long changedAtNs;
     private long syncWantedPosition;
+    private boolean writeWanted;
     private boolean commitScheduled;
     private boolean lazyWriteScheduled;
     private boolean mendScheduled;
@@ -64,13 +65,14 @@ final class GroupCommit {
     void append(int table, long key, byte @Nullable [] value) {
         log.append(table, key, value);
         if (log.unsealedBytes() >= segmentBytes / FULL_FRAMES_IN_SEGMENT) {
-            log.write();
+            log.queue();
+            writeWanted = true;
             commitSoon();
         } else if (!lazyWriteScheduled) {
             lazyWriteScheduled = true;
             scheduler.after(LAZY_WRITE_NS, () -> {
                 lazyWriteScheduled = false;
-                log.write();
+                writeWanted = true;
                 commit();
             });
         }
@@ -113,8 +115,13 @@ final class GroupCommit {
         // Syncing each segment's worth unasked bounds the frames in memory and the kernel's dirty pages.
         boolean syncNow =
                 !log.syncing() && (syncWantedPosition > log.syncedPosition() || log.unsyncedBytes() >= segmentBytes);
-        if (log.failure() == null && (syncNow || !forWrite.isEmpty())) {
-            log.write();
+        boolean flushNow = !log.flushing() && (writeWanted || !forWrite.isEmpty());
+        if (syncNow || flushNow) {
+            log.queue();
+        }
+        if (flushNow) {
+            writeWanted = false;
+            log.flush(this::progressed);
         }
         if (log.failure() != null) {
             mendLater();
@@ -122,36 +129,33 @@ final class GroupCommit {
             long startNs = scheduler.nowNs();
             log.sync(() -> {
                 syncTimes.record(scheduler.nowNs() - startNs);
-                synced();
+                progressed();
             });
         }
-        forWrite.runUpTo(log.writtenPosition());
         afterCommit.run();
     }
 
-    private void synced() {
+    private void progressed() {
         commitSoon();
         forWrite.runUpTo(log.writtenPosition());
         forSync.runUpTo(log.syncedPosition());
     }
 
     private void mendLater() {
-        if (!mendScheduled && !log.syncing()) {
+        if (!mendScheduled && !log.syncing() && !log.flushing()) {
             mendScheduled = true;
             scheduler.after(
                     MEND_EVERY_NS,
                     () -> log.mend(() -> {
                         mendScheduled = false;
-                        if (log.failure() == null) {
-                            log.write();
-                        }
-                        synced();
+                        writeWanted = true;
+                        progressed();
                     }));
         }
     }
 
     long syncLagNs() {
-        return forSync.longestWaitNs(scheduler.nowNs());
+        return Math.max(forSync.longestWaitNs(scheduler.nowNs()), forWrite.longestWaitNs(scheduler.nowNs()));
     }
 
     @Nullable

@@ -23,13 +23,15 @@ final class LogWriter {
     private final long logId;
     private final int incarnation;
     private final ArrayDeque<Frame> unsynced = new ArrayDeque<>();
-    private final ArrayDeque<Frame> unwritten = new ArrayDeque<>();
+    private final ArrayDeque<Frame> unqueued = new ArrayDeque<>();
     private WireWriter changes = new WireWriter(USUAL_FRAME_BYTES);
     private LogPoint base;
     private LogPoint sealed;
+    private LogPoint queued;
     private LogPoint written;
     private LogPoint synced;
     private long retiredPosition = -1;
+    private boolean flushing;
     private boolean syncing;
     private @Nullable DiskException failure;
 
@@ -44,6 +46,7 @@ final class LogWriter {
         sealed = recovered.end();
         unsynced.addAll(recovered.unsynced());
         synced = unsynced.isEmpty() ? sealed : unsynced.peek().start();
+        queued = synced;
         written = synced;
     }
 
@@ -61,34 +64,46 @@ final class LogWriter {
         changes = new WireWriter(USUAL_FRAME_BYTES);
         sealed = frame.end();
         unsynced.add(frame);
-        unwritten.add(frame);
+        unqueued.add(frame);
         return sealed;
     }
 
-    /** Writes all changes so far, unless the disk has failed. */
-    void write() {
+    /** Hands all changes so far to the disk's queue, unless the disk has failed. */
+    void queue() {
         if (changes.size() > 0) {
             seal();
         }
-        if (failure != null || unwritten.isEmpty()) {
-            return;
-        }
-        try {
-            while (!unwritten.isEmpty()) {
-                segments.write(unwritten.remove(), base, synced.position());
+        if (failure == null) {
+            while (!unqueued.isEmpty()) {
+                segments.write(unqueued.remove(), base, synced.position());
             }
-        } catch (DiskException failed) {
-            failure = failed;
-            return;
+            queued = sealed;
         }
-        written = sealed;
-        raiseMark();
     }
 
-    /** Syncs what is written. {@code then} runs whether or not that works. */
+    /** Begins to write what is queued, unless that is needless or must wait. {@code then} runs if it began and ends. */
+    void flush(Runnable then) {
+        if (flushing || failure != null || written.position() >= queued.position()) {
+            return;
+        }
+        LogPoint target = queued;
+        flushing = true;
+        disk.flush(failed -> {
+            flushing = false;
+            if (failed != null) {
+                failure = failed;
+            } else if (failure == null && target.position() > written.position()) {
+                written = target;
+                raiseMark();
+            }
+            then.run();
+        });
+    }
+
+    /** Writes and syncs what is queued. {@code then} runs whether or not that works. */
     void sync(Runnable then) {
         Invariant.check(!syncing && failure == null, "a sync must not overlap another, or follow a failure");
-        LogPoint target = written;
+        LogPoint target = queued;
         long basePosition = segments.writtenBasePosition();
         syncing = true;
         disk.sync(failed -> {
@@ -104,56 +119,52 @@ final class LogWriter {
 
     /** Tries once to get over a failure. {@code then} runs whether or not that works. */
     void mend(Runnable then) {
-        Invariant.check(!syncing, "mending must not overlap a sync");
+        Invariant.check(!syncing && !flushing, "mending must not overlap a sync or a flush");
         LogPoint target = sealed;
-        try {
-            rewriteUnsynced();
-        } catch (DiskException failed) {
-            endMending(failed, target, 0, then);
-            return;
-        }
+        rewriteUnsynced();
         long basePosition = segments.writtenBasePosition();
         syncing = true;
-        disk.sync(failed -> endMending(failed, target, basePosition, then));
-    }
-
-    private void endMending(@Nullable DiskException failed, LogPoint target, long basePosition, Runnable then) {
-        syncing = false;
-        failure = failed;
-        if (failed == null) {
-            written = target;
-            reachSynced(target, basePosition);
-        } else {
-            segments.undoRestart();
-        }
-        then.run();
+        disk.sync(failed -> {
+            syncing = false;
+            failure = failed;
+            if (failed == null) {
+                reachSynced(target, basePosition);
+            } else {
+                segments.undoRestart();
+            }
+            then.run();
+        });
     }
 
     /** Saves all that was recovered or sealed, and waits for it, or else begins as failed. Only for start-up. */
     void begin() {
+        rewriteUnsynced();
         try {
-            rewriteUnsynced();
             disk.syncNow();
         } catch (DiskException failed) {
             segments.undoRestart();
             failure = failed;
             return;
         }
-        written = sealed;
         reachSynced(sealed, base.position());
     }
 
     private void rewriteUnsynced() {
         Invariant.check(!unsynced.isEmpty(), "a new segment needs a frame");
-        unwritten.clear();
+        disk.abandonWrites();
+        unqueued.clear();
         segments.restart();
         for (Frame frame : unsynced) {
             segments.write(frame, base, synced.position());
         }
+        queued = sealed;
     }
 
     private void reachSynced(LogPoint target, long basePosition) {
         synced = target;
+        if (target.position() > written.position()) {
+            written = target;
+        }
         raiseMark();
         while (!unsynced.isEmpty() && unsynced.peek().end().position() <= target.position()) {
             unsynced.remove();
@@ -188,6 +199,10 @@ final class LogWriter {
 
     long unsyncedBytes() {
         return sealed.position() - synced.position();
+    }
+
+    boolean flushing() {
+        return flushing;
     }
 
     boolean syncing() {

@@ -25,7 +25,7 @@ public interface Store {
     /** Runs the task once all changes so far are synced and the mark covers them; at once if they already are. */
     void whenDurable(Runnable task);
 
-    /** How long the oldest task of {@link #whenDurable} has waited, or 0 if none waits. */
+    /** How long the oldest task of {@link #whenDurable} or {@link #whenWritten} has waited, or 0 if none waits. */
     long syncLagNs();
 
     /** Why no change can be saved just now, such as a full disk, or null. Callers refuse work meanwhile. */

@@ -47,6 +47,8 @@ final class CrashRun {
         random = new SplittableRandom(seed);
         storage = new SimStorage(1, 1, random);
         storage.disk().setSyncNs(() -> random.nextLong(8 * Scheduler.MS));
+        // So that a flush can end before or after a sync that began later.
+        storage.disk().setWriteNs(() -> random.nextLong(3 * Scheduler.MS));
         store = storage.open(process);
         standings.put(store.incarnation(), Standing.CURRENT);
         Runnable step = () -> {

@@ -72,6 +72,7 @@ class LogReaderTest {
         for (int number = 0; number < segments.length; number++) {
             disk.write("segment-" + number, 0, segments[number]);
         }
+        disk.syncNow();
         var log = new LogReader(LOG_ID, new Tables(random), List.of());
         log.read(disk, disk.list());
         return log;

@@ -53,6 +53,20 @@ class LogStoreTest {
     }
 
     @Test
+    void hungWriteConfirmsNothingAndShowsAsLag() {
+        disk.setWriteNs(() -> 10 * SECOND);
+        Mark.Level before = storage.mark().read();
+        store.put(REPLICAS, 1, new byte[20]);
+        store.whenWritten(() -> ran.add("written"));
+        time.runFor(5 * SECOND);
+        assertThat(ran).isEmpty();
+        assertThat(storage.mark().read()).isEqualTo(before);
+        assertThat(store.syncLagNs()).isEqualTo(5 * SECOND);
+        time.runFor(20 * SECOND);
+        assertThat(ran).containsExactly("written");
+    }
+
+    @Test
     void changeThatNobodyWaitsForIsWrittenSoonAndThenAllIsStill() {
         Mark.Level before = storage.mark().read();
         store.put(REPLICAS, 1, new byte[20]);

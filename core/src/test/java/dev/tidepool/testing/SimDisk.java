@@ -3,6 +3,7 @@ package dev.tidepool.testing;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.store.Disk;
 import dev.tidepool.store.DiskException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -29,6 +30,7 @@ public final class SimDisk {
 
     private Map<String, byte[]> setAside = Map.of();
     private LongSupplier syncNs = () -> Scheduler.MS;
+    private LongSupplier writeNs = () -> 0;
     private Runnable beforeEachStep = () -> {};
     private Fault fault = Fault.NONE;
     private long syncs;
@@ -54,6 +56,11 @@ public final class SimDisk {
 
     public void setSyncNs(LongSupplier newSyncNs) {
         syncNs = newSyncNs;
+    }
+
+    /** How long a flush takes to begin, and again to be reported. */
+    public void setWriteNs(LongSupplier newWriteNs) {
+        writeNs = newWriteNs;
     }
 
     public void setFault(Fault newFault) {
@@ -125,6 +132,8 @@ public final class SimDisk {
 
     private final class View implements Disk {
         private final Scheduler process;
+        private final ArrayDeque<Runnable> queued = new ArrayDeque<>();
+        private @Nullable DiskException writeFailure;
         private Map<SimFile, BitSet> dirty = new LinkedHashMap<>();
 
         View(Scheduler process) {
@@ -144,7 +153,32 @@ public final class SimDisk {
 
         @Override
         public void write(String name, int offset, byte[] bytes) {
-            write(name, offset, bytes, dirty);
+            queued.add(() -> write(name, offset, bytes, dirty));
+        }
+
+        @Override
+        public void flush(Done done) {
+            process.after(writeNs.getAsLong(), () -> {
+                DiskException failure = writeQueued();
+                process.after(writeNs.getAsLong(), () -> done.done(failure));
+            });
+        }
+
+        @Override
+        public void abandonWrites() {
+            queued.clear();
+            writeFailure = null;
+        }
+
+        private @Nullable DiskException writeQueued() {
+            while (writeFailure == null && !queued.isEmpty()) {
+                try {
+                    queued.remove().run();
+                } catch (DiskException failure) {
+                    writeFailure = failure;
+                }
+            }
+            return writeFailure;
         }
 
         private void write(String name, int offset, byte[] bytes, Map<SimFile, BitSet> touched) {
@@ -177,6 +211,10 @@ public final class SimDisk {
         }
 
         private Supplier<@Nullable DiskException> beginLogSync() {
+            DiskException failure = writeQueued();
+            if (failure != null) {
+                return () -> failure;
+            }
             syncs++;
             Map<SimFile, BitSet> covered = dirty;
             dirty = new LinkedHashMap<>();

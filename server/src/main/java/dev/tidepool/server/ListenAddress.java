@@ -51,8 +51,10 @@ public final class ListenAddress {
             return "0.0.0.0:" + known.getPort();
         }
         if (!seeds.isEmpty() && seeds.stream().allMatch(seed -> isOutOfReach(literalIn(seed.address()), local))) {
-            throw new IllegalArgumentException("a node on " + listenOn + " can reach none of the cluster's seeds, such as "
-                    + seeds.get(0).address() + ": its address must be of their family, IPv4 or IPv6, and not on loopback");
+            throw new IllegalArgumentException(
+                    "a node on " + listenOn + " can reach none of the cluster's seeds, such as "
+                            + seeds.get(0).address()
+                            + ": its address must be of their family, IPv4 or IPv6, and not on loopback");
         }
         return listenOn;
     }
@@ -71,6 +73,7 @@ public final class ListenAddress {
     }
 
     private static @Nullable InetAddress literalIn(String address) {
-        return NetUtil.createInetAddressFromIpAddressString(AddressBook.parse(address).getHostString());
+        return NetUtil.createInetAddressFromIpAddressString(
+                AddressBook.parse(address).getHostString());
     }
 }

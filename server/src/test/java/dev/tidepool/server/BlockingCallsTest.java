@@ -51,10 +51,11 @@ class BlockingCallsTest {
 
     @ArchTest
     static void filesAreUsedAtTheStartOrByThreadsOfTheirOwn(JavaClasses classes) {
-        assertThat(callersOf(
-                        classes,
-                        "(java.nio.file.(Files|FileStore)|java.nio.channels.FileChannel|java.io.(File\\w*|RandomAccessFile))\\..*"
-                                + "|.*\\.(getResourceAsStream|toRealPath|ClusterFile.read|Routes.read|PrivateFile.\\w+)\\(.*"))
+        assertThat(
+                        callersOf(
+                                classes,
+                                "(java.nio.file.(Files|FileStore)|java.nio.channels.FileChannel|java.io.(File\\w*|RandomAccessFile))\\..*"
+                                        + "|.*\\.(getResourceAsStream|toRealPath|ClusterFile.read|Routes.read|PrivateFile.\\w+)\\(.*"))
                 .isSubsetOf(
                         // Before anything is served, or by an operator's command.
                         "Authority",
@@ -72,6 +73,8 @@ class BlockingCallsTest {
                         "SavedLocations",
                         "SharedMemoryMark",
                         "StatusPage",
+                        // It reads /dev/urandom, which never waits.
+                        "KernelRandom",
                         // On other threads.
                         "FileDisk",
                         "KeyWatcher",

@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AddressBook implements AutoCloseable {
     private static final Pattern HOST_AND_PORT = Pattern.compile("(\\[[0-9a-fA-F:.]+]|[\\w.-]+):(\\d{1,5})");
-    private static final Pattern NUMERIC_HOST = Pattern.compile("\\[.*]|((25[0-5]|2[0-4]\\d|1\\d\\d|[1-9]?\\d)(\\.(?!$)|$)){4}");
+    private static final Pattern NUMERIC_HOST =
+            Pattern.compile("\\[.*]|((25[0-5]|2[0-4]\\d|1\\d\\d|[1-9]?\\d)(\\.(?!$)|$)){4}");
     private static final int LOOK_AGAIN_SECONDS = 10;
     private static final int MAX_LOOKUPS_AT_ONCE = 4;
 

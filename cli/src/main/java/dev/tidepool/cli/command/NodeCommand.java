@@ -52,7 +52,11 @@ public final class NodeCommand implements Callable<Integer> {
     @Mixin
     private final ClusterOption cluster = new ClusterOption();
 
-    @Option(names = "--bind", paramLabel = "HOST:PORT", description = "Where it listens. Default: its address, or every interface if that is a name which this machine maps to loopback.")
+    @Option(
+            names = "--bind",
+            paramLabel = "HOST:PORT",
+            description =
+                    "Where it listens. Default: its address, or every interface if that is a name which this machine maps to loopback.")
     private @Nullable String bind;
 
     @Option(

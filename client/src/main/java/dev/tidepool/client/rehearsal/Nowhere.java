@@ -42,6 +42,14 @@ public final class Nowhere implements Disk, Mark {
     public void write(String name, int offset, byte[] bytes) {}
 
     @Override
+    public void flush(Done done) {
+        sync(done);
+    }
+
+    @Override
+    public void abandonWrites() {}
+
+    @Override
     public void sync(Done done) {
         scheduler.after(0, () -> done.done(null));
     }

@@ -121,7 +121,8 @@ public final class DiskStore implements AutoCloseable {
     private static void refuseMissingDisk(Path dataDir, Optional<SharedMemoryMark.Home> last, Mounts mounts, Path mark)
             throws IOException {
         // Under systemd, release 0.3.0 noted every folder as its own mount point.
-        Optional<Path> lastPoint = last.filter(home -> isEmpty(dataDir) || !home.mountPoint().equals(home.folder()))
+        Optional<Path> lastPoint = last.filter(
+                        home -> isEmpty(dataDir) || !home.mountPoint().equals(home.folder()))
                 .map(SharedMemoryMark.Home::mountPoint);
         mounts.missingAbove(dataDir, lastPoint).ifPresent(point -> {
             throw new DiskException("nothing is mounted on " + point + ", where /etc/fstab or this node's last run had"

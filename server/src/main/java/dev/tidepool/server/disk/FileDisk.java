@@ -12,12 +12,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -26,7 +21,7 @@ import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A folder of real files. Its state belongs to the event loop; one thread syncs the log, and another does chores. */
+/** A folder of real files. One thread writes the log, one writes and syncs it, and one does chores. */
 final class FileDisk implements Disk, AutoCloseable {
     private static final String LOCK_FILE = "store.lock";
     private static final int CLOSE_WAIT_SECONDS = 10;
@@ -37,21 +32,17 @@ final class FileDisk implements Disk, AutoCloseable {
     private final Executor loop;
     private final IntSupplier extraSyncMs;
     private final LockedFile lock;
+    private final ExecutorService writeThread = thread("tidepool-write");
     private final ExecutorService syncThread = thread("tidepool-sync");
     private final ExecutorService choreThread = thread("tidepool-disk-chores");
-    private final Map<String, FileChannel> open = new HashMap<>();
-    private final Set<String> dirty = new LinkedHashSet<>();
-    private String lastWritten = "";
-
-    /** It starts true, as the process before may have died between making a file and syncing its name. */
-    private boolean namesDirty = true;
-
+    private final WriteQueue writes;
     private volatile boolean closed;
 
     FileDisk(Path folder, Executor loop, IntSupplier extraSyncMs) throws IOException {
         this.folder = folder;
         this.loop = loop;
         this.extraSyncMs = extraSyncMs;
+        writes = new WriteQueue(folder);
         createDurably(folder.toAbsolutePath());
         lock = LockedFile.open(folder, LOCK_FILE, "another node is using the data folder " + folder);
         setAside = new SetAside(folder, choreThread);
@@ -86,75 +77,39 @@ final class FileDisk implements Disk, AutoCloseable {
 
     @Override
     public void write(String name, int offset, byte[] bytes) {
-        try {
-            FileChannel file = open.get(name);
-            if (file == null) {
-                namesDirty |= Files.notExists(folder.resolve(name));
-                file = FileChannel.open(folder.resolve(name), CREATE, WRITE);
-                open.put(name, file);
-            }
-            lastWritten = name;
-            dirty.add(name);
-            writeFully(file, offset, ByteBuffer.wrap(bytes));
-        } catch (IOException failure) {
-            throw explain("write " + folder.resolve(name), failure);
-        }
+        writes.add(name, offset, bytes);
+    }
+
+    @Override
+    public void flush(Done done) {
+        inBackground(writeThread, "write the log in " + folder, writes::flush, done);
+    }
+
+    @Override
+    public void abandonWrites() {
+        writes.abandon();
     }
 
     @Override
     public void sync(Done done) {
-        inBackground(syncThread, "sync the log in " + folder, takeSync(), failure -> {
-            // A failure leaves it unknown whether the names were saved.
-            namesDirty |= failure != null;
-            closeFinishedFiles();
-            done.done(failure);
-        });
+        inBackground(syncThread, "sync the log in " + folder, this::syncLog, done);
+        // Their data is by then synced or given up, so a failure to close loses nothing.
+        syncThread.execute(() -> attempt("close a segment", writes::closeFinishedFiles));
     }
 
     @Override
     public void syncNow() {
-        DiskException failure = attempt("sync the log in " + folder, takeSync());
+        DiskException failure = attempt("sync the log in " + folder, this::syncLog);
         if (failure != null) {
             throw failure;
         }
     }
 
-    private Work takeSync() {
-        var files = new ArrayList<FileChannel>(dirty.size());
-        dirty.forEach(name -> files.add(open.get(name)));
-        dirty.clear();
-        boolean names = namesDirty;
-        namesDirty = false;
-        return () -> {
-            for (FileChannel file : files) {
-                file.force(false);
-            }
-            if (names) {
-                syncFolder(folder);
-            }
-            int extraMs = extraSyncMs.getAsInt();
-            if (extraMs > 0) {
-                Thread.sleep(extraMs);
-            }
-        };
-    }
-
-    private void closeFinishedFiles() {
-        if (open.size() > 1) {
-            for (String name : List.copyOf(open.keySet())) {
-                if (!dirty.contains(name) && !name.equals(lastWritten)) {
-                    forget(name);
-                }
-            }
-        }
-    }
-
-    private void forget(String name) {
-        dirty.remove(name);
-        FileChannel file = open.remove(name);
-        if (file != null) {
-            // Behind any sync of it. Its data is by then synced or given up, so a failure to close loses nothing.
-            syncThread.execute(() -> attempt("close " + name, file::close));
+    private void syncLog() throws IOException, InterruptedException {
+        writes.sync();
+        int extraMs = extraSyncMs.getAsInt();
+        if (extraMs > 0) {
+            Thread.sleep(extraMs);
         }
     }
 
@@ -174,7 +129,7 @@ final class FileDisk implements Disk, AutoCloseable {
 
     @Override
     public void delete(String name) {
-        forget(name);
+        syncThread.execute(() -> attempt("close " + name, () -> writes.forget(name)));
         // A file that stays is harmless, and the next start tries again.
         choreThread.execute(() -> attempt("delete " + name, () -> Files.deleteIfExists(folder.resolve(name))));
     }
@@ -188,20 +143,24 @@ final class FileDisk implements Disk, AutoCloseable {
         }
     }
 
-    /** Waits for the background threads, so that nothing touches the folder once its lock is free. */
+    /** Frees the lock only once nothing can touch the folder. On a hung disk that is left to the end of the process. */
     @Override
     public void close() throws IOException {
         closed = true;
-        try (lock) {
-            for (ExecutorService thread : List.of(syncThread, choreThread)) {
-                thread.shutdown();
-                thread.awaitTermination(CLOSE_WAIT_SECONDS, TimeUnit.SECONDS);
-            }
-            for (FileChannel file : open.values()) {
-                file.close();
+        List<ExecutorService> threads = List.of(writeThread, syncThread, choreThread);
+        threads.forEach(ExecutorService::shutdown);
+        try {
+            for (ExecutorService thread : threads) {
+                if (!thread.awaitTermination(CLOSE_WAIT_SECONDS, TimeUnit.SECONDS)) {
+                    return;
+                }
             }
         } catch (InterruptedException interrupted) {
             Thread.currentThread().interrupt();
+            return;
+        }
+        try (lock) {
+            writes.close();
         }
     }
 
@@ -220,6 +179,8 @@ final class FileDisk implements Disk, AutoCloseable {
             return null;
         } catch (IOException | InterruptedException failure) {
             return explain(what, failure);
+        } catch (DiskException explained) {
+            return explained;
         }
     }
 
@@ -229,7 +190,7 @@ final class FileDisk implements Disk, AutoCloseable {
         return new DiskException("cannot " + what + ": " + (reason == null ? failure : reason), failure);
     }
 
-    private static void writeFully(FileChannel file, int offset, ByteBuffer bytes) throws IOException {
+    static void writeFully(FileChannel file, int offset, ByteBuffer bytes) throws IOException {
         while (bytes.hasRemaining()) {
             file.write(bytes, (long) offset + bytes.position());
         }
@@ -256,7 +217,7 @@ final class FileDisk implements Disk, AutoCloseable {
         }
     }
 
-    /** Its queue is short: there is one sync and one pre-write at a time, and one close or delete for each file. */
+    /** Its queue is short: there is one flush, sync and pre-write at a time, and one close or delete for each file. */
     private static ExecutorService thread(String name) {
         return Executors.newSingleThreadExecutor(task -> {
             var thread = new Thread(task, name);

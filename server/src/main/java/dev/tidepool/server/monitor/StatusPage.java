@@ -22,8 +22,7 @@ final class StatusPage {
     static void addTo(Routes routes) {
         byte[] index = Routes.read(FOLDER + "index.html");
         routes.get("/", Caller.Role.NONE, exchange -> {
-            FullHttpResponse page =
-                    Exchange.response(Code.OK, "text/html; charset=utf-8", index, 0);
+            FullHttpResponse page = Exchange.response(Code.OK, "text/html; charset=utf-8", index, 0);
             page.headers().set(HttpHeaderNames.CONTENT_SECURITY_POLICY, POLICY);
             exchange.send(page);
         });

@@ -71,7 +71,8 @@ class DiskStoreTest {
     @Test
     void everyVoidSetIsKeptAndCountedUntilAnOperatorDeletesIt() throws Exception {
         Path data = root.resolve("data");
-        Path ofTheLastRelease = Files.write(Files.createDirectories(data.resolve("set-aside")).resolve("a"), new byte[9]);
+        Path ofTheLastRelease =
+                Files.write(Files.createDirectories(data.resolve("set-aside")).resolve("a"), new byte[9]);
         for (int start = 0; start < 2; start++) {
             try (var node = new Node("data", 1)) {
                 node.save(1, 20);

@@ -3,7 +3,7 @@ import { byId, count, draw, el, number, some } from "./dom.js";
 
 export function showFigures(report) {
   showVerdict(report);
-  draw("notices", [report.stuck, report.repair.divergent, report.cannot_see], notices);
+  draw("notices", [report.stuck, report.repair.divergent, report.cannot_see, report.upgrade.advice], notices);
   draw("slack", report.cells, slack);
   draw("repair", [report.repair, report.cells.total], repair);
   draw("waits", report.failovers, waits);
@@ -11,7 +11,7 @@ export function showFigures(report) {
   byId("waits-window").textContent = `last ${report.failovers.minutes} minutes`;
 }
 
-function showVerdict({ healthy, cells, stuck, nodes }) {
+function showVerdict({ healthy, cells, stuck, nodes, upgrade }) {
   const lost = stuck.need_recovery > 0 ? `, ${number(stuck.need_recovery)} lost` : "";
   const [tone, headline] =
     cells.without_quorum > 0 ? ["bad", `${count(cells.without_quorum, "cell")} cannot commit${lost}`]
@@ -20,11 +20,11 @@ function showVerdict({ healthy, cells, stuck, nodes }) {
   const answering = nodes.filter((node) => node.seats !== null).length;
   byId("verdict").className = tone;
   draw("headline", headline, (text) => [text]);
-  draw("summary", `${number(answering)} of ${count(nodes.length, "node")} answer · ${count(cells.volumes, "volume")}`, (text) => [text]);
+  draw("summary", `${number(answering)} of ${count(nodes.length, "node")} answer · ${count(cells.volumes, "volume")} · version ${Object.keys(upgrade.releases).join(" and ")}`, (text) => [text]);
   document.title = `${headline} · Tidepool`;
 }
 
-function notices([stuck, divergent, cannotSee]) {
+function notices([stuck, divergent, cannotSee, upgradeAdvice]) {
   const notice = (when, tone, title, ...body) => (when ? el(`div.notice.${tone}`, el("b", `${title} `), ...body) : null);
   return [
     notice(divergent > 0, "bad", "Replicas disagree.", "That is a bug. The nodes’ logs name the cells."),
@@ -34,6 +34,7 @@ function notices([stuck, divergent, cannotSee]) {
     notice(stuck.need_recovery > 0, "bad", `Fewer than 4 seats are left of ${count(stuck.need_recovery, "cell")}.`,
       "Only a recovery, which may lose data, helps there. This lists them, and changes nothing:", el("pre", stuck.recover_command)),
     notice(stuck.examples.length > 0, "bad", "Among the volumes that cannot commit:", `${some(stuck.examples)}.`),
+    notice(upgradeAdvice.length > 0, "warn", "Upgrade.", upgradeAdvice.join(" ")),
     notice(cannotSee.length > 0, "warn", "Out of sight.", cannotSee.join(" ")),
   ];
 }

@@ -1,5 +1,6 @@
 package dev.tidepool.cli;
 
+import dev.tidepool.cli.command.upkeep.UpgradeCommand;
 import dev.tidepool.cli.command.DemoCommand;
 import dev.tidepool.cli.command.DownCommand;
 import dev.tidepool.cli.command.InitCommand;
@@ -83,6 +84,7 @@ public final class Tidepool {
             RemoveCommand.class,
             RepairCommand.class,
             HoldCommand.class,
+            UpgradeCommand.class,
             KeysCommand.class,
             SeedsCommand.class,
             BackupCommand.class,

@@ -68,7 +68,9 @@ public final class Health {
         if (!roster.ready() || view.node(node) == null) {
             return NodeState.HELD;
         }
-        return view.role(node) == NodeRole.REMOVED && !cutOff() ? NodeState.DOWN : judge.state(node);
+        // A program that lacks the cluster's protocol level answers pings, but must hold no seat.
+        boolean barred = view.role(node) == NodeRole.REMOVED || view.outdated(node);
+        return barred && !cutOff() ? NodeState.DOWN : judge.state(node);
     }
 
     /** What is said of the node, whether or not repair waits for it. New seats belong on fit nodes. */
@@ -148,6 +150,16 @@ public final class Health {
         @Override
         public void incarnationChanged(int node) {
             changed(node);
+        }
+
+        @Override
+        public void outdatedChanged(int node) {
+            changed(node);
+        }
+
+        @Override
+        public void protocolRaised() {
+            view.nodeIds().stream().filter(view::outdated).forEach(Health.this::changed);
         }
 
         @Override

@@ -1,5 +1,8 @@
 package dev.tidepool.inspect;
 
+import java.util.Map;
+import java.util.HashMap;
+import dev.tidepool.roster.NodeVersion;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterView;
@@ -11,11 +14,13 @@ import java.util.List;
 import java.util.Set;
 
 /** A copy of what the roster says of the nodes, from which reports can be made on any thread. */
-public record Roll(List<NodeInfo> nodes, Set<Integer> draining, boolean repairStopped) {
+public record Roll(List<NodeInfo> nodes, Set<Integer> draining, boolean repairStopped, int protocol, boolean upgradeHeld, Map<Integer, NodeVersion> versions) {
     public static Roll of(RosterView roster) {
         var draining = new HashSet<>(roster.nodeIds());
         draining.removeIf(node -> roster.role(node) != NodeRole.DRAINING);
-        return new Roll(roster.nodes(), draining, roster.repairStopped());
+        var versions = new HashMap<Integer, NodeVersion>();
+        roster.nodeIds().forEach(node -> versions.computeIfAbsent(node, roster::version));
+        return new Roll(roster.nodes(), draining, roster.repairStopped(), roster.protocol(), roster.upgradeHeld(), versions);
     }
 
     List<String> names(Collection<Integer> ids) {

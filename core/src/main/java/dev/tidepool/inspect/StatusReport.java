@@ -1,5 +1,6 @@
 package dev.tidepool.inspect;
 
+import dev.tidepool.roster.NodeVersion;
 import dev.tidepool.inspect.Impact.Count;
 import dev.tidepool.metrics.Histogram;
 import dev.tidepool.repair.Census;
@@ -28,6 +29,7 @@ public record StatusReport(
         Stuck stuck,
         RepairProgress repair,
         Failovers failovers,
+        UpgradeStatus upgrade,
         List<String> cannotSee) {
 
     /** The most pressing thing about a node. */
@@ -39,6 +41,8 @@ public record StatusReport(
         /** It answers here, but it cannot reach most nodes, or they cannot reach it. */
         CUT_OFF,
         DISK_FAULT,
+        /** It runs a program that lacks the protocol level that is on, so its seats are being replaced. */
+        OUTDATED,
         /** It does not answer here, but the failure detector has not given it up. */
         SILENT,
         /** Silent, and repair waits for it to come back. */
@@ -47,13 +51,14 @@ public record StatusReport(
         DOWN
     }
 
-    /** {@code seats} is null if the node does not answer. */
+    /** {@code seats} is null if the node does not answer, and {@code version} if it never has. */
     public record NodeStatus(
             String node,
             String zone,
             String rack,
             String machine,
             String address,
+            @Nullable String version,
             boolean draining,
             Condition condition,
             @Nullable Long seats,
@@ -136,6 +141,7 @@ public record StatusReport(
                 stuck,
                 repair,
                 failovers(sighting),
+                UpgradeStatus.of(roll, sighting),
                 cannotSee);
     }
 
@@ -146,6 +152,7 @@ public record StatusReport(
         sighting.opinion().held().forEach(node -> judged.put(node, Condition.HELD));
         sighting.opinion().down().forEach(node -> judged.put(node, Condition.DOWN));
         var badDisks = new HashSet<>(sighting.opinion().badDisk());
+        Map<Integer, NodeVersion> versions = UpgradeStatus.versions(roll, sighting);
         var nodes = new ArrayList<NodeStatus>();
         for (NodeInfo node : roll.nodes()) {
             int id = node.id();
@@ -154,9 +161,12 @@ public record StatusReport(
             String fault = vitals != null && vitals.diskFault() != null
                     ? vitals.diskFault()
                     : badDisks.contains(id) ? "the disk is very slow" : null;
+            NodeVersion version = versions.get(id);
             Condition condition;
             if (vitals == null) {
                 condition = judged.getOrDefault(id, Condition.SILENT);
+            } else if (version != null && version.protocol() < roll.protocol()) {
+                condition = Condition.OUTDATED;
             } else if (fault != null) {
                 condition = Condition.DISK_FAULT;
             } else if (vitals.cutOff() || judged.containsKey(id)) {
@@ -172,6 +182,7 @@ public record StatusReport(
                     node.site().rack(),
                     node.machine(),
                     node.address(),
+                    version == null ? null : version.release(),
                     draining,
                     condition,
                     vitals == null ? null : vitals.census().seats(),

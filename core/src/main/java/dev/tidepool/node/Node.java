@@ -1,5 +1,6 @@
 package dev.tidepool.node;
 
+import dev.tidepool.upgrade.Upgrader;
 import dev.tidepool.catalog.Catalog;
 import dev.tidepool.catalog.ShardMap;
 import dev.tidepool.driver.Driver;
@@ -76,6 +77,7 @@ public final class Node {
         repair = new Repair(parts, config.repair());
         inspection = new InspectService(parts, repair, volumes);
         new RemnantService(store, replicas, roster.view()).serve(dispatcher);
+        new Upgrader(roster, rpc, dispatcher, refusal::refuse);
         new Turnstile().serve(dispatcher);
         // Its cells may have been recovered without it, and must not answer beside their successors.
         replicas.abstainWhile(() -> roster.view().role(replicas.node()) == NodeRole.REMOVED);

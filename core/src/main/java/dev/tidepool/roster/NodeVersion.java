@@ -13,6 +13,13 @@ public record NodeVersion(String release, int protocol) {
     /** Of a node that does not understand the question. */
     public static final NodeVersion UNANNOUNCED = new NodeVersion("before 0.4.0", Protocol.V1);
 
+    /** The roster setting that holds a node's version is named by this and the node's id. */
+    static final String SETTING_PREFIX = "version.";
+
+    public boolean hasLatest() {
+        return protocol >= Protocol.LATEST;
+    }
+
     /** Undoes {@link #toString}. Null for any other text. */
     public static @Nullable NodeVersion parse(@Nullable String text) {
         if (OWN.toString().equals(text)) {

@@ -47,6 +47,16 @@ public final class Roster {
         rows = new RosterRows(store, scheduler);
         ledger = rows.ledger;
         view = new RosterView(ledger);
+        // The roster's own rows are saved late, so they may be behind the folder's level.
+        raiseProtocol(StoredProtocol.read(store));
+        StoredProtocol.raise(store, view.protocol());
+        // The first listener, since the others may store new forms.
+        view.listen(new RosterListener() {
+            @Override
+            public void protocolRaised() {
+                StoredProtocol.raise(store, view.protocol());
+            }
+        });
         var peers = new Members(
                 self.id(), seeds.stream().filter(id -> id != self.id()).toList(), view);
         gossip = new Gossip(rpc, dispatcher, RosterMethods.TOPIC, ledger, peers);
@@ -55,8 +65,9 @@ public final class Roster {
         servers = new ServerLookUp(this, seeds, rpc, dispatcher);
         long describedAt = Kind.NODE.key(self.id());
         long incarnationAt = Kind.INCARNATION.key(self.id());
+        long versionAt = Kind.SETTING.key(NodeVersion.SETTING_PREFIX + self.id());
         ledger.onChange(entry -> {
-            if (entry.key() == describedAt || entry.key() == incarnationAt) {
+            if (entry.key() == describedAt || entry.key() == incarnationAt || entry.key() == versionAt) {
                 announceLater();
             }
         });
@@ -116,6 +127,23 @@ public final class Roster {
         ledger.merge(List.of(RosterChange.shardEntry(shard, location)));
     }
 
+    /** The caller must know that every node has this level. */
+    public void raiseProtocol(int level) {
+        if (level > view.protocol()) {
+            ledger.merge(List.of(Protocol.entry(level)));
+        }
+    }
+
+    /** Speaks for a node whose program cannot announce its version. One that can will overwrite this. */
+    public void publishUnannounced(int node) {
+        ledger.merge(List.of(versionEntry(node, NodeVersion.UNANNOUNCED)));
+    }
+
+    private Entry versionEntry(int node, NodeVersion version) {
+        String name = NodeVersion.SETTING_PREFIX + node;
+        return ledger.next(Kind.SETTING.key(name), Kind.encode(new Kind.Setting(name, version.toString())));
+    }
+
     /** Waits for a full copy: only that shows a clash, and the version to beat after a wiped disk. */
     private void announce() {
         if (!ready()) {
@@ -134,6 +162,9 @@ public final class Roster {
         if (view.incarnation(self.id()) != store.incarnation()) {
             entries.add(
                     ledger.next(Kind.INCARNATION.key(self.id()), Kind.encode(out -> out.int32(store.incarnation()))));
+        }
+        if (!NodeVersion.OWN.equals(view.version(self.id()))) {
+            entries.add(versionEntry(self.id(), NodeVersion.OWN));
         }
         ledger.merge(entries);
     }

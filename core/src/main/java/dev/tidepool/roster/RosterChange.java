@@ -74,6 +74,10 @@ public final class RosterChange {
         return set(RosterView.REPAIR_STOPPED, Boolean.toString(stopped));
     }
 
+    public RosterChange holdUpgrade(boolean held) {
+        return set(RosterView.UPGRADE_HELD, Boolean.toString(held));
+    }
+
     /** The caller must know that every node has this level. It has no effect if a higher one is on. */
     public RosterChange raiseProtocol(int level) {
         protocol = level;

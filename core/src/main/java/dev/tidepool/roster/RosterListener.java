@@ -18,6 +18,9 @@ public interface RosterListener {
     /** {@link RosterView#protocol} has risen. It is not said of a level that the stored copy had at the start. */
     default void protocolRaised() {}
 
+    /** A node's version has changed, and with it {@link RosterView#outdated}. */
+    default void outdatedChanged(int node) {}
+
     /** Only a node's own copy says this, once, and only if it was not ready at the start. */
     default void becameReady() {}
 }

@@ -1,5 +1,6 @@
 package dev.tidepool.roster;
 
+import java.util.regex.Pattern;
 import dev.tidepool.cell.Location;
 import dev.tidepool.gossip.Entry;
 import dev.tidepool.gossip.Ledger;
@@ -38,12 +39,19 @@ public final class RosterView {
     /** The setting that a restore or recovery leaves, as the last epochs of some names may be lost. */
     public static final String FIRST_EPOCH = "volumes.first-epoch";
 
+    /** The setting that is {@code true} while an operator keeps the protocol level from rising. */
+    static final String UPGRADE_HELD = "upgrade.held";
+
+    private static final Pattern VERSION_SETTING =
+            Pattern.compile(Pattern.quote(NodeVersion.SETTING_PREFIX) + "[0-9]{1,10}");
+
     final Ledger ledger;
     final List<RosterListener> listeners = new ArrayList<>();
 
     // Nodes are looked up all the time, so they are kept decoded. Everything else stays packed.
     private final Map<Integer, NodeInfo> nodes = new HashMap<>();
     private final Map<Integer, NodeRole> roles = new HashMap<>();
+    private final Map<Integer, NodeVersion> versions = new HashMap<>();
     private final Map<Site, Site> sites = new HashMap<>();
     private @Nullable List<Integer> memberIds;
     private int protocol = Protocol.V1;
@@ -54,7 +62,7 @@ public final class RosterView {
         this.ledger = ledger;
         Kind.NODE.forEach(ledger, this::apply);
         Kind.ROLE.forEach(ledger, this::apply);
-        readProtocol();
+        Kind.SETTING.forEach(ledger, this::apply);
         ledger.onChange(this::apply);
     }
 
@@ -92,6 +100,21 @@ public final class RosterView {
     /** The {@link Protocol} level that is switched on for the whole cluster. It never falls. */
     public int protocol() {
         return protocol;
+    }
+
+    /** What the node was last said to run, or null if nothing was said yet. */
+    public @Nullable NodeVersion version(int node) {
+        return versions.get(node);
+    }
+
+    /** Whether the node is known to run a program that lacks the level that is on. */
+    public boolean outdated(int node) {
+        NodeVersion version = versions.get(node);
+        return version != null && version.protocol() < protocol;
+    }
+
+    public boolean upgradeHeld() {
+        return Boolean.parseBoolean(setting(UPGRADE_HELD));
     }
 
     /** Rises with every change. */
@@ -198,16 +221,29 @@ public final class RosterView {
             }
             case INCARNATION -> tell(listener -> listener.incarnationChanged(number));
             case SHARD -> tell(listener -> listener.shardMoved(number));
-            case SETTING -> applySetting(Setting.read(entry.value().reader()).name());
+            case SETTING -> applySetting(Setting.read(entry.value().reader()));
             case SERVER -> {}
         }
     }
 
-    private void applySetting(String name) {
+    private void applySetting(Setting setting) {
+        String name = setting.name();
+        if (VERSION_SETTING.matcher(name).matches()) {
+            applyVersion((int) Long.parseLong(name.substring(NodeVersion.SETTING_PREFIX.length())), setting.value());
+            return;
+        }
         if (name.equals(Protocol.SETTING) && readProtocol()) {
             tell(RosterListener::protocolRaised);
         }
         tell(listener -> listener.settingChanged(name));
+    }
+
+    private void applyVersion(int node, String text) {
+        boolean wasOutdated = outdated(node);
+        versions.compute(node, (same, before) -> NodeVersion.parse(text));
+        if (outdated(node) != wasOutdated) {
+            tell(listener -> listener.outdatedChanged(node));
+        }
     }
 
     /** Returns whether it rose. */

@@ -9,7 +9,9 @@ public enum Table {
     /** The node's copy of the roster. */
     ROSTER(3),
     /** A few values about the node itself. */
-    NODE(4);
+    NODE(4),
+    /** The protocol level, once it is above the first. */
+    PROTOCOL(6);
 
     private final int code;
 

@@ -1,5 +1,6 @@
 package dev.tidepool.repair;
 
+import dev.tidepool.roster.Protocol;
 import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -78,6 +79,15 @@ public final class Pool {
 
     /** @param racksApart how many racks after its primary's a volume has its secondary */
     Pool(long seed, int nodes, int racks, int zones, int volumes, int shards, IntUnaryOperator racksApart) {
+        this(seed, nodes, racks, zones, volumes, shards, racksApart, Protocol.LATEST);
+    }
+
+    /** One zone at the first protocol level, where an operator's hold keeps it. */
+    public static Pool heldAtV1(long seed, int nodes, int racks, int volumes) {
+        return new Pool(seed, nodes, racks, 1, volumes, 4, volume -> 1, Protocol.V1);
+    }
+
+    private Pool(long seed, int nodes, int racks, int zones, int volumes, int shards, IntUnaryOperator racksApart, int protocol) {
         this.shards = shards;
         this.racks = racks;
         this.zones = zones;
@@ -94,8 +104,11 @@ public final class Pool {
         infos.forEach(info -> startEmpty(info.id()));
         SimHost host = network.start(-1);
         client = new Rpc(host, host, random.split());
-        founder = new Founder(client, seeds, node -> {});
+        founder = new Founder(client, seeds, node -> {}).atProtocol(protocol);
         assertThat(refusal(done -> founder.found(infos, servers, shards, done))).isEmpty();
+        if (protocol < Protocol.LATEST) {
+            change(new RosterChange().holdUpgrade(true));
+        }
         clock.runFor(5 * SECOND);
         var wanted = new ArrayList<NewVolume>();
         for (int i = 0; i < volumes; i++) {

@@ -1,5 +1,6 @@
 package dev.tidepool.server;
 
+import dev.tidepool.roster.RosterListener;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.health.Diagnosis;
 import dev.tidepool.health.NodeState;
@@ -49,6 +50,7 @@ public final class EventLog {
         UP("Up again"),
         DOWN("Down, and being replaced"),
         BAD_DISK("Disk failed or crawling"),
+        OUTDATED("Too old a release for this cluster, and being replaced"),
         HELD("Silent, and held: repair waits");
 
         private final String text;
@@ -67,6 +69,12 @@ public final class EventLog {
 
     public static void follow(Node node, Store store, Logger log) {
         node.health().onChange(new EventLog(node, store, log)::heard);
+        node.roster().view().listen(new RosterListener() {
+            @Override
+            public void protocolRaised() {
+                log.info("Protocol level {} is on: no earlier release can open this data folder any more", node.roster().view().protocol());
+            }
+        });
         node.repair().onDivergence(finding -> log.error("Replicas disagree: {}", finding));
         node.inspection()
                 .onVouch(() -> log.warn("An operator vouched for this disk: seats from before any reboot count again"));
@@ -127,6 +135,9 @@ public final class EventLog {
     }
 
     private News newsOf(int id) {
+        if (node.roster().view().outdated(id)) {
+            return News.OUTDATED;
+        }
         Diagnosis diagnosis = node.health().diagnosis(id);
         if (!diagnosis.silent()) {
             return diagnosis == Diagnosis.FIT ? News.UP : News.BAD_DISK;

@@ -1,5 +1,9 @@
 package dev.tidepool.cli.admin;
 
+import dev.tidepool.upgrade.VersionReply;
+import dev.tidepool.roster.Protocol;
+import dev.tidepool.rpc.Nothing;
+import dev.tidepool.rpc.Priority;
 import dev.tidepool.cli.console.CommandFailure;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.creation.Founder;
@@ -19,6 +23,8 @@ import java.util.stream.Collectors;
 public final class Founding {
     /** A try fails if one node stalls for a second, which among hundreds that have just started is usual. */
     private static final int MAX_TRIES = 30;
+
+    private static final Duration VERSION_PATIENCE = Duration.ofSeconds(10);
 
     private final Connection connection;
 
@@ -43,6 +49,7 @@ public final class Founding {
         Map<String, Site> sites = servers.stream().collect(Collectors.toMap(Server::name, Topology::siteOf));
         Founder founder =
                 connection.call(() -> new Founder(connection.rpc, connection.cluster.seedIds(), connection::meet));
+        founder.atProtocol(commonProtocol(infos));
         Optional<String> problem;
         int tries = 0;
         do {
@@ -59,5 +66,14 @@ public final class Founding {
                 "have the roster",
                 Duration.ofMinutes(5),
                 ready -> {});
+    }
+
+    /** A node that does not say counts as old. If it is not, the level soon rises by itself. */
+    private int commonProtocol(List<NodeInfo> nodes) {
+        List<Integer> levels = connection.askEach(nodes, (node, done) -> connection.rpc.askOrElse(
+                node, VersionReply.METHOD, Priority.CLIENT, Nothing.NOTHING, VERSION_PATIENCE.toNanos(),
+                reply -> done.accept(reply == null ? Protocol.V1 : reply.version().protocol()),
+                () -> done.accept(Protocol.V1)));
+        return levels.stream().reduce(Protocol.LATEST, Math::min);
     }
 }

@@ -35,6 +35,11 @@ public final class Lookout implements AutoCloseable {
         }
     }
 
+    /** For an operator that has the roster. Closing either closes both. */
+    public Lookout(Operator operator) {
+        this.operator = operator;
+    }
+
     /** As seen from this process. */
     public StatusReport status() {
         return StatusReport.of(null, operator.fromRoster(Roll::of), survey(List.of()));

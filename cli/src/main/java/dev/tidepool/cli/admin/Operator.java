@@ -87,6 +87,12 @@ public final class Operator implements AutoCloseable {
         return fromRoster(view -> view.number(name, otherwise));
     }
 
+    /** The protocol level that is on. */
+    public int protocol() {
+        fetchRoster();
+        return fromRoster(RosterView::protocol);
+    }
+
     public void setRole(List<NodeInfo> nodes, NodeRole role) {
         var change = new RosterChange();
         nodes.forEach(node -> change.setRole(node.name(), role));

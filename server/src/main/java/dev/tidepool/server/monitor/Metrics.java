@@ -1,5 +1,9 @@
 package dev.tidepool.server.monitor;
 
+import dev.tidepool.inspect.Roll;
+import java.util.HashSet;
+import dev.tidepool.roster.NodeVersion;
+import dev.tidepool.roster.Protocol;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.inspect.Impact.Count;
@@ -22,6 +26,7 @@ final class Metrics {
     static byte[] text(Reading reading, Traffic traffic) {
         var metrics = new Metrics();
         metrics.node(reading);
+        metrics.versions(reading);
         metrics.requests(reading);
         metrics.disk(reading);
         metrics.cells(reading);
@@ -66,6 +71,31 @@ final class Metrics {
         Runtime jvm = Runtime.getRuntime();
         out.gauge("heap_used_bytes", "The heap in use, garbage included.", jvm.totalMemory() - jvm.freeMemory());
         out.gauge("heap_limit_bytes", "The most that the heap may grow to.", jvm.maxMemory());
+    }
+
+    private void versions(Reading reading) {
+        Roll roll = reading.roll();
+        var versions = new HashMap<Labels, Integer>();
+        versions.put(versionLabels(reading.self(), NodeVersion.OWN), 1);
+        // Old nodes cannot report theirs. One node does so for them, or the series would be nodes times nodes.
+        var away = new HashSet<>(reading.opinion().down());
+        away.addAll(reading.opinion().held());
+        boolean reportsOthers = roll.nodes().stream()
+                .filter(node -> NodeVersion.OWN.equals(roll.versions().get(node.id())) && !away.contains(node.id()))
+                .limit(1)
+                .anyMatch(reading.self()::equals);
+        if (reportsOthers) {
+            roll.nodes().stream()
+                    .filter(node -> NodeVersion.UNANNOUNCED.equals(roll.versions().get(node.id())))
+                    .forEach(node -> versions.put(versionLabels(node, NodeVersion.UNANNOUNCED), 1));
+        }
+        out.gauge("node_version", "Always 1. The labels say what a node runs: this one, or one too old to say.", versions);
+        out.gauge("protocol_level", "The protocol level that is on in the cluster.", roll.protocol());
+        out.flag("upgrade_pending", "Whether this node's release has a higher level than is on.", roll.protocol() < Protocol.LATEST);
+    }
+
+    private static Labels versionLabels(NodeInfo node, NodeVersion version) {
+        return Labels.of("node", node.name(), "version", version.release(), "protocol", String.valueOf(version.protocol()));
     }
 
     private void requests(Reading reading) {
@@ -118,7 +148,7 @@ final class Metrics {
                 "cells_lost",
                 "Those with no seat in sight, which only a recovery brings back.",
                 reading.unseated().get(Count.NEEDS_RECOVERY));
-        out.flag("repair_stopped", "Whether an operator has stopped repair.", reading.repairStopped());
+        out.flag("repair_stopped", "Whether an operator has stopped repair.", reading.roll().repairStopped());
         out.gauge(
                 "repair_queued",
                 "The cells that this node has yet to mend, or to check for a better place.",

@@ -1,5 +1,6 @@
 package dev.tidepool.server.monitor;
 
+import dev.tidepool.inspect.Roll;
 import dev.tidepool.inspect.Impact;
 import dev.tidepool.inspect.Opinion;
 import dev.tidepool.inspect.Vitals;
@@ -24,7 +25,7 @@ record Reading(
         Impact unseated,
         int nodes,
         Opinion opinion,
-        boolean repairStopped,
+        Roll roll,
         List<RequestCount> requests,
         Waits waits,
         Histogram syncTimes,
@@ -43,7 +44,7 @@ record Reading(
                         node.inspection().unseatedCells(),
                         node.roster().view().nodeIds().size(),
                         node.inspection().opinion(),
-                        node.roster().view().repairStopped(),
+                        Roll.of(node.roster().view()),
                         node.requestCounts(),
                         node.inspection().waits(),
                         store.syncTimes(),

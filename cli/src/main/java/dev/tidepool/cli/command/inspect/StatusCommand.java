@@ -1,5 +1,6 @@
 package dev.tidepool.cli.command.inspect;
 
+import dev.tidepool.inspect.UpgradeStatus;
 import dev.tidepool.cli.admin.Lookout;
 import dev.tidepool.cli.console.Console;
 import dev.tidepool.cli.console.Exit;
@@ -51,6 +52,7 @@ public final class StatusCommand implements Callable<Integer> {
             cells(text, report.cells());
             repair(text, report.repair());
             failovers(text, report.failovers());
+            upgrade(text, report.upgrade());
             stuck(text, report.stuck());
             console.result(text.cannotSee(report.cannotSee()).toString(), report);
             return report.healthy() ? Exit.OK : Exit.UNHEALTHY;
@@ -66,7 +68,7 @@ public final class StatusCommand implements Callable<Integer> {
                 + (report.seenFrom() == null ? "" : ", as seen from " + report.seenFrom()) + ".\n");
         List<NodeStatus> shown =
                 all || nodes.size() <= MAX_ROWS ? nodes : notable.subList(0, Math.min(notable.size(), MAX_ROWS));
-        var rows = new ArrayList<>(List.of(List.of("node", "zone", "rack", "address", "condition", "seats")));
+        var rows = new ArrayList<>(List.of(List.of("node", "zone", "rack", "address", "version", "condition", "seats")));
         for (NodeStatus node : shown) {
             String condition =
                     Text.word(node.condition()) + (node.diskFault() == null ? "" : " (" + node.diskFault() + ")");
@@ -75,6 +77,7 @@ public final class StatusCommand implements Callable<Integer> {
                     node.zone(),
                     node.rack(),
                     node.address(),
+Objects.toString(node.version(), "-"),
                     condition,
                     Objects.toString(node.seats(), "-")));
         }
@@ -110,6 +113,14 @@ public final class StatusCommand implements Callable<Integer> {
                 : " (median " + wait(failovers.p50AtMostUs()) + ", p99 " + wait(failovers.p99AtMostUs()) + ")";
         text.line("Failovers in the last " + failovers.minutes() + " minutes: " + failovers.answered() + " answered"
                 + waits + ", " + failovers.unanswered() + " not.");
+    }
+
+    private static void upgrade(Text text, UpgradeStatus upgrade) {
+        List<String> releases = upgrade.releases().entrySet().stream()
+                .map(release -> release.getKey() + " on " + Words.count(release.getValue(), "node"))
+                .toList();
+        text.line("Versions: " + String.join(", ", releases) + ". Protocol level " + upgrade.protocol() + " is on.");
+        upgrade.advice().forEach(text::line);
     }
 
     private static String wait(@Nullable Long atMostUs) {

@@ -1,0 +1,92 @@
+package dev.tidepool.upgrade;
+
+import java.util.function.Consumer;
+import dev.tidepool.roster.RosterListener;
+import dev.tidepool.env.Scheduler;
+import dev.tidepool.inspect.FanOut;
+import dev.tidepool.roster.NodeVersion;
+import dev.tidepool.roster.Protocol;
+import dev.tidepool.roster.Roster;
+import dev.tidepool.roster.RosterView;
+import dev.tidepool.rpc.Dispatcher;
+import dev.tidepool.rpc.Nothing;
+import dev.tidepool.rpc.Priority;
+import dev.tidepool.rpc.Rpc;
+import java.util.List;
+
+/** One node's part in an upgrade: it answers for its version, looks for nodes that cannot, and may raise the level. */
+public final class Upgrader {
+    private static final long ROUND_NS = 5 * Scheduler.SECOND;
+    private static final long PATIENCE_NS = 2 * Scheduler.SECOND;
+
+    private final Roster roster;
+    private final RosterView view;
+    private final Rpc rpc;
+    private boolean wasDue;
+
+    /** {@code refuse} hears why this node must not run. */
+    public Upgrader(Roster roster, Rpc rpc, Dispatcher dispatcher, Consumer<String> refuse) {
+        this.roster = roster;
+        this.view = roster.view();
+        this.rpc = rpc;
+        dispatcher.serve(
+                VersionReply.METHOD,
+                (nothing, responder) -> responder.answer(new VersionReply(NodeVersion.OWN, view.upgradeHeld())));
+        Runnable checkOwnLevel = () -> {
+            if (view.protocol() > Protocol.LATEST) {
+                refuse.accept("the cluster is at protocol level " + view.protocol() + ", which release "
+                        + NodeVersion.OWN.release() + " lacks; install the release that the other nodes run");
+            }
+        };
+        checkOwnLevel.run();
+        view.listen(new RosterListener() {
+            @Override
+            public void protocolRaised() {
+                checkOwnLevel.run();
+            }
+        });
+        rpc.scheduler().after(ROUND_NS, this::round);
+    }
+
+    private void round() {
+        rpc.scheduler().after(ROUND_NS, this::round);
+        if (!roster.ready() || view.nodeIds().isEmpty()) {
+            return;
+        }
+        checkOneNode();
+        // Two rounds in a row, so that a last node which fails at its start leaves the way back open.
+        boolean due = isDue();
+        if (due && wasDue) {
+            askEveryNode();
+        }
+        wasDue = due;
+    }
+
+    /** As every node does this, each is asked about once a round, whatever the size of the cluster. */
+    private void checkOneNode() {
+        List<Integer> nodes = view.nodeIds();
+        int node = nodes.get(rpc.random().nextInt(nodes.size()));
+        if (!NodeVersion.UNANNOUNCED.equals(view.version(node))) {
+            rpc.askOrElse(node, VersionReply.METHOD, Priority.BACKGROUND, Nothing.NOTHING, PATIENCE_NS, reply -> {},
+                    () -> roster.publishUnannounced(node));
+        }
+    }
+
+    /** The level waits for every node to be up, so the first by id can always be the one to raise it. */
+    private boolean isDue() {
+        return view.protocol() < Protocol.LATEST
+                && !view.upgradeHeld()
+                && view.nodeIds().indexOf(roster.self().id()) == 0
+                && view.nodeIds().stream().map(view::version).allMatch(said -> said != null && said.hasLatest());
+    }
+
+    private void askEveryNode() {
+        new FanOut<>(rpc, VersionReply.METHOD, Priority.CLIENT, PATIENCE_NS).ask(view.nodeIds(), Nothing.NOTHING, replies -> {
+            if (isDue()
+                    && replies.keySet().containsAll(view.nodeIds())
+                    && replies.values().stream().allMatch(reply -> reply.version().hasLatest() && !reply.held())) {
+                roster.raiseProtocol(Protocol.LATEST);
+            }
+        });
+    }
+}

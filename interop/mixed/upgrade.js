@@ -1,12 +1,15 @@
 // The scene of ../upgrade: an earlier version writes the data, and its nodes are replaced as the runbook says.
 import assert from 'node:assert/strict';
-import { readFileSync, readdirSync, writeFileSync } from 'node:fs';
+import { readFileSync, readdirSync, rmSync, writeFileSync } from 'node:fs';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { javaCaller } from './callers.js';
 import { root, tidepool, tidepoolOf, up } from './cluster.js';
 
 const IDLE_VOLUMES = Array.from({ length: 3000 }, (_, index) => `idle-${index}`);
-const MAX_WHAT_IFS = 120;
+const MAX_POLLS = 120;
+const NODES_GOING_BACK = 4;
+/** Longer than the level takes to rise when nothing holds it. */
+const RISE_MS = 15_000;
 
 export async function start(work, old, manner) {
   const cluster = await up(old);
@@ -14,17 +17,68 @@ export async function start(work, old, manner) {
   const nodes = readFileSync(nodesFile, 'utf8').trim().split('\n').slice(1).map((line) => line.split(',')[0]);
   await writeIdleVolumes(work, old);
 
+  async function restart(node, checkout, random) {
+    await stop(node);
+    await sleep(random.below(4000)); // Sometimes long enough for repair to begin.
+    await up(checkout);
+  }
+
   async function oneAtATime(random) {
+    await tidepool('upgrade', 'hold');
     for (const [index, node] of nodes.entries()) {
-      await untilSafeToStop(node);
-      await tidepool('down', '--node', node);
-      await sleep(random.below(4000)); // Sometimes long enough for repair to begin.
-      await up();
+      await restart(node, root, random);
       if (index === 3) {
         await drainAndBack(root, nodes[0]);
         await drainAndBack(old, nodes.at(-1));
+        await assertOld(nodes.slice(index + 1));
+        await assertEitherReadsStatusFrom([nodes[0], nodes.at(-1)]);
       }
     }
+    await sleep(RISE_MS);
+    await backAndForth(nodes.slice(0, NODES_GOING_BACK), random);
+    await tidepool('upgrade', 'finish');
+  }
+
+  /** With the hold lifted while they are back, so that only their own answers keep the level down. */
+  async function backAndForth(some, random) {
+    for (const node of some) await restart(node, old, random);
+    await assert.rejects(tidepool('upgrade', 'finish'), { code: 5 });
+    await sleep(RISE_MS);
+    await assertOld(some);
+    for (const node of some) await restart(node, root, random);
+  }
+
+  async function assertOld(some) {
+    const { upgrade } = await status();
+    assert.deepEqual(upgrade.old_nodes, [...some].sort());
+    assert(upgrade.protocol < upgrade.latest_protocol);
+  }
+
+  async function assertEitherReadsStatusFrom(some) {
+    for (const checkout of [old, root]) {
+      for (const node of some) assert.equal((await status(checkout, '--from', node)).nodes.length, nodes.length);
+    }
+  }
+
+  /** Once the level is on, the old program refuses its folder, and on an empty one is left with no seat. */
+  async function tooLateToGoBack(node) {
+    const folder = `${cluster.data}/${node}`;
+    await assert.rejects(tidepool('upgrade', 'hold'), { code: 1 });
+    await stop(node);
+    await assert.rejects(up(old), ({ stdout, stderr }) => /only a newer Tidepool can read/.test(stdout + stderr));
+    await up();
+    assert((await statusOf(node)).seats > 0);
+
+    await stop(node);
+    rmSync(folder, { recursive: true });
+    await up(old);
+    await until(`${node} is outdated, and no cell counts on it`, async () => {
+      const { condition, seats } = await statusOf(node);
+      return condition === 'OUTDATED' && seats === 0 && (await status()).repair.cells_short === 0;
+    });
+    await stop(node);
+    await up();
+    await until('the cluster is healthy', async () => (await status()).healthy);
   }
 
   async function allAtOnce() {
@@ -40,6 +94,8 @@ export async function start(work, old, manner) {
       await drainAndBack(old, random.of(nodes));
       assertAllRun(old, cluster);
       await (manner === 'rolling' ? oneAtATime(random) : allAtOnce());
+      await until('the level has risen', async () => (await status()).upgrade.advice.length === 0);
+      await tooLateToGoBack(random.of(nodes));
       assertAllRun(root, cluster);
       await drainAndBack(root, random.of(nodes));
       return [`${manner} upgrade`];
@@ -55,13 +111,22 @@ function assertAllRun(checkout, cluster) {
   }
 }
 
-async function untilSafeToStop(node) {
-  for (let tries = 0; tries < MAX_WHAT_IFS; tries++) {
-    if (await tidepool('what-if', `node:${node}`).then(Boolean, () => false)) return;
+async function until(what, holds) {
+  for (let tries = 0; tries < MAX_POLLS; tries++) {
+    if (await holds()) return console.log(`${new Date().toISOString()} ${what}`);
     await sleep(1000);
   }
-  throw new Error(`${node} never became safe to stop`);
+  throw new Error(`waited in vain until ${what}`);
 }
+
+async function stop(node) {
+  await until(`${node} is safe to stop`, () => tidepool('what-if', `node:${node}`).then(Boolean, () => false));
+  await tidepool('down', '--node', node);
+}
+
+/** An unhealthy cluster's report comes with a failure. */
+const status = (checkout = root, ...args) => tidepoolOf(checkout, 'status', ...args).catch(({ stdout }) => JSON.parse(stdout));
+const statusOf = async (name) => (await status()).nodes.find(({ node }) => node === name);
 
 /** Makes cells change their members, so that both versions drive swaps, and store what those leave behind. */
 async function drainAndBack(checkout, node) {

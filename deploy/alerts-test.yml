@@ -56,3 +56,17 @@ tests:
             exp_annotations:
               summary: 40 cells are short of members, and none is being repaired
               action: "`tidepool status` says why. Bring back the silent nodes, or add some."
+
+  - name: an upgrade may take hours, but not days
+    interval: 1m
+    input_series:
+      - {series: 'tidepool_upgrade_pending{instance="a"}', values: 1x1500}
+    alert_rule_test:
+      - {eval_time: 12h, alertname: TidepoolUpgradeUnfinished}
+      - eval_time: 25h
+        alertname: TidepoolUpgradeUnfinished
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations:
+              summary: The new release's protocol level has been off for a day, and with it the features that need it
+              action: "`tidepool status` says which nodes it waits for, or that an operator holds it."

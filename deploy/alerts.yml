@@ -133,3 +133,10 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} gets packets that it has no key for"
           action: A client or node has an old cluster file, or one of another cluster.
+      - alert: TidepoolUpgradeUnfinished
+        expr: max(tidepool_upgrade_pending) > 0
+        for: 1d
+        labels: {severity: ticket}
+        annotations:
+          summary: The new release's protocol level has been off for a day, and with it the features that need it
+          action: "`tidepool status` says which nodes it waits for, or that an operator holds it."

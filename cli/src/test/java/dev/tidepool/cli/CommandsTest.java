@@ -1,5 +1,6 @@
 package dev.tidepool.cli;
 
+import dev.tidepool.roster.NodeVersion;
 import static java.time.temporal.ChronoUnit.DAYS;
 import static java.time.temporal.ChronoUnit.HOURS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -43,6 +44,15 @@ class CommandsTest {
         return Run.of(Stream.of(line.split(" ", -1), more, new Object[] {"--cluster", folder.resolve("cluster")})
                 .flatMap(Arrays::stream)
                 .toArray());
+    }
+
+    @Test
+    @Order(1)
+    void aNewClusterHasNoUpgradeToHold() {
+        assertThat(run("status").out()).contains("Versions: " + NodeVersion.OWN.release() + " on 9 nodes");
+        run("upgrade hold").exitsWith(Exit.REFUSED);
+        run("upgrade finish").exitsWith(Exit.OK);
+        run("upgrade").exitsWith(Exit.BAD_INPUT);
     }
 
     @Test

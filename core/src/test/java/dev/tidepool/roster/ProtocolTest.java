@@ -1,5 +1,8 @@
 package dev.tidepool.roster;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +11,11 @@ import org.junit.jupiter.api.Test;
 
 class ProtocolTest {
     private final SimCluster cluster = new SimCluster(1, 9, 3, 1);
+
+    @Test
+    void nodesAnnounceTheReleaseThatIsBuilt() throws IOException {
+        assertThat(Files.readString(Path.of("pom.xml"))).contains("<version>" + NodeVersion.OWN.release() + "</version>");
+    }
 
     @Test
     void aNewClusterStartsAtTheLatestLevel() {

@@ -1,6 +1,5 @@
 package dev.tidepool.cli;
 
-import dev.tidepool.cli.command.upkeep.UpgradeCommand;
 import dev.tidepool.cli.command.DemoCommand;
 import dev.tidepool.cli.command.DownCommand;
 import dev.tidepool.cli.command.InitCommand;
@@ -26,6 +25,7 @@ import dev.tidepool.cli.command.upkeep.RepairCommand;
 import dev.tidepool.cli.command.upkeep.SeedsCommand;
 import dev.tidepool.cli.command.upkeep.TokenCommand;
 import dev.tidepool.cli.command.upkeep.UndrainCommand;
+import dev.tidepool.cli.command.upkeep.UpgradeCommand;
 import dev.tidepool.cli.command.volume.AttachCommand;
 import dev.tidepool.cli.command.volume.CasCommand;
 import dev.tidepool.cli.command.volume.CheckCommand;

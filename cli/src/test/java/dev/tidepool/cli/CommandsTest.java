@@ -1,12 +1,12 @@
 package dev.tidepool.cli;
 
-import dev.tidepool.roster.NodeVersion;
 import static java.time.temporal.ChronoUnit.DAYS;
 import static java.time.temporal.ChronoUnit.HOURS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import dev.tidepool.cli.console.Exit;
+import dev.tidepool.roster.NodeVersion;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,26 +1,33 @@
 package dev.tidepool.inspect;
 
-import java.util.Map;
-import java.util.HashMap;
-import dev.tidepool.roster.NodeVersion;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.roster.NodeRole;
+import dev.tidepool.roster.NodeVersion;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.topology.NodeInfo;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** A copy of what the roster says of the nodes, from which reports can be made on any thread. */
-public record Roll(List<NodeInfo> nodes, Set<Integer> draining, boolean repairStopped, int protocol, boolean upgradeHeld, Map<Integer, NodeVersion> versions) {
+public record Roll(
+        List<NodeInfo> nodes,
+        Set<Integer> draining,
+        boolean repairStopped,
+        int protocol,
+        boolean upgradeHeld,
+        Map<Integer, NodeVersion> versions) {
     public static Roll of(RosterView roster) {
         var draining = new HashSet<>(roster.nodeIds());
         draining.removeIf(node -> roster.role(node) != NodeRole.DRAINING);
         var versions = new HashMap<Integer, NodeVersion>();
         roster.nodeIds().forEach(node -> versions.computeIfAbsent(node, roster::version));
-        return new Roll(roster.nodes(), draining, roster.repairStopped(), roster.protocol(), roster.upgradeHeld(), versions);
+        return new Roll(
+                roster.nodes(), draining, roster.repairStopped(), roster.protocol(), roster.upgradeHeld(), versions);
     }
 
     List<String> names(Collection<Integer> ids) {

@@ -1,9 +1,9 @@
 package dev.tidepool.inspect;
 
-import dev.tidepool.roster.NodeVersion;
 import dev.tidepool.inspect.Impact.Count;
 import dev.tidepool.metrics.Histogram;
 import dev.tidepool.repair.Census;
+import dev.tidepool.roster.NodeVersion;
 import dev.tidepool.topology.NodeInfo;
 import java.util.ArrayList;
 import java.util.Comparator;

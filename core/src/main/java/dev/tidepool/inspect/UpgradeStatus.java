@@ -61,7 +61,13 @@ public record UpgradeStatus(
         List<String> oldNodes = roll.names(old);
         List<String> awaitedNodes = roll.names(awaited);
         boolean held = pending && roll.upgradeHeld();
-        return new UpgradeStatus(roll.protocol(), Protocol.LATEST, held, releases, oldNodes, awaitedNodes,
+        return new UpgradeStatus(
+                roll.protocol(),
+                Protocol.LATEST,
+                held,
+                releases,
+                oldNodes,
+                awaitedNodes,
                 pending ? whilePending(held, oldNodes, awaitedNodes) : onceOn(oldNodes));
     }
 
@@ -73,7 +79,8 @@ public record UpgradeStatus(
             advice.add("Still to upgrade: " + Words.some(old) + ".");
         }
         if (!awaited.isEmpty()) {
-            advice.add("Every node must answer: start " + Words.some(awaited) + ", or `tidepool remove` what is gone for good.");
+            advice.add("Every node must answer: start " + Words.some(awaited)
+                    + ", or `tidepool remove` what is gone for good.");
         }
         if (held) {
             advice.add("An operator holds the upgrade: `tidepool upgrade finish` lets it go on.");

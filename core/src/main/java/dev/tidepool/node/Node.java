@@ -1,6 +1,5 @@
 package dev.tidepool.node;
 
-import dev.tidepool.upgrade.Upgrader;
 import dev.tidepool.catalog.Catalog;
 import dev.tidepool.catalog.ShardMap;
 import dev.tidepool.driver.Driver;
@@ -27,6 +26,7 @@ import dev.tidepool.rpc.RequestCount;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.store.Store;
 import dev.tidepool.topology.NodeInfo;
+import dev.tidepool.upgrade.Upgrader;
 import dev.tidepool.volumes.Volumes;
 import java.util.List;
 import java.util.function.BooleanSupplier;

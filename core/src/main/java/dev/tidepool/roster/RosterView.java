@@ -1,6 +1,5 @@
 package dev.tidepool.roster;
 
-import java.util.regex.Pattern;
 import dev.tidepool.cell.Location;
 import dev.tidepool.gossip.Entry;
 import dev.tidepool.gossip.Ledger;
@@ -20,6 +19,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Typed look-ups in one party's copy of the roster. It follows the copy, and belongs to that party's thread. */

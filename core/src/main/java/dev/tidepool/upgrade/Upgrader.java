@@ -1,18 +1,18 @@
 package dev.tidepool.upgrade;
 
-import java.util.function.Consumer;
-import dev.tidepool.roster.RosterListener;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.inspect.FanOut;
 import dev.tidepool.roster.NodeVersion;
 import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.Roster;
+import dev.tidepool.roster.RosterListener;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Nothing;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** One node's part in an upgrade: it answers for its version, looks for nodes that cannot, and may raise the level. */
 public final class Upgrader {
@@ -67,7 +67,13 @@ public final class Upgrader {
         List<Integer> nodes = view.nodeIds();
         int node = nodes.get(rpc.random().nextInt(nodes.size()));
         if (!NodeVersion.UNANNOUNCED.equals(view.version(node))) {
-            rpc.askOrElse(node, VersionReply.METHOD, Priority.BACKGROUND, Nothing.NOTHING, PATIENCE_NS, reply -> {},
+            rpc.askOrElse(
+                    node,
+                    VersionReply.METHOD,
+                    Priority.BACKGROUND,
+                    Nothing.NOTHING,
+                    PATIENCE_NS,
+                    reply -> {},
                     () -> roster.publishUnannounced(node));
         }
     }
@@ -81,12 +87,14 @@ public final class Upgrader {
     }
 
     private void askEveryNode() {
-        new FanOut<>(rpc, VersionReply.METHOD, Priority.CLIENT, PATIENCE_NS).ask(view.nodeIds(), Nothing.NOTHING, replies -> {
-            if (isDue()
-                    && replies.keySet().containsAll(view.nodeIds())
-                    && replies.values().stream().allMatch(reply -> reply.version().hasLatest() && !reply.held())) {
-                roster.raiseProtocol(Protocol.LATEST);
-            }
-        });
+        new FanOut<>(rpc, VersionReply.METHOD, Priority.CLIENT, PATIENCE_NS)
+                .ask(view.nodeIds(), Nothing.NOTHING, replies -> {
+                    if (isDue()
+                            && replies.keySet().containsAll(view.nodeIds())
+                            && replies.values().stream()
+                                    .allMatch(reply -> reply.version().hasLatest() && !reply.held())) {
+                        roster.raiseProtocol(Protocol.LATEST);
+                    }
+                });
     }
 }

@@ -1,6 +1,5 @@
 package dev.tidepool.repair;
 
-import dev.tidepool.roster.Protocol;
 import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -23,6 +22,7 @@ import dev.tidepool.driver.Route;
 import dev.tidepool.health.HealthSettings;
 import dev.tidepool.member.Replica;
 import dev.tidepool.node.Node;
+import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterEditor;
 import dev.tidepool.rpc.Method;
@@ -87,7 +87,15 @@ public final class Pool {
         return new Pool(seed, nodes, racks, 1, volumes, 4, volume -> 1, Protocol.V1);
     }
 
-    private Pool(long seed, int nodes, int racks, int zones, int volumes, int shards, IntUnaryOperator racksApart, int protocol) {
+    private Pool(
+            long seed,
+            int nodes,
+            int racks,
+            int zones,
+            int volumes,
+            int shards,
+            IntUnaryOperator racksApart,
+            int protocol) {
         this.shards = shards;
         this.racks = racks;
         this.zones = zones;

@@ -1,11 +1,11 @@
 package dev.tidepool.roster;
 
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
@@ -14,7 +14,8 @@ class ProtocolTest {
 
     @Test
     void nodesAnnounceTheReleaseThatIsBuilt() throws IOException {
-        assertThat(Files.readString(Path.of("pom.xml"))).contains("<version>" + NodeVersion.OWN.release() + "</version>");
+        assertThat(Files.readString(Path.of("pom.xml")))
+                .contains("<version>" + NodeVersion.OWN.release() + "</version>");
     }
 
     @Test

@@ -89,7 +89,8 @@ class UpgradeTest {
         goBack(last);
         pool.clock.runFor(90 * SECOND);
         assertThat(node(first).health().diagnosis(last)).isEqualTo(Diagnosis.FIT);
-        assertThat(IntStream.range(0, VOLUMES)).noneMatch(volume -> pool.members(volume).contains(last));
+        assertThat(IntStream.range(0, VOLUMES))
+                .noneMatch(volume -> pool.members(volume).contains(last));
         StatusReport status = status();
         assertThat(status.healthy()).isFalse();
         assertThat(status.nodes())
@@ -149,7 +150,8 @@ class UpgradeTest {
     }
 
     private StatusReport status() {
-        Sighting sighting = pool.await(done -> node(first).inspection().inspector().survey(List.of(), done));
+        Sighting sighting =
+                pool.await(done -> node(first).inspection().inspector().survey(List.of(), done));
         return StatusReport.of(null, Roll.of(view(first)), sighting);
     }
 

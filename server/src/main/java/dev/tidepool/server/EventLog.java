@@ -1,12 +1,12 @@
 package dev.tidepool.server;
 
-import dev.tidepool.roster.RosterListener;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.health.Diagnosis;
 import dev.tidepool.health.NodeState;
 import dev.tidepool.inspect.Words;
 import dev.tidepool.node.Node;
 import dev.tidepool.repair.Census;
+import dev.tidepool.roster.RosterListener;
 import dev.tidepool.store.Store;
 import dev.tidepool.topology.NodeInfo;
 import java.util.ArrayList;
@@ -72,7 +72,9 @@ public final class EventLog {
         node.roster().view().listen(new RosterListener() {
             @Override
             public void protocolRaised() {
-                log.info("Protocol level {} is on: no earlier release can open this data folder any more", node.roster().view().protocol());
+                log.info(
+                        "Protocol level {} is on: no earlier release can open this data folder any more",
+                        node.roster().view().protocol());
             }
         });
         node.repair().onDivergence(finding -> log.error("Replicas disagree: {}", finding));

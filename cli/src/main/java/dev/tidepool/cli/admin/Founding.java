@@ -1,15 +1,15 @@
 package dev.tidepool.cli.admin;
 
-import dev.tidepool.upgrade.VersionReply;
-import dev.tidepool.roster.Protocol;
-import dev.tidepool.rpc.Nothing;
-import dev.tidepool.rpc.Priority;
 import dev.tidepool.cli.console.CommandFailure;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.creation.Founder;
 import dev.tidepool.gossip.Pull;
+import dev.tidepool.roster.Protocol;
+import dev.tidepool.rpc.Nothing;
+import dev.tidepool.rpc.Priority;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.topology.Site;
+import dev.tidepool.upgrade.VersionReply;
 import dev.tidepool.workload.format.Node;
 import dev.tidepool.workload.format.Server;
 import java.time.Duration;
@@ -70,10 +70,17 @@ public final class Founding {
 
     /** A node that does not say counts as old. If it is not, the level soon rises by itself. */
     private int commonProtocol(List<NodeInfo> nodes) {
-        List<Integer> levels = connection.askEach(nodes, (node, done) -> connection.rpc.askOrElse(
-                node, VersionReply.METHOD, Priority.CLIENT, Nothing.NOTHING, VERSION_PATIENCE.toNanos(),
-                reply -> done.accept(reply == null ? Protocol.V1 : reply.version().protocol()),
-                () -> done.accept(Protocol.V1)));
+        List<Integer> levels = connection.askEach(
+                nodes,
+                (node, done) -> connection.rpc.askOrElse(
+                        node,
+                        VersionReply.METHOD,
+                        Priority.CLIENT,
+                        Nothing.NOTHING,
+                        VERSION_PATIENCE.toNanos(),
+                        reply -> done.accept(
+                                reply == null ? Protocol.V1 : reply.version().protocol()),
+                        () -> done.accept(Protocol.V1)));
         return levels.stream().reduce(Protocol.LATEST, Math::min);
     }
 }

@@ -98,10 +98,9 @@ final class SharedMemoryMark implements Mark, AutoCloseable {
         var note = ByteBuffer.allocate(2 * MAX_PATH_BYTES);
         file.channel().read(note, FILE_BYTES);
         String[] paths = StandardCharsets.UTF_8.decode(note.flip()).toString().split(SEPARATOR, -1);
-        // Version 0.1.0 noted no mount point.
-        return paths[0].isEmpty()
+        return paths.length < 2
                 ? Optional.empty()
-                : Optional.of(new Home(Path.of(paths[0]), Path.of(paths.length > 1 ? paths[paths.length - 1] : "/")));
+                : Optional.of(new Home(Path.of(paths[0]), Path.of(paths[paths.length - 1])));
     }
 
     void noteHome(Home home) throws IOException {

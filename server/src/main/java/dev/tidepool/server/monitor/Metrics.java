@@ -1,19 +1,19 @@
 package dev.tidepool.server.monitor;
 
-import dev.tidepool.inspect.Roll;
-import java.util.HashSet;
-import dev.tidepool.roster.NodeVersion;
-import dev.tidepool.roster.Protocol;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.inspect.Impact.Count;
+import dev.tidepool.inspect.Roll;
 import dev.tidepool.repair.Census;
+import dev.tidepool.roster.NodeVersion;
+import dev.tidepool.roster.Protocol;
 import dev.tidepool.rpc.RequestCount;
 import dev.tidepool.server.log.LogQueue;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.transport.Traffic;
 import io.prometheus.metrics.model.snapshots.Labels;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Locale;
 import java.util.Map;
 
@@ -86,16 +86,24 @@ final class Metrics {
                 .anyMatch(reading.self()::equals);
         if (reportsOthers) {
             roll.nodes().stream()
-                    .filter(node -> NodeVersion.UNANNOUNCED.equals(roll.versions().get(node.id())))
+                    .filter(node ->
+                            NodeVersion.UNANNOUNCED.equals(roll.versions().get(node.id())))
                     .forEach(node -> versions.put(versionLabels(node, NodeVersion.UNANNOUNCED), 1));
         }
-        out.gauge("node_version", "Always 1. The labels say what a node runs: this one, or one too old to say.", versions);
+        out.gauge(
+                "node_version",
+                "Always 1. The labels say what a node runs: this one, or one too old to say.",
+                versions);
         out.gauge("protocol_level", "The protocol level that is on in the cluster.", roll.protocol());
-        out.flag("upgrade_pending", "Whether this node's release has a higher level than is on.", roll.protocol() < Protocol.LATEST);
+        out.flag(
+                "upgrade_pending",
+                "Whether this node's release has a higher level than is on.",
+                roll.protocol() < Protocol.LATEST);
     }
 
     private static Labels versionLabels(NodeInfo node, NodeVersion version) {
-        return Labels.of("node", node.name(), "version", version.release(), "protocol", String.valueOf(version.protocol()));
+        return Labels.of(
+                "node", node.name(), "version", version.release(), "protocol", String.valueOf(version.protocol()));
     }
 
     private void requests(Reading reading) {
@@ -148,7 +156,10 @@ final class Metrics {
                 "cells_lost",
                 "Those with no seat in sight, which only a recovery brings back.",
                 reading.unseated().get(Count.NEEDS_RECOVERY));
-        out.flag("repair_stopped", "Whether an operator has stopped repair.", reading.roll().repairStopped());
+        out.flag(
+                "repair_stopped",
+                "Whether an operator has stopped repair.",
+                reading.roll().repairStopped());
         out.gauge(
                 "repair_queued",
                 "The cells that this node has yet to mend, or to check for a better place.",

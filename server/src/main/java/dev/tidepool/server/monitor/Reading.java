@@ -1,8 +1,8 @@
 package dev.tidepool.server.monitor;
 
-import dev.tidepool.inspect.Roll;
 import dev.tidepool.inspect.Impact;
 import dev.tidepool.inspect.Opinion;
+import dev.tidepool.inspect.Roll;
 import dev.tidepool.inspect.Vitals;
 import dev.tidepool.inspect.Waits;
 import dev.tidepool.metrics.Histogram;

@@ -177,10 +177,9 @@ class AccessTest extends ServedCluster {
     }
 
     @Test
-    void aTokenOfTheFirstReleaseThatNeverExpiresStillWorks() {
+    void anExpiryOfZeroDoesNotMeanNever() {
         String endless = new Tokens(cluster.cluster.clusterId(), cluster.cluster::keys)
                 .mint(new Caller(Caller.Role.SERVER, "west"), Instant.EPOCH);
-        assertThat(first.token(endless).post("promote", PROMOTE).summary()).isEqualTo("200 ok");
-        assertThat(first.token(endless).get("/v1/whoami").at("/expires_in_s")).isEmpty();
+        assertThat(first.token(endless).post("promote", PROMOTE).status()).isEqualTo(401);
     }
 }

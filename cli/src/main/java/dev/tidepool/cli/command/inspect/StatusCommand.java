@@ -1,12 +1,12 @@
 package dev.tidepool.cli.command.inspect;
 
-import dev.tidepool.inspect.UpgradeStatus;
 import dev.tidepool.cli.admin.Lookout;
 import dev.tidepool.cli.console.Console;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.inspect.StatusReport;
 import dev.tidepool.inspect.StatusReport.Condition;
 import dev.tidepool.inspect.StatusReport.NodeStatus;
+import dev.tidepool.inspect.UpgradeStatus;
 import dev.tidepool.inspect.Words;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -68,7 +68,8 @@ public final class StatusCommand implements Callable<Integer> {
                 + (report.seenFrom() == null ? "" : ", as seen from " + report.seenFrom()) + ".\n");
         List<NodeStatus> shown =
                 all || nodes.size() <= MAX_ROWS ? nodes : notable.subList(0, Math.min(notable.size(), MAX_ROWS));
-        var rows = new ArrayList<>(List.of(List.of("node", "zone", "rack", "address", "version", "condition", "seats")));
+        var rows =
+                new ArrayList<>(List.of(List.of("node", "zone", "rack", "address", "version", "condition", "seats")));
         for (NodeStatus node : shown) {
             String condition =
                     Text.word(node.condition()) + (node.diskFault() == null ? "" : " (" + node.diskFault() + ")");
@@ -77,7 +78,7 @@ public final class StatusCommand implements Callable<Integer> {
                     node.zone(),
                     node.rack(),
                     node.address(),
-Objects.toString(node.version(), "-"),
+                    Objects.toString(node.version(), "-"),
                     condition,
                     Objects.toString(node.seats(), "-")));
         }

@@ -57,8 +57,7 @@ public final class UpgradeCommand implements Callable<Integer> {
         requireOff(operator);
         operator.change(new RosterChange().holdUpgrade(true));
         requireOff(operator);
-        console.result(
-                "the upgrade is held: nodes can go back until `tidepool upgrade finish`", Map.of("held", true));
+        console.result("the upgrade is held: nodes can go back until `tidepool upgrade finish`", Map.of("held", true));
         return Exit.OK;
     }
 

@@ -26,9 +26,6 @@ public final class Tokens {
             "(tp1\\.(monitor|server|operator)\\.([\\w-]{1,171})\\.(\\d{1,12})\\.(\\d{1,3}))\\.([\\w-]{43})");
     private static final Base64.Encoder BASE64 = Base64.getUrlEncoder().withoutPadding();
 
-    /** Version 0.1.0 made such tokens. They last until their key is retired. */
-    private static final long NEVER = 0;
-
     private final long clusterId;
     private final Supplier<KeyRing> keys;
 
@@ -63,7 +60,7 @@ public final class Tokens {
             throw new IllegalArgumentException("the token is not of this cluster, or its key has been retired");
         }
         long expiry = Long.parseLong(parts.group(4));
-        if (expiry != NEVER && now.getEpochSecond() >= expiry) {
+        if (now.getEpochSecond() >= expiry) {
             throw new IllegalArgumentException("the token expired at " + Instant.ofEpochSecond(expiry));
         }
         return new Caller(
@@ -71,12 +68,11 @@ public final class Tokens {
                 new String(Base64.getUrlDecoder().decode(parts.group(3)), StandardCharsets.UTF_8));
     }
 
-    /** When the token in a header ends, if it does. This checks no signature. */
+    /** When the token in a header ends, if it has one. This checks no signature. */
     public static Optional<Instant> expiryIn(String header) {
         return FORM.matcher(header)
                 .results()
                 .map(parts -> Long.parseLong(parts.group(4)))
-                .filter(expiry -> expiry != NEVER)
                 .map(Instant::ofEpochSecond)
                 .findFirst();
     }

@@ -70,3 +70,27 @@ tests:
             exp_annotations:
               summary: The new release's protocol level has been off for a day, and with it the features that need it
               action: "`tidepool status` says which nodes it waits for, or that an operator holds it."
+
+  - name: a node near a limit is a ticket, and one that refuses growth pages
+    interval: 1m
+    input_series:
+      - {series: 'tidepool_limit_used_ratio{instance="a", resource="memory"}', values: 0.5 0.75x6 0.8x5}
+      - {series: 'tidepool_limit_used_ratio{instance="a", resource="disk"}', values: 0.69x13}
+      - {series: 'tidepool_full{instance="a"}', values: 0x7 1x5}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: TidepoolNearLimit}
+      - {eval_time: 7m, alertname: TidepoolFull}
+      - eval_time: 7m
+        alertname: TidepoolNearLimit
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: a, resource: memory}
+            exp_annotations:
+              summary: a uses 75% of the memory that it allows itself
+              action: Give it a larger heap, more disk space or more open files. At 80% it refuses growth.
+      - eval_time: 10m
+        alertname: TidepoolFull
+        exp_alerts:
+          - exp_labels: {severity: page, instance: a}
+            exp_annotations:
+              summary: a refuses new cells, and writes that would grow its volumes
+              action: "`tidepool status` says what it is short of. Give it more, or delete keys or volumes. Failovers go on."

@@ -112,6 +112,20 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is dropping lines of its log"
           action: Whatever reads its standard error has stalled. The node itself is not held up.
+      - alert: TidepoolNearLimit
+        expr: tidepool_limit_used_ratio >= 0.7
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} uses {{ $value | humanizePercentage }} of the {{ $labels.resource }} that it allows itself"
+          action: Give it a larger heap, more disk space or more open files. At 80% it refuses growth.
+      - alert: TidepoolFull
+        expr: tidepool_full == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} refuses new cells, and writes that would grow its volumes"
+          action: "`tidepool status` says what it is short of. Give it more, or delete keys or volumes. Failovers go on."
       - alert: TidepoolSyncsSlow
         expr: histogram_quantile(0.9, rate(tidepool_sync_seconds_bucket[10m])) > 0.1
         for: 15m

@@ -49,8 +49,8 @@ function showRack() {
     button.ariaPressed = String(button.value === chosenRack);
   }
   draw("rack", nodes.filter((node) => node.rack === chosenRack), (members) => members.length === 0 ? [] : [
-    table(["Node", "Machine", "Address", "Version", "Condition", "Seats", "Disk"], members.map((node) => [
-      node.node, node.machine, node.address, node.version ?? "–", badge(node.condition), node.seats === null ? "–" : number(node.seats), node.disk_fault ?? "",
+    table(["Node", "Machine", "Address", "Version", "Condition", "Seats", "Trouble"], members.map((node) => [
+      node.node, node.machine, node.address, node.version ?? "–", badge(node.condition), node.seats === null ? "–" : number(node.seats), node.disk_fault ?? node.shortage ?? "",
     ])),
   ]);
 }

@@ -47,6 +47,8 @@ public sealed interface Reply {
         NO_SUCH_VOLUME,
         /** The cell has gone on so far that it no longer knows what became of the operation. */
         FORGOTTEN,
-        CLIENT_CLOSED
+        CLIENT_CLOSED,
+        /** A node of the volume is short of memory, disk or descriptors, and the write would have needed more. */
+        FULL
     }
 }

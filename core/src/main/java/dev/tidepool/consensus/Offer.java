@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * Asks a node for seats.
+ * Asks a node for seats. Above background priority, it says that the existing cells have no slack.
  *
  * @param newCells cells being created, for their generation 0
  * @param existing cells whose next generation would name the seat; the node keeps these states
@@ -24,7 +24,7 @@ public record Offer(List<Long> newCells, List<CellState> existing) implements Wr
         out.list(newCells, WireWriter::int64).list(existing);
     }
 
-    /** The seats, synced, in the order asked: new cells first. Empty where the cell is past that generation. */
+    /** The seats, synced, in the order asked: new cells first. Empty where the cell is past that generation, or the node is full. */
     public record Granted(List<Optional<Seat>> seats) implements Writable {
         public static Granted read(WireReader in) {
             return new Granted(in.list(each -> Optional.ofNullable(each.optional(Seat::read))));

@@ -15,6 +15,10 @@ public record Creation(Status status, @Nullable Route route, String problem) {
     public static final Creation FORGOTTEN =
             without(Status.UNKNOWN, "a volume of this name was deleted since the key's time, and is not created again");
 
+    public static final Creation FULL = without(
+            Status.FAILED,
+            "too few nodes have room: the others are short of memory, disk space or file descriptors, and `tidepool status` names them");
+
     /** Trying again is harmless after any of these. */
     public enum Status {
         CREATED,

@@ -66,7 +66,7 @@ public final class Creator {
         this.roster = roster;
         this.shards = new ShardMap(roster, null);
         var catalog = new CatalogClient(rpc, shards);
-        var placer = new Placer(roster, scheduler);
+        var placer = new Placer(roster, rpc);
         var forOne = new Seeder(rpc, Priority.CLIENT, placer::avoid);
         var forMany = new Seeder(rpc, Priority.BACKGROUND, placer::avoid);
         single = new Workshop(rpc, catalog, placer, forOne, Priority.CLIENT, SINGLE_TIMEOUT_NS);

@@ -50,7 +50,16 @@ final class NewCell implements Courier.Recipient<Optional<Seat>> {
         askForSeats();
     }
 
+    /** Whether a full node is among those chosen, as it is when none can replace it. */
+    private boolean lacksRoom() {
+        return placer.anyFull(nodes);
+    }
+
     private void askForSeats() {
+        if (lacksRoom()) {
+            done.accept(null);
+            return;
+        }
         rounds++;
         for (int i = 0; i < granted.length; i++) {
             if (granted[i] == null && !placer.isSilent(nodes.get(i))) {
@@ -75,7 +84,7 @@ final class NewCell implements Courier.Recipient<Optional<Seat>> {
             return;
         }
         List<Integer> before = nodes;
-        nodes = placer.replaceSilent(plan.cell(), plan.primary(), plan.secondary(), before);
+        nodes = placer.replaceUnfit(plan.cell(), plan.primary(), plan.secondary(), before);
         for (int i = 0; i < granted.length; i++) {
             if (!nodes.get(i).equals(before.get(i))) {
                 granted[i] = null;
@@ -95,7 +104,7 @@ final class NewCell implements Courier.Recipient<Optional<Seat>> {
                 seated.add(nodes.get(i));
             }
         }
-        if (seated.size() < Seat.MAJORITY) {
+        if (seated.size() < Seat.MAJORITY || (seated.size() < seats.size() && lacksRoom())) {
             done.accept(null);
             return;
         }

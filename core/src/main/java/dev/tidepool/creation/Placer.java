@@ -1,30 +1,36 @@
 package dev.tidepool.creation;
 
+import dev.tidepool.cell.Seat;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.limits.Pressure;
+import dev.tidepool.limits.Shortages;
 import dev.tidepool.placement.Placement;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterView;
+import dev.tidepool.rpc.Rpc;
 import dev.tidepool.topology.Site;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Placement by a copy of the roster, avoiding for a while the nodes that have not answered. */
+/** Placement by a copy of the roster, avoiding for a while the nodes that have not answered or are full. */
 final class Placer {
     /** Each time that a dead node is tried again, the cells that wait for it lose a few seconds. */
     private static final long AVOID_NS = 30 * Scheduler.SECOND;
 
     private final RosterView roster;
     private final Scheduler scheduler;
+    private final Shortages shortages;
     private final Set<Integer> silent = new HashSet<>();
     private Placement ideal;
     private Placement available;
     private long builtAtChange;
 
-    Placer(RosterView roster, Scheduler scheduler) {
+    Placer(RosterView roster, Rpc rpc) {
         this.roster = roster;
-        this.scheduler = scheduler;
+        this.scheduler = rpc.scheduler();
+        this.shortages = rpc.shortages();
         ideal = build(Set.of());
         available = ideal;
         builtAtChange = roster.nodeChanges();
@@ -39,21 +45,38 @@ final class Placer {
         return ideal.canPlace();
     }
 
-    /** Needs {@link #canPlace}. Silent nodes remain only where there is no other. */
+    /** Needs {@link #canPlace}. Silent and full nodes remain only where there is no other. */
     List<Integer> place(long cell, @Nullable Site primary, @Nullable Site secondary) {
-        return replaceSilent(cell, primary, secondary, ideal.place(cell, primary, secondary));
+        return replaceUnfit(cell, primary, secondary, ideal.place(cell, primary, secondary));
     }
 
     /** For a cell that has no copies to be near. */
     List<Integer> spread(long cell) {
-        return ideal.spread(cell);
+        return replaceUnfit(cell, null, null, ideal.spread(cell));
     }
 
-    List<Integer> replaceSilent(long cell, @Nullable Site primary, @Nullable Site secondary, List<Integer> nodes) {
-        List<Integer> mustGo = silent.isEmpty()
+    List<Integer> replaceUnfit(long cell, @Nullable Site primary, @Nullable Site secondary, List<Integer> nodes) {
+        List<Integer> mustGo = silent.isEmpty() && !anyFull(nodes)
                 ? List.of()
-                : nodes.stream().filter(silent::contains).toList();
-        return mustGo.isEmpty() ? nodes : available.replace(cell, primary, secondary, nodes, mustGo);
+                : nodes.stream()
+                        .filter(node -> isSilent(node) || !shortages.hasRoom(node))
+                        .toList();
+        return mustGo.isEmpty()
+                ? nodes
+                : available.replace(cell, primary, secondary, nodes, mustGo, shortages::hasRoom);
+    }
+
+    /** Whether so many nodes are full that no cell can be placed. */
+    boolean isFull() {
+        return anyFull(roster.nodeIds())
+                && roster.nodeIds().stream()
+                                .filter(node -> roster.role(node) == NodeRole.ACTIVE && shortages.hasRoom(node))
+                                .count()
+                        < Seat.PER_CELL;
+    }
+
+    boolean anyFull(List<Integer> nodes) {
+        return shortages.worstAmong(nodes).atLeast(Pressure.FULL);
     }
 
     boolean isSilent(int node) {

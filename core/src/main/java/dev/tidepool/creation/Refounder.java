@@ -16,7 +16,7 @@ public final class Refounder {
 
     public Refounder(Rpc rpc, RosterView roster) {
         this.rpc = rpc;
-        this.placer = new Placer(roster, rpc.scheduler());
+        this.placer = new Placer(roster, rpc);
         this.seeder = new Seeder(rpc, Priority.CLIENT, placer::avoid);
     }
 

@@ -81,6 +81,8 @@ final class ShardJob {
     void run() {
         if (open.isEmpty()) {
             onEnd.accept(true);
+        } else if (tries > 0 && shop.placer().isFull()) {
+            fail(Creation.FULL.problem());
         } else if (++tries > MAX_TRIES) {
             fail("fewer than " + Seat.MAJORITY + " of its nodes answered, or its name kept changing hands");
         } else {

@@ -10,8 +10,12 @@ import dev.tidepool.cell.Verdict;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.env.Invariant;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.limits.Growth;
+import dev.tidepool.limits.Pressure;
+import dev.tidepool.limits.Shortages;
 import dev.tidepool.rpc.Priority;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -177,6 +181,26 @@ final class Backlog {
         return unchanged;
     }
 
+    /** Ends the writes that members under this pressure have no room for. Returns whether any write is left. */
+    boolean refuseGrowth(CellState before, Pressure pressure) {
+        CellState state = before;
+        for (Iterator<Operation> each = waiting.iterator(); each.hasNext(); ) {
+            Operation operation = each.next();
+            if (operation.action.readOnly()) {
+                continue;
+            }
+            Effect effect = operation.action.applyTo(state);
+            // One that is proposed could end only in doubt.
+            if (!operation.isProposed() && Growth.forbids(pressure, operation.action, state, effect)) {
+                giveUp(operation, Outcome.Reason.FULL);
+                each.remove();
+            } else {
+                state = effect.state();
+            }
+        }
+        return lastEpochToWrite() > 0;
+    }
+
     /** The first writes, as the value for the slot after this state. From now on they are in play. */
     Batch propose(CellState before) {
         var commands = new ArrayList<Command>();
@@ -244,7 +268,11 @@ final class Backlog {
 
     private void giveUp(Operation operation, Outcome.Reason reason) {
         Effort effort = spent.since(operation.effortAtStart);
-        long hintNs = reason == Outcome.Reason.OVERLOADED ? lastHintNs : 0;
+        long hintNs = switch (reason) {
+            case OVERLOADED -> lastHintNs;
+            case FULL -> Shortages.KEPT_NS;
+            default -> 0;
+        };
         if (operation.isProposed() || operation.mayHaveTakenOver(route.state())) {
             finish(operation, new Outcome.Unknown(reason, effort));
         } else if (operation.inPlay()) {

@@ -33,6 +33,8 @@ public sealed interface Outcome {
     enum Reason {
         NO_MAJORITY,
         OVERLOADED,
+        /** A member is short of memory, disk or descriptors, and the request would have made the cell grow. */
+        FULL,
         /** The catalog no longer names this cell. */
         GONE,
         /** The cell has gone on so far that it no longer knows. */

@@ -12,6 +12,7 @@ import dev.tidepool.consensus.Status;
 import dev.tidepool.consensus.Vote;
 import dev.tidepool.env.Invariant;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.limits.Pressure;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
@@ -150,30 +151,41 @@ final class Session implements Poll.Owner, Backlog.Owner, Brake.Round {
         begin(
                 new Survey(ballot, lastEpoch),
                 Consensus.QUERY,
+                priority,
                 carried -> new Query(route.cell(), route.slot(), ballot, lastEpoch, claimant, carried));
     }
 
     /** After a jump of the clock this may be a resumed copy of a process that gave the ballot another value. */
-    private void propose(CellState before, Vote vote) {
+    private void propose(CellState before, Vote vote, Priority urgency) {
         if (Math.abs(rpc.scheduler().wallOffsetNs() - wallOffsetAtBallotNs) > CLOCK_JUMP_NS) {
             survey();
         } else {
-            askForVotes(before, vote);
+            askForVotes(before, vote, urgency);
         }
     }
 
-    private void askForVotes(CellState before, Vote vote) {
+    private Pressure pressure() {
+        return rpc.shortages().worstAmong(members());
+    }
+
+    /** Nothing gets past a slot that has votes. Members with no room still vote for a failover, so it goes as one. */
+    private Priority priorityToFinish() {
+        return pressure() == Pressure.EXHAUSTED ? Priority.FAILOVER : priority;
+    }
+
+    private void askForVotes(CellState before, Vote vote, Priority urgency) {
         begin(
                 new Voting(before, vote),
                 Consensus.ACCEPT,
+                urgency,
                 carried -> new Accept(route.cell(), before.slot() + 1, vote, carried));
     }
 
     private <Q extends Writable> void begin(
-            Phase next, Method<Q, Status> method, Function<@Nullable CellState, Q> question) {
+            Phase next, Method<Q, Status> method, Priority urgency, Function<@Nullable CellState, Q> question) {
         closePoll();
         phase = next;
-        poll = new Poll<>(rpc, route, method, priority, question, this);
+        poll = new Poll<>(rpc, route, method, urgency, question, this);
         poll.start(place != null && next instanceof Survey);
     }
 
@@ -214,7 +226,13 @@ final class Session implements Poll.Owner, Backlog.Owner, Brake.Round {
             survey();
         } else if (wantsSlot && tally.promised(ballot)) {
             Vote earlier = tally.highestVote(status -> status.promised().equals(ballot));
-            propose(state, new Vote(ballot, earlier != null ? earlier.value() : backlog.propose(state)));
+            if (earlier != null) {
+                propose(state, new Vote(ballot, earlier.value()), priorityToFinish());
+            } else if (!pressure().atLeast(Pressure.FULL) || backlog.refuseGrowth(state, pressure())) {
+                propose(state, new Vote(ballot, backlog.propose(state)), priority);
+            } else {
+                survey();
+            }
         } else {
             replies.carryState();
             if (wantsSlot) {
@@ -247,7 +265,7 @@ final class Session implements Poll.Owner, Backlog.Owner, Brake.Round {
         if (open != null && fallback == null) {
             fallback = rpc.scheduler().after(READER_GRACE_NS, () -> {
                 failedHelps++;
-                askForVotes(state, open);
+                askForVotes(state, open, priorityToFinish());
             });
         }
     }

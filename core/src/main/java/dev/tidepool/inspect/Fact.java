@@ -3,7 +3,11 @@ package dev.tidepool.inspect;
 /** What a node can add to its {@link Vitals}. A tag is sent, so it is never changed or used again. */
 public enum Fact {
     /** As {@link dev.tidepool.roster.NodeVersion#toString} gives it. */
-    VERSION(1);
+    VERSION(1),
+    /** What the node is short of, in words. */
+    SHORTAGE(20),
+    /** 1 if it refuses growth for that. */
+    FULL(21);
 
     final int tag;
 

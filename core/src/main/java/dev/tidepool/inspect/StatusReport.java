@@ -43,6 +43,8 @@ public record StatusReport(
         DISK_FAULT,
         /** It runs a program that lacks the protocol level that is on, so its seats are being replaced. */
         OUTDATED,
+        /** It is short of memory, disk or descriptors, and refuses growth. It still grants failovers. */
+        FULL,
         /** It does not answer here, but the failure detector has not given it up. */
         SILENT,
         /** Silent, and repair waits for it to come back. */
@@ -62,7 +64,8 @@ public record StatusReport(
             boolean draining,
             Condition condition,
             @Nullable Long seats,
-            @Nullable String diskFault) {}
+            @Nullable String diskFault,
+            @Nullable String shortage) {}
 
     /**
      * The cells of volumes and of the catalog.
@@ -173,6 +176,8 @@ public record StatusReport(
                 condition = Condition.CUT_OFF;
             } else if (vitals.suspectSeats() > 0) {
                 condition = Condition.REBOOTED;
+            } else if (vitals.facts().number(Fact.FULL, 0) == 1) {
+                condition = Condition.FULL;
             } else {
                 condition = draining ? Condition.DRAINING : Condition.UP;
             }
@@ -186,7 +191,8 @@ public record StatusReport(
                     draining,
                     condition,
                     vitals == null ? null : vitals.census().seats(),
-                    fault));
+                    fault,
+                    vitals == null ? null : vitals.facts().text(Fact.SHORTAGE)));
         }
         nodes.sort(Comparator.comparing(NodeStatus::zone)
                 .thenComparing(NodeStatus::rack)

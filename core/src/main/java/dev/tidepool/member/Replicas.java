@@ -3,6 +3,7 @@ package dev.tidepool.member;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.consensus.Ballot;
 import dev.tidepool.env.Invariant;
+import dev.tidepool.limits.Limits;
 import dev.tidepool.rpc.Responder;
 import dev.tidepool.store.LogStore;
 import dev.tidepool.store.Store;
@@ -21,6 +22,7 @@ public final class Replicas {
 
     private final int node;
     private final Store store;
+    private final Limits limits;
     private final List<Listener> listeners = new ArrayList<>();
     private BooleanSupplier abstains = () -> false;
     private Consumer<String> onPromote = server -> {};
@@ -28,6 +30,7 @@ public final class Replicas {
     public Replicas(int node, Store store) {
         this.node = node;
         this.store = store;
+        this.limits = new Limits(store);
     }
 
     /** Hears of each newer state, on the path of client requests: it must only take note. */
@@ -53,6 +56,10 @@ public final class Replicas {
     /** While the condition holds, the node neither votes nor takes seats, and says nothing. */
     public void abstainWhile(BooleanSupplier condition) {
         abstains = condition;
+    }
+
+    public Limits limits() {
+        return limits;
     }
 
     public int node() {
@@ -83,8 +90,33 @@ public final class Replicas {
 
     /** The replica after hearing of a decided state, or null if the node holds nothing of the cell. */
     public @Nullable Replica catchUp(long cell, @Nullable CellState decided) {
+        return catchUp(cell, decided, false);
+    }
+
+    @Nullable
+    Replica catchUp(long cell, @Nullable CellState decided, boolean forFailover) {
         Replica replica = get(cell);
-        return replica == null || decided == null || decided.cell() != cell ? replica : learn(replica, decided);
+        return replica == null
+                        || decided == null
+                        || decided.cell() != cell
+                        || !hasRoomFor(replica, decided, forFailover)
+                ? replica
+                : learn(replica, decided);
+    }
+
+    void refuseForRoom(Responder<?> responder) {
+        responder.tellOf(limits.notice());
+        responder.busy(FAULTY_RETRY_MS);
+    }
+
+    /** There is always room to close a slot that the node voted in, since the vote has taken that room already. */
+    boolean hasRoomFor(Replica replica, CellState decided, boolean forFailover) {
+        CellState old = replica.state();
+        return limits.admitsState(old, decided, forFailover)
+                || (old != null
+                        && (old.slot() >= decided.slot()
+                                || (old.slot() + 1 == decided.slot()
+                                        && pledge(old).vote() != null)));
     }
 
     /** A node whose disk takes no writes refuses all work on cells, so that none piles up. */

@@ -6,6 +6,7 @@ import dev.tidepool.consensus.Consensus;
 import dev.tidepool.consensus.Install;
 import dev.tidepool.consensus.Offer;
 import dev.tidepool.rpc.Dispatcher;
+import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Responder;
 import dev.tidepool.store.Standing;
 import dev.tidepool.store.Store;
@@ -39,12 +40,27 @@ public final class Seating {
         int serial = nextSerial();
         var seats = new ArrayList<Optional<Seat>>();
         for (long cell : offer.newCells()) {
-            seats.add(grant(cell, held(cell), 0, serial));
+            Replica replica = held(cell);
+            boolean hasRoom =
+                    !replica.equals(Replica.NOTHING) || replicas.limits().admitsCell(false);
+            seats.add(hasRoom ? grant(cell, replica, 0, serial) : Optional.empty());
         }
         for (CellState state : offer.existing()) {
-            seats.add(grant(state.cell(), replicas.learn(held(state.cell()), state), state.generation() + 1, serial));
+            Replica replica = held(state.cell());
+            seats.add(
+                    hasRoomFor(replica, state, responder.priority() != Priority.BACKGROUND)
+                            ? grant(state.cell(), replicas.learn(replica, state), state.generation() + 1, serial)
+                            : Optional.empty());
         }
+        responder.tellOf(replicas.limits().notice());
         store.whenDurable(() -> responder.answer(new Offer.Granted(seats)));
+    }
+
+    /** A member's seat is renewed on a full node too, as that adds no row. */
+    private boolean hasRoomFor(Replica replica, CellState state, boolean hasNoSlack) {
+        return replica.state() == null
+                ? replicas.limits().admitsCell(hasNoSlack)
+                : replicas.hasRoomFor(replica, state, hasNoSlack);
     }
 
     private Replica held(long cell) {
@@ -89,7 +105,14 @@ public final class Seating {
     private void onInstall(Install install, Responder<Install.Report> responder) {
         var holdings = new ArrayList<Install.Holding>(install.states().size());
         for (CellState state : install.states()) {
-            holdings.add(holding(replicas.catchUp(state.cell(), state), state));
+            Replica replica = replicas.get(state.cell());
+            if (replica == null || replicas.hasRoomFor(replica, state, false)) {
+                holdings.add(holding(replicas.catchUp(state.cell(), state), state));
+            }
+        }
+        if (holdings.size() < install.states().size()) {
+            replicas.refuseForRoom(responder);
+            return;
         }
         store.whenDurable(() -> responder.answer(new Install.Report(holdings)));
     }

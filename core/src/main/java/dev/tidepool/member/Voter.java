@@ -54,11 +54,14 @@ public final class Voter {
         }
         VolumeRecord copies = post.state().record();
         String secondary = copies.secondary();
-        if (responder.priority() == Priority.FAILOVER && secondary != null) {
+        if (isFailover(responder) && secondary != null) {
             replicas.promoteLeavesOut(secondary.equals(query.claimant()) ? copies.primary() : secondary);
         }
         Pledge pledge = post.pledge();
         Ballot ballot = query.ballot();
+        if (!ballot.isNone() && !isFailover(responder)) {
+            responder.tellOf(replicas.limits().notice());
+        }
         if (ballot.isNone() || post.state().record().epoch() > query.lastEpoch() || post.forbids(ballot)) {
             show(post.status(pledge), query.cell(), responder);
         } else if (mayTakeOver(query, post)) {
@@ -90,6 +93,8 @@ public final class Voter {
         boolean repeated = pledge.vote() != null && pledge.vote().ballot().equals(vote.ballot());
         if (pledge.slot() != accept.slot() || repeated || post.forbids(vote.ballot())) {
             show(post.status(withoutValue(pledge)), accept.cell(), responder);
+        } else if (!replicas.limits().admitsVote(vote.value(), post.state(), isFailover(responder))) {
+            replicas.refuseForRoom(responder);
         } else {
             syncThenAnswer(post, new Pledge(pledge.slot(), vote.ballot(), vote), responder, false);
         }
@@ -99,13 +104,16 @@ public final class Voter {
         Replica replica = replicas.get(decision.cell());
         CellState state = replica == null ? null : replica.state();
         if (replica != null && state != null && state.slot() + 1 == decision.slot()) {
-            replicas.learn(replica, decision.value().applyTo(state));
+            CellState decided = decision.value().applyTo(state);
+            if (replicas.hasRoomFor(replica, decided, false)) {
+                replicas.learn(replica, decided);
+            }
         }
     }
 
     /** The node's post in the cell. If it has none it answers so, with a state that points to the members. */
     private @Nullable Post post(long cell, @Nullable CellState carried, long knownSlot, Responder<Status> responder) {
-        Replica replica = replicas.catchUp(cell, carried);
+        Replica replica = replicas.catchUp(cell, carried, isFailover(responder));
         CellState state = replica == null ? null : replica.state();
         if (replica == null || state == null) {
             responder.answer(Status.NO_SUCH_CELL);
@@ -151,12 +159,15 @@ public final class Voter {
     }
 
     private boolean refusedForSlowDisk(Responder<Status> responder) {
-        boolean full = awaitingSync
-                >= (responder.priority() == Priority.FAILOVER ? MAX_AWAITING_SYNC_FOR_FAILOVER : MAX_AWAITING_SYNC);
+        boolean full = awaitingSync >= (isFailover(responder) ? MAX_AWAITING_SYNC_FOR_FAILOVER : MAX_AWAITING_SYNC);
         if (full) {
             responder.busy(SLOW_DISK_HINT_MS);
         }
         return full;
+    }
+
+    private static boolean isFailover(Responder<Status> responder) {
+        return responder.priority() == Priority.FAILOVER;
     }
 
     private static Pledge withoutValue(Pledge pledge) {

@@ -8,9 +8,11 @@ import dev.tidepool.env.Network;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.health.Health;
 import dev.tidepool.health.HealthSettings;
+import dev.tidepool.inspect.Fact;
 import dev.tidepool.inspect.InspectService;
 import dev.tidepool.inspect.KeyUse;
 import dev.tidepool.inspect.TimeOfDay;
+import dev.tidepool.limits.Limits;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.member.Seating;
 import dev.tidepool.member.Voter;
@@ -76,6 +78,8 @@ public final class Node {
         var parts = new Parts(store, replicas, rpc, dispatcher, volumes.driver(), roster, health, catalog);
         repair = new Repair(parts, config.repair());
         inspection = new InspectService(parts, repair, volumes);
+        inspection.report(Fact.SHORTAGE, limits()::shortage);
+        inspection.report(Fact.FULL, () -> limits().refusesGrowth() ? 1 : null);
         new RemnantService(store, replicas, roster.view()).serve(dispatcher);
         new Upgrader(roster, rpc, dispatcher, refusal::refuse);
         new Turnstile().serve(dispatcher);
@@ -98,6 +102,17 @@ public final class Node {
     /** Keys are the transport's business, so whoever runs the node tells of them. */
     public void reportKeys(Supplier<KeyUse> keys) {
         dispatcher.serve(KeyUse.METHOD, (nothing, responder) -> responder.answer(keys.get()));
+    }
+
+    /** Makes the queues and the route cache fit the heap. Call it before any request. */
+    public void fitInto(long heapBytes) {
+        dispatcher.queueAtMost(Limits.workingBytes(heapBytes) / 3);
+        volumes.cacheAtMost(heapBytes / 10);
+    }
+
+    /** Whoever runs the node hands these their gauges. */
+    public Limits limits() {
+        return replicas.limits();
     }
 
     public Health health() {

@@ -9,6 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Swaps seats: offers, commits, installs, and publishes. A swap cut short anywhere leaves a cell that works. */
 final class Mender {
@@ -56,8 +57,13 @@ final class Mender {
         if (need == null || plan == null) {
             return false;
         }
+        plan = avoidFullNodes(state, plan, need.endangered());
         // A drain that began again at once would keep every other chore from a cell that can never be drained.
         Runnable again = () -> agenda.add(need.urgent() ? need.again() : Chore.MEND_IN_DOUBT, state.cell());
+        if (plan == null) {
+            again.run();
+            return false;
+        }
         if (need.urgent() && plan.asked().stream().anyMatch(steps::isDoubtful)) {
             plan = goRound(state, plan);
         }
@@ -83,14 +89,26 @@ final class Mender {
         return swap(state, part, strained, done, again);
     }
 
+    /** A cell with no slack may use what full nodes keep in reserve. Null if the cell has to wait for room. */
+    private @Nullable Plan avoidFullNodes(CellState state, Plan best, boolean hasNoSlack) {
+        if (best.asked().stream().allMatch(steps::hasRoom)) {
+            return best;
+        }
+        Plan other = planner.mend(state, outlook.now(), steps::hasRoom);
+        if (hasNoSlack && (other == null || other.asked().size() < best.asked().size())) {
+            other = planner.mend(state, outlook.now(), steps::hasReserve);
+        }
+        return other == null || other.asked().isEmpty() ? null : other;
+    }
+
     /** A second-best newcomer now is worth more than the best one later. The cell moves to its place afterwards. */
     private Plan goRound(CellState state, Plan best) {
-        Plan other = planner.mend(state, outlook.now(), node -> !steps.isDoubtful(node));
+        Plan other = planner.mend(state, outlook.now(), node -> !steps.isDoubtful(node) && steps.hasRoom(node));
         return other != null && other.asked().size() == best.asked().size() ? other : best;
     }
 
     boolean move(CellState state, Consumer<Sign> done) {
-        Plan plan = planner.move(state, outlook.now());
+        Plan plan = planner.move(state, outlook.now(), steps::hasRoom);
         if (plan == null) {
             return false;
         }
@@ -132,7 +150,8 @@ final class Mender {
     }
 
     private boolean swap(CellState state, Plan plan, BooleanSupplier strained, Consumer<Sign> done, Runnable failed) {
-        steps.swap(state, plan, next -> {
+        Chore need = new Checkup(state, outlook.now()).need();
+        steps.swap(state, plan, need != null && need.endangered(), next -> {
             if (next == null) {
                 failed.run();
                 done.accept(Sign.FAILED);

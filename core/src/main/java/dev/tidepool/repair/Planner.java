@@ -47,6 +47,12 @@ final class Planner {
     /** Takes a cell that needs no mending to where a new one would be placed. */
     @Nullable
     Plan move(CellState state, Fitness fitness) {
+        return move(state, fitness, node -> true);
+    }
+
+    /** The same, with the next best in the place of each newcomer that is not welcome. */
+    @Nullable
+    Plan move(CellState state, Fitness fitness, IntPredicate welcome) {
         var checkup = new Checkup(state, fitness);
         // Between a promote and the next attach nobody knows where the second copy will be.
         boolean awaitsSecondary =
@@ -58,6 +64,12 @@ final class Planner {
         Site secondary = secondary(state);
         List<Integer> members = state.membership().nodes();
         List<Integer> best = fitness.placement().place(state.cell(), primary, secondary);
+        IntPredicate allowed = welcome.or(members::contains);
+        List<Integer> unwelcome =
+                best.stream().filter(node -> !allowed.test(node)).toList();
+        if (!unwelcome.isEmpty()) {
+            best = fitness.placement().replace(state.cell(), primary, secondary, best, unwelcome, allowed);
+        }
         Plan plan = Plan.of(state, inTheOrderOf(members, best), List.of(), false);
         List<Integer> held = checkup.nodes(Condition.HELD);
         if (plan.asked().isEmpty() || held.stream().anyMatch(node -> isIn(node, primary) || isIn(node, secondary))) {

@@ -14,6 +14,7 @@ import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.limits.Pressure;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
@@ -70,7 +71,7 @@ final class Steps {
     }
 
     /** Gives a state past the known generation, whether this plan or a rival's decided it; or null. */
-    void swap(CellState known, Plan plan, Consumer<@Nullable CellState> done) {
+    void swap(CellState known, Plan plan, boolean hasNoSlack, Consumer<@Nullable CellState> done) {
         long startNs = rpc.scheduler().nowNs();
         responsiveness.begin(plan.asked());
         plan.asked().forEach(rests::restIfSwamped);
@@ -79,7 +80,7 @@ final class Steps {
             done.accept(after);
         };
         var tardy = new ArrayList<Integer>();
-        gatherSeats(known, plan.asked(), tardy::add, granted -> {
+        gatherSeats(known, plan.asked(), hasNoSlack, tardy::add, granted -> {
             Membership next = plan.with(granted, known.membership());
             if (next == null) {
                 read(
@@ -104,6 +105,15 @@ final class Steps {
         return responsiveness.hasRoom(node) && !rests.resting(node);
     }
 
+    boolean hasRoom(int node) {
+        return rpc.shortages().hasRoom(node);
+    }
+
+    /** Whether the node would still take a cell that has no slack. */
+    boolean hasReserve(int node) {
+        return rpc.shortages().of(node) != Pressure.EXHAUSTED;
+    }
+
     boolean isDoubtful(int node) {
         return responsiveness.isDoubtful(node) || rests.shuns(node);
     }
@@ -123,7 +133,11 @@ final class Steps {
 
     /** Gives the seats of the nodes that granted one in time. */
     private void gatherSeats(
-            CellState known, List<Integer> nodes, IntConsumer onTardy, Consumer<Map<Integer, Seat>> done) {
+            CellState known,
+            List<Integer> nodes,
+            boolean hasNoSlack,
+            IntConsumer onTardy,
+            Consumer<Map<Integer, Seat>> done) {
         long startNs = rpc.scheduler().nowNs();
         var granted = new HashMap<Integer, Seat>();
         var awaited = new HashSet<>(nodes);
@@ -132,7 +146,8 @@ final class Steps {
         }
         var offer = new Offer(List.of(), List.of(known));
         for (int node : nodes) {
-            rpc.ask(List.of(node), Consensus.OFFER, Priority.BACKGROUND, offer, ASK_NS, reply -> {
+            Priority priority = hasNoSlack && !hasRoom(node) ? Priority.CLIENT : Priority.BACKGROUND;
+            rpc.ask(List.of(node), Consensus.OFFER, priority, offer, ASK_NS, reply -> {
                 if (reply != null && reply.seats().size() == 1) {
                     responsiveness.answered(node);
                     rests.answered(node);

@@ -7,6 +7,7 @@ import dev.tidepool.wire.MalformedException;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.Writable;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
@@ -87,6 +88,14 @@ public final class Dispatcher {
     /** Replies to background work report at least this delay, for a wait that no lane shows. */
     public void delayBackgroundBy(LongSupplier delayNs) {
         backgroundDelayNs = delayNs;
+    }
+
+    /** Shrinks all lanes alike, if together they could hold more than this. */
+    public void queueAtMost(long bytes) {
+        long allBytes = Arrays.stream(lanes).mapToLong(Lane::maxBytes).sum();
+        for (Lane lane : lanes) {
+            lane.shrinkTo((int) (lane.maxBytes() * Math.min(bytes, allBytes) / allBytes));
+        }
     }
 
     /** Since the start, for each method and priority that has been asked for. */

@@ -17,6 +17,8 @@ final class Envelope {
 
     /** The request is waiting its turn. All that this reply tells is the delay. */
     static final int QUEUED = 3;
+    /** The node is short of a resource. This comes before the real reply, and a party that cannot read it loses nothing. */
+    static final int SHORTAGE = 4;
 
     private Envelope() {}
 

@@ -1,5 +1,6 @@
 package dev.tidepool.rpc;
 
+import dev.tidepool.env.Network;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.Set;
@@ -16,13 +17,26 @@ final class Lane {
     /** Of the jobs that came while there was a queue. A short one is gone before anything is sent again. */
     private final Set<Long> fingerprints = new HashSet<>();
 
+    private int maxBytes;
     private int freeBytes;
     private boolean backlogged;
     private long turnEndedNs;
     private long perJobNs;
 
     Lane(int maxBytes) {
+        this.maxBytes = maxBytes;
         freeBytes = maxBytes;
+    }
+
+    int maxBytes() {
+        return maxBytes;
+    }
+
+    /** It keeps room for the largest message. */
+    void shrinkTo(int bytes) {
+        int cut = maxBytes - Math.min(maxBytes, Math.max(bytes, JOB_BYTES + Network.MAX_MESSAGE_BYTES));
+        maxBytes -= cut;
+        freeBytes -= cut;
     }
 
     boolean isEmpty() {

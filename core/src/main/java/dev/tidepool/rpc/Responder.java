@@ -1,7 +1,9 @@
 package dev.tidepool.rpc;
 
 import dev.tidepool.env.Network;
+import dev.tidepool.limits.Shortage;
 import dev.tidepool.wire.Writable;
+import org.jspecify.annotations.Nullable;
 
 /** The way back to whoever sent a request. It may be kept and used later. */
 public final class Responder<R extends Writable> {
@@ -30,6 +32,13 @@ public final class Responder<R extends Writable> {
 
     public void answer(R reply) {
         send(Envelope.ANSWER, reply);
+    }
+
+    /** Tells the asker of the node's shortage, if it has one. The reply is still to be sent. */
+    public void tellOf(@Nullable Shortage shortage) {
+        if (shortage != null) {
+            send(Envelope.SHORTAGE, shortage);
+        }
     }
 
     /** Says that nothing was done, and when to try again. */

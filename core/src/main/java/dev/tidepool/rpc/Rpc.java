@@ -2,6 +2,8 @@ package dev.tidepool.rpc;
 
 import dev.tidepool.env.Network;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.limits.Shortage;
+import dev.tidepool.limits.Shortages;
 import dev.tidepool.wire.MalformedException;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.Writable;
@@ -20,6 +22,7 @@ public final class Rpc {
     private final Scheduler scheduler;
     private final RandomGenerator random;
     private final Congestion congestion;
+    private final Shortages shortages;
     private final Map<Long, Exchange<?, ?>> open = new HashMap<>();
     private IntPredicate silent = node -> false;
 
@@ -28,6 +31,7 @@ public final class Rpc {
         this.scheduler = scheduler;
         this.random = random;
         this.congestion = new Congestion(scheduler);
+        this.shortages = new Shortages(scheduler);
         network.onReply(this::heard);
     }
 
@@ -41,6 +45,10 @@ public final class Rpc {
 
     public Congestion congestion() {
         return congestion;
+    }
+
+    public Shortages shortages() {
+        return shortages;
     }
 
     /** Tells which nodes {@link Exchange#spareSilentNodes} leaves out. */
@@ -117,10 +125,15 @@ public final class Rpc {
             Exchange<?, ?> exchange = open.get(in.int64());
             // The slowest members reply after the exchange has closed, and theirs are the longest queues.
             congestion.heard(node, in.oneOf(Priority.ALL), in.upTo(Dispatcher.MAX_HINT_MS) * Scheduler.MS);
+            int kind = in.int8();
+            if (kind == Envelope.SHORTAGE) {
+                shortages.heard(node, in.whole(Shortage::read));
+                return;
+            }
             if (exchange == null) {
                 return;
             }
-            delivery = exchange.parse(node, in);
+            delivery = exchange.parse(node, kind, in);
         } catch (MalformedException e) {
             return; // As good as lost: the asker carries on with the other nodes.
         }
@@ -171,8 +184,7 @@ public final class Rpc {
             open.remove(id);
         }
 
-        private Runnable parse(int node, WireReader in) {
-            int kind = in.int8();
+        private Runnable parse(int node, int kind, WireReader in) {
             if (kind == Envelope.ANSWER) {
                 R reply = in.whole(method.reply());
                 return () -> listener.answered(node, reply);

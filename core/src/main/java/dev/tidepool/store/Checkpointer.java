@@ -31,6 +31,7 @@ final class Checkpointer {
     private final GroupCommit commits;
     private @Nullable Pass pass;
     private boolean stepScheduled;
+    private long freeBytes = Long.MAX_VALUE;
     private long changedBytesAtLastPass = -1;
 
     /** The files that the last pass freed are still counted until the log is synced up to here. */
@@ -58,8 +59,18 @@ final class Checkpointer {
         }
     }
 
+    void noteFreeBytes(long bytes) {
+        freeBytes = bytes;
+    }
+
+    /** A pass frees nothing until it ends, so one that cannot end would only take the room that votes have left. */
+    private boolean fits() {
+        return tables.liveBytes() - (long) segments.spares() * segments.segmentBytes() < freeBytes;
+    }
+
     private boolean due() {
         return exceeds(DUE_RATIO)
+                && fits()
                 && log.syncedPosition() >= rebasedPosition
                 && commits.changedBytes() != changedBytesAtLastPass;
     }

@@ -22,6 +22,7 @@ public final class LogStore implements Store {
     private final DiskVerdict verdict;
     private final Segments segments;
     private final GroupCommit commits;
+    private final Checkpointer checkpointer;
     private Incarnations incarnations;
 
     /**
@@ -65,7 +66,7 @@ public final class LogStore implements Store {
         log.begin();
 
         commits = new GroupCommit(host.scheduler, log, host.segmentBytes);
-        var checkpointer = new Checkpointer(host.scheduler, tables, segments, log, commits);
+        checkpointer = new Checkpointer(host.scheduler, tables, segments, log, commits);
         var spareMaker = new SpareMaker(host.scheduler, host.disk, segments, commits);
         Runnable housekeeping = () -> {
             checkpointer.wake();
@@ -83,6 +84,16 @@ public final class LogStore implements Store {
     /** How long each sync of the log has taken, as the loop saw it. */
     public Histogram syncTimes() {
         return commits.syncTimes.copy();
+    }
+
+    /** Tells how much is free on the disk, so that no checkpoint begins that would fill it. */
+    public void noteFreeBytes(long freeBytes) {
+        checkpointer.noteFreeBytes(freeBytes);
+    }
+
+    /** The size of the spare segments. */
+    public long spareBytes() {
+        return (long) segments.spares() * segments.segmentBytes();
     }
 
     /** The size of the log's files, without the spares. */
@@ -116,6 +127,11 @@ public final class LogStore implements Store {
     @Override
     public int size(Table table) {
         return tables.rows(table.code()).size();
+    }
+
+    @Override
+    public long heapBytes() {
+        return tables.heapBytes();
     }
 
     @Override

@@ -12,6 +12,9 @@ public interface Store {
 
     int size(Table table);
 
+    /** About how much heap all rows take. It costs no more than reading a field. */
+    long heapBytes();
+
     /**
      * Visits about {@code count} rows, and returns the cursor to go on from, or 0 at the end. A pass from 0 to 0 sees
      * every row that existed throughout, perhaps twice, however the table changed between calls. The visitor must not

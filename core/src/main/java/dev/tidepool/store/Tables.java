@@ -20,8 +20,12 @@ final class Tables {
     /** The table, the key and a typical length. */
     private static final int ROW_OVERHEAD_BYTES = 11;
 
+    /** What a row takes of the heap beyond that: its array's header, and its share of the hash table. */
+    private static final int ROW_HEAP_BYTES = 32;
+
     private final RowMap[] maps = new RowMap[COUNT];
     private long liveBytes;
+    private long heapBytes;
 
     Tables(RandomGenerator random) {
         Arrays.setAll(maps, table -> new RowMap(random.nextLong()));
@@ -36,11 +40,20 @@ final class Tables {
         return liveBytes;
     }
 
+    long heapBytes() {
+        return heapBytes;
+    }
+
     /** A null value removes the row. Returns the value that it had. */
     byte @Nullable [] change(int table, long key, byte @Nullable [] value) {
         byte[] old = value == null ? maps[table].remove(key) : maps[table].put(key, value);
         liveBytes += rowBytes(value) - rowBytes(old);
+        heapBytes += heapBytes(value) - heapBytes(old);
         return old;
+    }
+
+    private static int heapBytes(byte @Nullable [] value) {
+        return value == null ? 0 : ROW_HEAP_BYTES + rowBytes(value);
     }
 
     static int rowBytes(byte @Nullable [] value) {

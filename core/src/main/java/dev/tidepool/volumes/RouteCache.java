@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One party's routes. Those of the volumes that it holds stay; of the others, the least recently used go. */
 final class RouteCache {
-    private final int maxOthers;
+    private int maxOthers;
 
     /** A held volume stays a key while its route is unknown. */
     private final Map<String, @Nullable Route> held = new LinkedHashMap<>(2);
@@ -55,6 +55,10 @@ final class RouteCache {
             others.remove(name);
             held.replace(name, null);
         }
+    }
+
+    void keepAtMost(int routes) {
+        maxOthers = Math.min(maxOthers, routes);
     }
 
     void hold(String name) {

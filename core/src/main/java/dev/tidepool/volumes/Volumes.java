@@ -31,6 +31,9 @@ public final class Volumes implements Driver.Locator {
     /** For volumes that the party does not hold. */
     public static final int DEFAULT_CACHED_ROUTES = 4_096;
 
+    /** Full keys, and receipts that hold what was read of them. */
+    private static final int LARGEST_ROUTE_BYTES = 3 * CellState.MAX_VOLUME_KEY_BYTES;
+
     /** 4 million held copies then cost the cluster under 7,000 look-ups a second. */
     public static final long DEFAULT_REFRESH_NS = 600 * Scheduler.SECOND;
 
@@ -63,6 +66,11 @@ public final class Volumes implements Driver.Locator {
         this.driver = new Driver(rpc, this, shortcuts);
         this.finder = new Finder(rpc, contacts, routes, driver.brake());
         this.attaches = new AttachGuard(rpc, contacts, routes, this::run);
+    }
+
+    /** Keeps fewer routes, if they could take more than this. Each holds its cell's last state. Call it before any request. */
+    public void cacheAtMost(long bytes) {
+        routes.keepAtMost((int) Math.min(Integer.MAX_VALUE, bytes / LARGEST_ROUTE_BYTES));
     }
 
     /**

@@ -60,6 +60,17 @@ class DispatcherTest {
     }
 
     @Test
+    void queuesShrinkToFitASmallHeap() {
+        var node = new Stalled();
+        node.dispatcher.queueAtMost(10 << 20);
+        for (int i = 0; i < 60_000; i++) {
+            node.hear(BEGIN, Priority.FAILOVER, random.nextLong() | 1, 1);
+        }
+
+        assertThat(node.serveAll()).hasSizeBetween(15_000, 20_000);
+    }
+
+    @Test
     void nodesShedTheSameRequests() {
         var nodes = List.of(new Stalled(), new Stalled());
         nodes.forEach(node -> node.hear(BEGIN, Priority.CLIENT, 1, 1));
@@ -116,10 +127,10 @@ class DispatcherTest {
         private final SimScheduler.Party loop = clock.party();
         private final List<Long> served = new ArrayList<>();
         private RequestListener listener = (caller, request) -> {};
+        private final Dispatcher dispatcher = new Dispatcher(this, loop, random.split());
         private int replies;
 
         Stalled() {
-            var dispatcher = new Dispatcher(this, loop, random.split());
             dispatcher.serveAbout(Numbered::number, BEGIN, (request, responder) -> served.add(request.number()));
             dispatcher.serveSequels(FINISH, (request, responder) -> served.add(request.number()));
             loop.pause();

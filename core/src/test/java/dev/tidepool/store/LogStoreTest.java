@@ -79,6 +79,34 @@ class LogStoreTest {
     }
 
     @Test
+    void aCheckpointWaitsUntilTheDiskHasRoomForIt() {
+        store.noteFreeBytes(0);
+        for (int put = 0; put < 400; put++) {
+            store.put(REPLICAS, put % 100, new byte[SimStorage.SEGMENT_BYTES / 2]);
+            time.runFor(SECOND);
+        }
+        long logBytes = store.logBytes();
+        assertThat(logBytes).isGreaterThan(200L * SimStorage.SEGMENT_BYTES);
+
+        store.noteFreeBytes(Long.MAX_VALUE);
+        store.remove(REPLICAS, 0);
+        assertThat(time.runUntil(time::idle, 60 * SECOND)).isTrue();
+        assertThat(store.logBytes()).isLessThan(logBytes / 2);
+    }
+
+    @Test
+    void theRowsCountTheSameAfterARestart() {
+        long emptyBytes = store.heapBytes();
+        store.put(REPLICAS, 1, new byte[500]);
+        store.put(REPLICAS, 1, new byte[1_000]);
+        store.put(REPLICAS, 2, new byte[300]);
+        store.remove(REPLICAS, 2);
+        time.runFor(SECOND);
+        assertThat(store.heapBytes() - emptyBytes).isBetween(1_000L, 1_064L);
+        assertThat(storage.open(time).heapBytes()).isEqualTo(store.heapBytes());
+    }
+
+    @Test
     void taskRunsAtOnceIfNothingIsUnsaved() {
         store.remove(REPLICAS, 404);
         store.whenWritten(() -> ran.add("written"));

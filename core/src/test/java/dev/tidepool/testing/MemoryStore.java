@@ -16,6 +16,7 @@ public final class MemoryStore implements Store {
     private Standing earlier = Standing.VOID;
     private @Nullable String fault;
     private long syncLagNs;
+    private long heapBytes;
     private boolean syncsHang;
     private int hungSyncs;
 
@@ -28,6 +29,7 @@ public final class MemoryStore implements Store {
         var copy = new MemoryStore(newIncarnation);
         tables.forEach((table, rows) -> copy.rows(table).putAll(rows));
         copy.earlier = standing;
+        copy.heapBytes = heapBytes;
         return copy;
     }
 
@@ -55,12 +57,20 @@ public final class MemoryStore implements Store {
 
     @Override
     public void put(Table table, long key, byte[] value) {
+        remove(table, key);
         rows(table).put(key, value);
+        heapBytes += value.length;
     }
 
     @Override
     public void remove(Table table, long key) {
-        rows(table).remove(key);
+        byte[] old = rows(table).remove(key);
+        heapBytes -= old == null ? 0 : old.length;
+    }
+
+    @Override
+    public long heapBytes() {
+        return heapBytes;
     }
 
     @Override

@@ -51,6 +51,7 @@ public final class NodeProcess implements AutoCloseable {
     private final Node node;
     private final KeyWatcher keys;
     private @Nullable DiskStore disk;
+    private @Nullable LimitsWatch limits;
 
     /**
      * What a node is started with.
@@ -218,6 +219,8 @@ public final class NodeProcess implements AutoCloseable {
         assembled.roster().view().followRemovals(socket.addresses()::ban);
         disk.setAside().describe().ifPresent(LOG::warn);
         ReachabilityLog.follow(assembled, socket, LOG);
+        assembled.fitInto(Runtime.getRuntime().maxMemory());
+        limits = new LimitsWatch(assembled.limits(), disk.store(), config.dataDir(), this::diskFinished, LOG);
         EventLog.follow(assembled, disk.store(), LOG);
         LOG.info("Node {} listens on {}", self.name(), config.bind());
         if (socket.receiveBufferBytes() < Transport.SOCKET_BUFFER_BYTES) {
@@ -258,6 +261,9 @@ public final class NodeProcess implements AutoCloseable {
     private void release(AddressBook addresses) {
         loop.close();
         addresses.close();
+        if (limits != null) {
+            limits.close();
+        }
         if (disk != null) {
             disk.close();
         }

@@ -77,6 +77,7 @@ class BlockingCallsTest {
                         "KernelRandom",
                         // On other threads.
                         "FileDisk",
+                        "HostGauges",
                         "KeyWatcher",
                         "LocationsSaver",
                         "SetAside",

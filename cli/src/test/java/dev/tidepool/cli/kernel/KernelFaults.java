@@ -7,6 +7,7 @@ import dev.tidepool.creation.NewVolume;
 import dev.tidepool.transport.ClusterFile;
 import dev.tidepool.workload.format.History;
 import dev.tidepool.workload.format.Op;
+import dev.tidepool.workload.format.Outcome;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -31,7 +32,7 @@ public final class KernelFaults {
     private static final List<Op> TRAFFIC = List.of(Op.PUT, Op.PUT, Op.CAS, Op.GET, Op.GET, Op.CHECK);
     private static final List<String> KEYS = List.of("a", "b", "c");
 
-    /** Some 16 MB for each node, far more than the log has set aside. */
+    /** Some 10 MB for each node, far more than the log has set aside. */
     private static final int MAX_FILLING_ROUNDS = 200;
 
     private static final String LONG_VALUE = "x".repeat(1_000);
@@ -105,8 +106,12 @@ public final class KernelFaults {
         System.out.printf("%s: %d answered meanwhile, %d only afterwards%n", cut.name(), calls.size(), stranded.size());
     }
 
-    /** All nodes share the disk, so once their logs have no room, writes must stop until it has some again. */
+    /**
+     * All nodes share the disk. They must refuse growth first, and go on changing records. Once their logs have no room
+     * either, that too must stop until the disk has some again.
+     */
     private void fillTheDisk() throws IOException, InterruptedException {
+        requireAnswers(askBothCopies(Op.PUT, "a"));
         Path filler = work.resolve("disk/filler");
         try (OutputStream out = Files.newOutputStream(filler)) {
             for (long left = Files.getFileStore(filler).getTotalSpace(); left > 0; left -= LONG_VALUE.length()) {
@@ -115,16 +120,19 @@ public final class KernelFaults {
         } catch (IOException full) {
             require(Files.getFileStore(filler).getUsableSpace() == 0, "the disk did not fill: " + full);
         }
-        var calls = new ArrayList<Call>();
+        boolean refused = false;
+        for (int round = 0; round < ROUNDS && !refused; round++) {
+            Thread.sleep(ROUND_MS);
+            List<Call> batch = askBothCopies(Op.PUT, "b");
+            require(endsWithin(batch, ROUNDS), "writes stalled before any was refused");
+            refused = batch.stream().anyMatch(call -> call.row().join().outcome() == Outcome.FAILED);
+        }
+        require(refused, "no write was refused with a full disk");
+        var calls = new ArrayList<Call>(askBothCopies(Op.PROMOTE, ""));
+        requireAnswers(calls);
         boolean stalled = false;
         for (int round = 0; round < MAX_FILLING_ROUNDS && !stalled; round++) {
-            var batch = new ArrayList<Call>();
-            for (NewVolume volume : volumes.subList(0, VOLUMES_PER_CUT)) {
-                for (String server : List.of(volume.primary(), String.valueOf(volume.secondary()))) {
-                    long epoch = servers.epochOf(volume.name());
-                    batch.add(servers.ask(Op.PUT, volume.name(), server, epoch, "a", ++values + LONG_VALUE));
-                }
-            }
+            List<Call> batch = askBothCopies(Op.ATTACH, "");
             calls.addAll(batch);
             stalled = !endsWithin(batch, ROUNDS);
         }
@@ -132,6 +140,19 @@ public final class KernelFaults {
         Files.delete(filler);
         requireAnswers(calls);
         System.out.printf("the disk is full: writes stopped after %d, and ended once it had room%n", calls.size());
+    }
+
+    private List<Call> askBothCopies(Op op, String key) {
+        var batch = new ArrayList<Call>();
+        for (NewVolume volume : volumes.subList(0, VOLUMES_PER_CUT)) {
+            List<String> copies = List.of(volume.primary(), String.valueOf(volume.secondary()));
+            long epoch = servers.epochOf(volume.name());
+            for (int i = 0; i < copies.size(); i++) {
+                String value = op == Op.PUT ? ++values + LONG_VALUE : op == Op.ATTACH ? copies.get(1 - i) : "";
+                batch.add(servers.ask(op, volume.name(), copies.get(i), epoch, key, value));
+            }
+        }
+        return batch;
     }
 
     private static boolean endsWithin(List<Call> calls, int rounds) throws InterruptedException {

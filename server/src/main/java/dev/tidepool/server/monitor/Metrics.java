@@ -4,6 +4,7 @@ import dev.tidepool.cell.Seat;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.inspect.Impact.Count;
 import dev.tidepool.inspect.Roll;
+import dev.tidepool.limits.Resource;
 import dev.tidepool.repair.Census;
 import dev.tidepool.roster.NodeVersion;
 import dev.tidepool.roster.Protocol;
@@ -29,6 +30,7 @@ final class Metrics {
         metrics.versions(reading);
         metrics.requests(reading);
         metrics.disk(reading);
+        metrics.limits(reading);
         metrics.cells(reading);
         metrics.packets(traffic);
         return metrics.out.text();
@@ -137,6 +139,17 @@ final class Metrics {
                 reading.vitals().diskFault() != null);
         out.gauge("set_aside_bytes", "The size of the void data that starts have kept.", reading.setAsideBytes());
         out.gauge("log_bytes", "The size of the log's files.", reading.logBytes());
+    }
+
+    private void limits(Reading reading) {
+        var used = new HashMap<Labels, Double>();
+        for (int i = 0; i < Resource.ALL.size(); i++) {
+            used.put(
+                    Labels.of("resource", label(Resource.ALL.get(i))),
+                    reading.usedPercents().get(i) / 100.0);
+        }
+        out.gauge("limit_used_ratio", "How much this node uses of what it allows itself. Growth stops at 0.8.", used);
+        out.flag("full", "Whether this node refuses growth.", reading.full());
     }
 
     private void cells(Reading reading) {

@@ -5,6 +5,7 @@ import dev.tidepool.inspect.Opinion;
 import dev.tidepool.inspect.Roll;
 import dev.tidepool.inspect.Vitals;
 import dev.tidepool.inspect.Waits;
+import dev.tidepool.limits.Resource;
 import dev.tidepool.metrics.Histogram;
 import dev.tidepool.node.Node;
 import dev.tidepool.roster.NodeRole;
@@ -31,7 +32,9 @@ record Reading(
         Histogram syncTimes,
         long syncLagNs,
         long setAsideBytes,
-        long logBytes) {
+        long logBytes,
+        boolean full,
+        List<Long> usedPercents) {
 
     static void take(NodeProcess process, Consumer<Reading> done) {
         Node node = process.node();
@@ -50,7 +53,9 @@ record Reading(
                         store.syncTimes(),
                         store.syncLagNs(),
                         process.setAside().bytes(),
-                        store.logBytes())));
+                        store.logBytes(),
+                        node.limits().refusesGrowth(),
+                        Resource.ALL.stream().map(node.limits()::usedPercent).toList())));
     }
 
     /** Being cut off is no reason: the volumes on its side of the cut need this node more than ever. */

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -63,16 +64,26 @@ public final class StatusCommand implements Callable<Integer> {
         List<NodeStatus> nodes = report.nodes();
         List<NodeStatus> notable =
                 nodes.stream().filter(node -> node.condition() != Condition.UP).toList();
-        text.line((report.healthy() ? "Healthy: " : "NOT HEALTHY: ") + (nodes.size() - notable.size()) + " of "
-                + nodes.size() + " nodes are up"
+        long full = nodes.stream()
+                .filter(node -> node.condition() == Condition.FULL)
+                .count();
+        text.line((report.healthy() ? "Healthy: " : "NOT HEALTHY: ") + (nodes.size() - notable.size() + full) + " of "
+                + nodes.size() + " nodes are up" + (full == 0 ? "" : ", " + full + " of them full")
                 + (report.seenFrom() == null ? "" : ", as seen from " + report.seenFrom()) + ".\n");
-        List<NodeStatus> shown =
-                all || nodes.size() <= MAX_ROWS ? nodes : notable.subList(0, Math.min(notable.size(), MAX_ROWS));
+        List<NodeStatus> shown = all || nodes.size() <= MAX_ROWS
+                ? nodes
+                : Stream.concat(
+                                notable.stream(),
+                                nodes.stream()
+                                        .filter(node -> node.condition() == Condition.UP && node.shortage() != null))
+                        .limit(MAX_ROWS)
+                        .toList();
         var rows =
                 new ArrayList<>(List.of(List.of("node", "zone", "rack", "address", "version", "condition", "seats")));
         for (NodeStatus node : shown) {
-            String condition =
-                    Text.word(node.condition()) + (node.diskFault() == null ? "" : " (" + node.diskFault() + ")");
+            String condition = Text.word(node.condition())
+                    + (node.diskFault() == null ? "" : " (" + node.diskFault() + ")")
+                    + (node.shortage() == null ? "" : " (" + node.shortage() + ")");
             rows.add(List.of(
                     node.node(),
                     node.zone(),

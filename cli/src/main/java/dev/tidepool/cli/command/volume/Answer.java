@@ -67,6 +67,9 @@ record Answer(
         if (reason != null) {
             text.append(" (").append(reason).append(')');
         }
+        if (Words.of(Reply.Reason.FULL).equals(reason)) {
+            text.append(": a node of this volume has no room for more; `tidepool status` names it");
+        }
         if (record != null) {
             text.append(": epoch ").append(record.epoch()).append(", primary ").append(record.primary());
             text.append(record.secondary() == null ? ", no secondary" : ", secondary " + record.secondary());

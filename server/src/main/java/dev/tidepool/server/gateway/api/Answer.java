@@ -21,6 +21,9 @@ record Answer(Code code, Reply reply) {
     private static final String FORGOTTEN =
             "the volume no longer knows what became of a request this old, and never will: read it to find out";
 
+    private static final String FULL =
+            "a node of this volume is short of memory, disk space or file descriptors, and takes no write that needs more; `tidepool status` names it";
+
     static Answer of(Outcome outcome) {
         if (outcome instanceof Outcome.Answered answered) {
             return of(answered.result());
@@ -32,6 +35,7 @@ record Answer(Code code, Reply reply) {
                             Code.NO_SUCH_VOLUME,
                             because(Code.NO_SUCH_VOLUME, failed.reason()).build());
                 case OVERLOADED -> retryable(Code.OVERLOADED, failed.reason(), failed.retryAfterNs());
+                case FULL -> retryable(Code.FULL, failed.reason(), failed.retryAfterNs());
                 case NO_MAJORITY, FORGOTTEN -> retryable(Code.UNAVAILABLE, failed.reason(), 0);
             };
         }
@@ -39,10 +43,11 @@ record Answer(Code code, Reply reply) {
         Outcome.Reason reason = unknown.reason();
         if (unknown.retryAfterNs() > 0) {
             // As for any answer here, "not applied" speaks of this try alone.
-            return retryable(Code.OVERLOADED, reason, unknown.retryAfterNs());
+            return retryable(
+                    reason == Outcome.Reason.FULL ? Code.FULL : Code.OVERLOADED, reason, unknown.retryAfterNs());
         }
         return switch (reason) {
-            case OVERLOADED, NO_MAJORITY -> retryable(Code.UNKNOWN, reason, 0);
+            case OVERLOADED, FULL, NO_MAJORITY -> retryable(Code.UNKNOWN, reason, 0);
             case GONE, FORGOTTEN ->
                 new Answer(Code.UNKNOWN, because(Code.UNKNOWN, reason).build());
         };
@@ -54,7 +59,10 @@ record Answer(Code code, Reply reply) {
             case CREATED -> of(new Result(Verdict.OK, Objects.requireNonNull(record), List.of()));
             case EXISTS -> plain(Code.EXISTS, "exists", "a volume of this name exists, and is left as it is");
             case BAD_INPUT -> plain(Code.BAD_INPUT, "bad_input", creation.problem());
-            case FAILED -> plain(Code.UNAVAILABLE, "unavailable", creation.problem());
+            case FAILED ->
+                creation.equals(Creation.FULL)
+                        ? plain(Code.FULL, "full", creation.problem())
+                        : plain(Code.UNAVAILABLE, "unavailable", creation.problem());
             case UNKNOWN ->
                 plain(
                         Code.UNKNOWN,
@@ -103,6 +111,7 @@ record Answer(Code code, Reply reply) {
         return switch (reason) {
             case NO_MAJORITY -> reply(code, "no_majority", "too few nodes answered this one in time; try another node");
             case OVERLOADED -> reply(code, "overloaded", "the volume or its nodes have too much to do");
+            case FULL -> reply(code, "full", FULL);
             case GONE -> reply(code, "no_such_volume", "there is no such volume");
             case FORGOTTEN -> reply(code, "forgotten", FORGOTTEN);
         };

@@ -16,7 +16,8 @@ public enum Code {
     OVERLOADED(429, 8),
     INTERNAL(500, 13),
     UNAVAILABLE(503, 14),
-    UNKNOWN(504, 2);
+    UNKNOWN(504, 2),
+    FULL(507, 8);
 
     public final int http;
     public final int grpc;

@@ -1,5 +1,6 @@
 package dev.tidepool.server.gateway.http;
 
+import dev.tidepool.server.HostGauges;
 import dev.tidepool.server.gateway.access.Caller;
 import dev.tidepool.server.gateway.http.Pool.State;
 import io.netty.channel.Channel;
@@ -41,7 +42,7 @@ final class Room {
     private long heldBytes;
 
     Room() {
-        int eachKind = MAX_CONNECTIONS / 2;
+        int eachKind = Math.min(MAX_CONNECTIONS, HostGauges.connectionsThatFit()) / 2;
         strangers = new Pool<>(eachKind, State.WAITING);
         known = new Pool<>(eachKind, State.IDLE);
     }

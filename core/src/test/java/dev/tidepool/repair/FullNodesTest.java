@@ -1,0 +1,254 @@
+package dev.tidepool.repair;
+
+import static dev.tidepool.env.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidepool.cell.Action;
+import dev.tidepool.cell.Batch;
+import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Command;
+import dev.tidepool.cell.Transaction;
+import dev.tidepool.cell.Verdict;
+import dev.tidepool.consensus.Accept;
+import dev.tidepool.consensus.Ballot;
+import dev.tidepool.consensus.Consensus;
+import dev.tidepool.consensus.Vote;
+import dev.tidepool.creation.Creation;
+import dev.tidepool.creation.Creator;
+import dev.tidepool.creation.NewVolume;
+import dev.tidepool.driver.Outcome;
+import dev.tidepool.inspect.Roll;
+import dev.tidepool.inspect.Sighting;
+import dev.tidepool.inspect.StatusReport;
+import dev.tidepool.limits.Gauges;
+import dev.tidepool.limits.Shortages;
+import dev.tidepool.member.Replicas;
+import dev.tidepool.rpc.Priority;
+import dev.tidepool.store.Table;
+import dev.tidepool.wire.Bytes;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Whole nodes that are short of room. Volume 0 has its primary on s0 and its secondary on s1. */
+class FullNodesTest {
+    private static final Bytes KEY = Bytes.utf8("map");
+    private static final int FULL = 81;
+    private static final int EXHAUSTED = 99;
+
+    @Test
+    void putsAreRefusedBeforeTheHeapIsUsedUp() {
+        var pool = new Pool(1, 7, 3, 1, 200);
+        long capacityBytes = 1 << 20;
+        pool.running
+                .values()
+                .forEach(each ->
+                        each.node().limits().measured(new Gauges((32L << 20) + 2 * capacityBytes, 1L << 40, 1, 100)));
+
+        int refused = 0;
+        for (int volume = 0; volume < 200; volume++) {
+            Outcome outcome = pool.run(volume, Transaction.put("s" + volume % 3, 1, KEY, Bytes.wrap(new byte[7_000])));
+            if (!(outcome instanceof Outcome.Answered)) {
+                assertFull(outcome);
+                refused++;
+            }
+        }
+
+        assertThat(refused).isBetween(50, 120);
+        assertThat(pool.running.values())
+                .allSatisfy(each -> assertThat(each.store().heapBytes()).isLessThan(capacityBytes * 82 / 100));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {FULL, EXHAUSTED})
+    void allButGrowthGoesOn(int percent) {
+        var pool = new Pool(2, 7, 3, 1, 3);
+        assertOk(pool, put(1, 4_000));
+        fill(pool, pool.running.keySet(), percent);
+
+        assertFull(pool.run(0, put(1, 4_001)));
+        assertFull(pool.run(
+                0, new Transaction(List.of(), List.of(KEY), put(1, 3_000).writes())));
+        assertThat(pool.running.values())
+                .allSatisfy(each ->
+                        assertThat(hasVote(pool, each.node().replicas())).isFalse());
+        assertThat(create(pool, "new")).isEqualTo(Creation.FULL);
+
+        assertThat(pool.answer(0, put(9, 5_000)).result().verdict()).isEqualTo(Verdict.REFUSED);
+        assertOk(pool, Transaction.get(KEY));
+        assertOk(pool, new Action.Promote("s1", 1));
+        assertOk(pool, new Action.Attach("s1", 2, "s0"));
+        assertOk(pool, new Action.Promote("s0", 3));
+        assertOk(pool, put(4, 3_000));
+        assertOk(pool, new Action.Delete());
+    }
+
+    @Test
+    void aWriteOfTheSameSizeGoesOnUntilTheLastResort() {
+        var pool = new Pool(3, 7, 3, 1, 3);
+        assertOk(pool, put(1, 4_000));
+        fill(pool, pool.running.keySet(), FULL);
+        assertOk(pool, put(1, 4_000));
+        fill(pool, pool.running.keySet(), EXHAUSTED);
+        assertFull(pool.run(0, put(1, 4_000)));
+    }
+
+    @Test
+    void growthResumesWhenThereIsRoomAgain() {
+        var pool = new Pool(4, 7, 3, 1, 3);
+        fill(pool, pool.running.keySet(), FULL);
+        assertFull(pool.run(0, put(1, 4_000)));
+        fill(pool, pool.running.keySet(), 1);
+        pool.clock.runFor(Shortages.KEPT_NS + SECOND);
+        assertOk(pool, put(1, 4_000));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aSlotThatOnlySomeHadRoomToVoteInBlocksNothing(boolean promote) {
+        var pool = new Pool(5, 7, 3, 1, 3);
+        List<Integer> members = pool.members(0);
+        fill(pool, members.subList(2, 7), EXHAUSTED);
+        CellState state = pool.newest(pool.routes.get(0).cell());
+        var growth = new Batch(List.of(new Command(7, 1, put(1, 8_000))));
+        pool.client.tell(
+                members,
+                Consensus.ACCEPT,
+                Priority.CLIENT,
+                new Accept(state.cell(), state.slot() + 1, new Vote(new Ballot(1, 2), growth), null));
+        pool.clock.runFor(SECOND);
+        assertThat(members.stream()
+                        .filter(id -> hasVote(pool, pool.at(id).node().replicas())))
+                .containsExactlyElementsOf(members.subList(0, 2));
+
+        // Every quorum now sees the vote, and needs two members that refused it.
+        pool.network.cut(from -> from == -1, members.subList(4, 7)::contains);
+        assertOk(pool, promote ? new Action.Promote("s1", 1) : new Action.Attach("s0", 1, "s2"));
+    }
+
+    @Test
+    void aMemberWithNoRoomStaysBehindUntilAFailoverNeedsIt() {
+        var pool = new Pool(6, 7, 3, 1, 3);
+        List<Integer> members = pool.members(0);
+        int full = members.get(0);
+        fill(pool, List.of(full), EXHAUSTED);
+        long cell = pool.routes.get(0).cell();
+        pool.network.cut(from -> from == full, to -> to == -1);
+        assertOk(pool, put(1, 8_000));
+        pool.clock.runFor(SECOND);
+        assertThat(Objects.requireNonNull(pool.at(full).node().replicas().state(cell))
+                        .keys()
+                        .sizeBytes())
+                .isZero();
+
+        pool.network.heal();
+        pool.network.cut(from -> from == -1, members.subList(4, 7)::contains);
+        assertOk(pool, new Action.Promote("s1", 1));
+    }
+
+    @Test
+    void newCellsAndRepairAvoidAFullNode() {
+        var pool = new Pool(7, 10, 5, 1, 60);
+        int full = pool.id(3);
+        fill(pool, List.of(full), FULL);
+        int rows = pool.at(full).store().size(Table.REPLICAS);
+
+        for (int i = 0; i < 10; i++) {
+            assertThat(Objects.requireNonNull(create(pool, "new" + i).route())
+                            .location()
+                            .nodes())
+                    .doesNotContain(full);
+        }
+        pool.kill(pool.id(4));
+        pool.within(60 * SECOND, pool::whole);
+        pool.clock.runFor(60 * SECOND);
+
+        assertThat(pool.at(full).store().size(Table.REPLICAS)).isLessThanOrEqualTo(rows);
+    }
+
+    @Test
+    void onlyACellWithNoSlackIsRepairedOntoFullNodes() {
+        var pool = new Pool(8, 12, 6, 1, 1);
+        List<Integer> members = pool.members(0);
+        List<Integer> others = pool.running.keySet().stream()
+                .filter(id -> !members.contains(id))
+                .toList();
+        // A large disk, so that the cells which these take leave them as full as they are.
+        others.forEach(id -> pool.at(id).node().limits().measured(new Gauges(1L << 30, 1L << 40, FULL, 100)));
+
+        for (int dead : members.subList(0, 2)) {
+            pool.kill(dead);
+            pool.clock.runFor(Pool.HOLD_NS + 30 * SECOND);
+        }
+        assertThat(pool.members(0)).isEqualTo(members);
+
+        pool.kill(members.get(2));
+        pool.within(
+                Pool.HOLD_NS + 30 * SECOND,
+                () -> pool.members(0).stream().filter(pool.running::containsKey).count() > 4);
+    }
+
+    @Test
+    void aFullNodesSeatsAreRenewedAfterAReboot() {
+        var pool = new Pool(9, 7, 3, 1, 20);
+        pool.losePower(pool.id(4));
+        pool.start(pool.id(4));
+        fill(pool, pool.running.keySet(), EXHAUSTED);
+        pool.becomesWholeWithin(60 * SECOND);
+    }
+
+    @Test
+    void aSurveyShowsWhoIsShort() {
+        var pool = new Pool(10, 7, 3, 1, 3);
+        fill(pool, List.of(pool.id(1)), 75);
+        fill(pool, List.of(pool.id(2)), FULL);
+        Sighting seen = pool.await(pool.at(pool.id(0)).node().inspection()::survey);
+        StatusReport report = StatusReport.of(
+                null, Roll.of(pool.at(pool.id(0)).node().roster().view()), seen);
+        assertThat(report.healthy()).isFalse();
+        assertThat(report.nodes())
+                .filteredOn(node -> node.shortage() != null)
+                .map(node -> node.node() + " " + node.condition() + ": " + node.shortage())
+                .containsExactly("n1 UP: low on disk space", "n2 FULL: short of disk space, and refuses growth");
+    }
+
+    /** Gives the nodes disks of which their rows take this share. */
+    private static void fill(Pool pool, Collection<Integer> nodes, int percent) {
+        for (int id : nodes) {
+            long diskBytes = (12 << 20) + 5 * (100 * pool.at(id).store().heapBytes() / percent);
+            pool.at(id).node().limits().measured(new Gauges(1L << 30, diskBytes, 1, 100));
+        }
+    }
+
+    private static Transaction put(long epoch, int bytes) {
+        return Transaction.put("s0", epoch, KEY, Bytes.wrap(new byte[bytes]));
+    }
+
+    private static Creation create(Pool pool, String name) {
+        var creator =
+                new Creator(pool.client, pool.at(pool.id(0)).node().roster().view());
+        return pool.await(done -> creator.create(new NewVolume(name, "s0", "s1"), done));
+    }
+
+    private static boolean hasVote(Pool pool, Replicas replicas) {
+        return replicas.pledge(Objects.requireNonNull(
+                                replicas.state(pool.routes.get(0).cell())))
+                        .vote()
+                != null;
+    }
+
+    private static void assertOk(Pool pool, Action action) {
+        assertThat(pool.answer(0, action).result().verdict()).isEqualTo(Verdict.OK);
+        pool.clock.runFor(SECOND / 10);
+    }
+
+    private static void assertFull(Outcome outcome) {
+        assertThat(outcome)
+                .isInstanceOfSatisfying(
+                        Outcome.NotApplied.class,
+                        refused -> assertThat(refused.reason()).isEqualTo(Outcome.Reason.FULL));
+    }
+}

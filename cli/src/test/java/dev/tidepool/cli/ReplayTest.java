@@ -121,6 +121,27 @@ class ReplayTest {
         assertThat(rows.subList(1, 3)).allMatch(promote -> promote.endUs() < 8_000_000);
     }
 
+    /** East's deletion reaches the cell and not the catalog. The verifier judges what the others are told meanwhile. */
+    @Test
+    void aNameIsReusedWhileItsDeleterIsCutOff() throws IOException {
+        List<HistoryRow> rows = play("""
+                0,stop-control,all,,,,,
+                300,delete,v,east,,,,
+                1000,cut,server:east,,,,,nodes:all
+                1100,start-control,all,,,,,
+                1100,create,w,east,,,,other
+                1300,read,v,west,,,,
+                2000,create,v,west,,,,
+                3000,promote,v,west,1,,,
+                3500,heal,all,,,,,
+                """);
+
+        assertThat(rows).allMatch(row -> row.outcome().isAnswer());
+        assertThat(rows.get(0).outcome()).isEqualTo(Outcome.OK);
+        assertThat(rows.get(1).outcome()).isEqualTo(Outcome.REFUSED);
+        assertThat(rows.get(1).endUs()).as("a creator is cut off like any other").isGreaterThan(3_500_000);
+    }
+
     @Test
     void aGrantSurvivesOldDisksEmptyDisksAndPauses() throws IOException {
         List<HistoryRow> rows = play("""

@@ -30,7 +30,6 @@ public final class ClientLoop implements AutoCloseable {
     private final Transport transport;
     private final Rpc rpc;
     private final NodeDirectory directory;
-    private @Nullable Creations creations;
 
     private ClientLoop(ClusterFile cluster, InetSocketAddress bind) throws IOException {
         this.cluster = cluster;
@@ -108,11 +107,8 @@ public final class ClientLoop implements AutoCloseable {
         }
     }
 
-    Creations creations() {
-        if (creations == null) {
-            creations = new Creations(rpc, cluster.seedIds(), this::learnAddress);
-        }
-        return creations;
+    Creations newCreations(Rpc clientsOwn) {
+        return new Creations(clientsOwn, cluster.seedIds(), this::learnAddress);
     }
 
     List<ClusterFile.Seed> knownNodes() {

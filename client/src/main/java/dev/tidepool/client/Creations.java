@@ -15,7 +15,7 @@ import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 
 /**
- * Creates volumes for the clients of one loop. Placement needs the whole roster, which is fetched only once somebody
+ * Creates volumes for one client. Placement needs the whole roster, which is fetched only once somebody
  * creates, and brought up to date each time, so that a storage server added a moment ago is known. Loop thread only.
  */
 final class Creations {

@@ -40,7 +40,9 @@ public final class TidepoolClient implements Operations<CompletableFuture<Reply>
     private final Party party;
     private final Stoppable scheduler;
     private final Pending pending;
+    private final Rpc rpc;
     private final Volumes volumes;
+    private @Nullable Creations creations;
 
     TidepoolClient(ClientBuilder options, ClientLoop home, boolean ownsHome, @Nullable Path clusterFile) {
         this.home = home;
@@ -50,7 +52,7 @@ public final class TidepoolClient implements Operations<CompletableFuture<Reply>
         callbacks = options.callbacks;
         party = home.transport().client(options.filter);
         scheduler = new Stoppable(home.eventLoop());
-        var rpc = new Rpc(party, scheduler, home.rpc().random());
+        rpc = new Rpc(party, scheduler, home.rpc().random());
         volumes = new Volumes(rpc, Contacts.of(home.directory(), options.site));
         volumes.onFailover(new WaitReporter(rpc, home.directory()::nodeIds));
         volumes.holdLazily(options.preloaded);
@@ -100,7 +102,7 @@ public final class TidepoolClient implements Operations<CompletableFuture<Reply>
 
     /** Creates a volume on storage servers that the cluster knows. It is always safe to try again. */
     public CompletableFuture<Creation> create(NewVolume volume) {
-        return creating(unanswered -> unanswered, done -> home.creations().create(volume, done));
+        return creating(unanswered -> unanswered, done -> creations().create(volume, done));
     }
 
     /**
@@ -117,7 +119,7 @@ public final class TidepoolClient implements Operations<CompletableFuture<Reply>
         };
         return creating(
                 unanswered -> Collections.nCopies(all.size(), unanswered),
-                done -> home.creations().createAll(all, everyStep, done));
+                done -> creations().createAll(all, everyStep, done));
     }
 
     /**
@@ -221,5 +223,12 @@ public final class TidepoolClient implements Operations<CompletableFuture<Reply>
         } catch (RuntimeException | Error e) {
             ClientLog.log(Level.WARNING, "A callback of the Tidepool client failed", e);
         }
+    }
+
+    private Creations creations() {
+        if (creations == null) {
+            creations = home.newCreations(rpc);
+        }
+        return creations;
     }
 }

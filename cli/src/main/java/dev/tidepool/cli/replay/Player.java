@@ -1,5 +1,8 @@
 package dev.tidepool.cli.replay;
 
+import dev.tidepool.driver.Route;
+import dev.tidepool.creation.NewVolume;
+import dev.tidepool.creation.Creation;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.Verdict;
@@ -34,6 +37,7 @@ import org.jspecify.annotations.Nullable;
 /** Starts each event when it is due. The calling thread only keeps time; operations run on their servers' loops. */
 final class Player {
     private static final long PROGRESS_EVERY_MS = 200;
+    private static final long CREATE_AGAIN_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
     /** A server's retry budget. Further refused operations wait their turn, so they cannot keep a flood going. */
     private static final int MAX_RETRYING_PER_SERVER = 16;
@@ -107,6 +111,8 @@ final class Player {
             case GET -> Transaction.get(Bytes.utf8(asked.key()));
             case PUT -> Transaction.put(asked.server(), epoch, Bytes.utf8(asked.key()), Bytes.utf8(asked.value()));
             case CAS -> Transaction.cas(Bytes.utf8(asked.key()), Bytes.utf8(asked.expect()), Bytes.utf8(asked.value()));
+            case DELETE -> new Action.Delete();
+            case CREATE -> throw new IllegalArgumentException("no cell is asked to create its volume");
         };
     }
 
@@ -115,9 +121,19 @@ final class Player {
         if (reply instanceof Reply.Refused refused) {
             return refused.why() == Verdict.REFUSED ? Outcome.REFUSED : Outcome.FAILED;
         }
-        return reply instanceof Reply.Ok
-                ? Outcome.OK
-                : reply instanceof Reply.Unknown ? Outcome.UNKNOWN : Outcome.FAILED;
+        if (reply instanceof Reply.NotApplied refused) {
+            return refused.reason() == Reply.Reason.NO_SUCH_VOLUME ? Outcome.REFUSED : Outcome.FAILED;
+        }
+        return reply instanceof Reply.Ok ? Outcome.OK : Outcome.UNKNOWN;
+    }
+
+    private static Outcome outcomeOf(Creation creation) {
+        return switch (creation.status()) {
+            case CREATED -> Outcome.OK;
+            case EXISTS -> Outcome.REFUSED;
+            case FAILED, BAD_INPUT -> Outcome.FAILED;
+            case UNKNOWN -> Outcome.UNKNOWN;
+        };
     }
 
     /** One operation, with its look-ups done before the clock starts. */
@@ -172,6 +188,9 @@ final class Player {
             long leftNs = leftNs(clock);
             if (leftNs <= 0) {
                 giveUp(clock);
+            } else if (asked.op() == Op.CREATE) {
+                var wanted = new NewVolume(asked.volume(), asked.server(), asked.namesSecondary() ? asked.value() : null);
+                var unused = servers.clientOf(server).create(wanted).thenAccept(creation -> end(creation, clock));
             } else {
                 var request = Request.of(actionOf(asked, epoch), Math.min(leftNs, Replay.TIMEOUT.toNanos()));
                 servers.clientOf(server).submit(asked.volume(), request, reply -> end(reply, clock));
@@ -182,13 +201,29 @@ final class Player {
             finish(clock.nowUs(), Outcome.FAILED, null, clock);
         }
 
+        private void end(Creation creation, ReplayClock clock) {
+            spent = spent.plus(new Effort(1, 0, 0));
+            Route route = creation.route();
+            if (creation.status() == Creation.Status.FAILED) {
+                servers.loopOf(server).after(CREATE_AGAIN_NS, () -> retry(clock));
+            } else if (route != null && route.record() != null) {
+                answer(Outcome.OK, new Reply.Ok(route.record(), List.of(), spent), clock);
+            } else {
+                finish(clock.nowUs(), outcomeOf(creation), null, clock);
+            }
+        }
+
+        private void answer(Outcome outcome, Reply.Answered answer, ReplayClock clock) {
+            finish(epochs.show(volume, answer.record().epoch(), clock), outcome, answer, clock);
+        }
+
         private void end(Reply reply, ReplayClock clock) {
             spent = spent.plus(reply.effort());
             Outcome outcome = outcomeOf(reply);
             if (mayRetry(reply, clock)) {
                 servers.loopOf(server).after(reply.retryAfter().toNanos(), () -> retry(clock));
             } else if (outcome.isAnswer() && reply instanceof Reply.Answered answer) {
-                finish(epochs.show(volume, answer.record().epoch(), clock), outcome, answer, clock);
+                answer(outcome, answer, clock);
             } else {
                 finish(clock.nowUs(), outcome, null, clock);
             }

@@ -80,7 +80,7 @@ public final class Splitter {
             if (event instanceof Operation operation) {
                 senders.set(whole.fleet().serverIndex(operation.server()));
                 touched.set(whole.volumes().indexOf(operation.volume()));
-                if (operation.op() == Op.ATTACH) {
+                if (operation.namesSecondary()) {
                     named.set(whole.fleet().serverIndex(operation.value()));
                 }
             }

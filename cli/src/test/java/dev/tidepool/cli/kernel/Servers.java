@@ -62,6 +62,7 @@ final class Servers {
             case GET -> Transaction.get(Bytes.utf8(key));
             case PUT -> Transaction.put(server, epoch, Bytes.utf8(key), Bytes.utf8(value));
             case CAS -> Transaction.cas(Bytes.utf8(key), Bytes.EMPTY, Bytes.utf8(value));
+            case CREATE, DELETE -> throw new IllegalArgumentException("these volumes last");
         };
         long sentUs = nowUs();
         var replied = new CompletableFuture<Reply>();

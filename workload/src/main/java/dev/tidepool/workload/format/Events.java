@@ -55,7 +55,10 @@ public final class Events {
             throw new BadInputException("volume '" + volume + "' is not in " + Workload.VOLUMES_FILE);
         }
         String value = op.writesKey() || op == Op.ATTACH ? row.nonEmpty("value") : row.text("value");
-        return new Operation(
+        if (op == Op.CREATE && value.equals(row.text("server"))) {
+            throw row.notA("value", "empty, or another server than the one that creates the volume");
+        }
+        var operation = new Operation(
                 atMs,
                 op,
                 share(volume),
@@ -63,7 +66,11 @@ public final class Events {
                 row.count("epoch", Operation.NO_EPOCH),
                 share(op.usesKey() ? row.nonEmpty("key") : row.text("key")),
                 row.text("expect"),
-                op == Op.ATTACH ? fleet.knownServer(value) : value);
+                value);
+        if (operation.namesSecondary()) {
+            fleet.knownServer(value);
+        }
+        return operation;
     }
 
     private String share(String text) {

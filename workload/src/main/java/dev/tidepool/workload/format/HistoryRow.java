@@ -4,7 +4,7 @@ package dev.tidepool.workload.format;
  * What became of one operation, in the order of the history's columns.
  *
  * @param epoch as it was sent, or {@link Operation#NO_EPOCH} where the op has no use for one
- * @param gotEpoch {@link Operation#NO_EPOCH} without an answer
+ * @param gotEpoch {@link Operation#NO_EPOCH} without an answer, or if the answer is "no such volume" or "exists"
  * @param gotValue for a {@code get}, the key's value
  */
 public record HistoryRow(

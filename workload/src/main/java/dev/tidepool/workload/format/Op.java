@@ -10,7 +10,9 @@ public enum Op {
     CHECK,
     GET,
     PUT,
-    CAS;
+    CAS,
+    CREATE,
+    DELETE;
 
     static final Map<String, Op> BY_WORD = Words.index(Op.class);
 
@@ -30,6 +32,14 @@ public enum Op {
 
     public boolean raisesEpoch() {
         return this == PROMOTE || this == ATTACH;
+    }
+
+    public boolean changesExistence() {
+        return this == CREATE || this == DELETE;
+    }
+
+    public boolean writes() {
+        return writesKey() || raisesEpoch() || changesExistence();
     }
 
     @Override

@@ -10,4 +10,9 @@ public record Operation(
         implements Event {
     /** An empty epoch field. */
     public static final long NO_EPOCH = -1;
+
+    /** Whether {@code value} is a server's name. */
+    public boolean namesSecondary() {
+        return op == Op.ATTACH || (op == Op.CREATE && !value.isEmpty());
+    }
 }

@@ -94,6 +94,8 @@ record Scenario(String name, String summary, Consumer<Script> author) {
                     "rolling-power-loss",
                     "one rack after another loses power just before a storm",
                     Episodes::rollingPowerLoss),
+            trial("reused-names", "names are deleted and created again while packets are lost", Trial::reusedNames),
+            trial("chaos-names", "chaos, while names are deleted and created again", Trial::chaosWithReusedNames),
             trial("chaos", "random faults for --duration-ms, with repeated failovers and attaches", Trial::chaos));
 
     private static Scenario storm(String name, String summary, Twist... twists) {

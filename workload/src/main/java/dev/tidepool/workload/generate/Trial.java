@@ -194,6 +194,18 @@ final class Trial {
         traffic.stream(trouble, script.settings.loadRate(), Traffic.WRITES, traffic::anyVolume);
     }
 
+    /** Loss stalls deletions between the cell and the catalog. It starts late, so that each name also has a calm turn. */
+    void reusedNames() {
+        new Reuse(script).write(trouble);
+        episodes.lossyCut(trouble.part(0.2, 1), "nodes:all");
+        finishWithFailovers(trouble);
+    }
+
+    void chaosWithReusedNames() {
+        chaos();
+        new Reuse(script).write(Span.of(trouble.fromMs(), script.settings.durationMs()));
+    }
+
     void chaos() {
         Span span = Span.of(trouble.fromMs(), script.settings.durationMs());
         new Chaos(script, episodes).write(span);

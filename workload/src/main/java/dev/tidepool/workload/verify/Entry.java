@@ -1,5 +1,6 @@
 package dev.tidepool.workload.verify;
 
+import dev.tidepool.workload.format.Operation;
 import dev.tidepool.workload.format.HistoryRow;
 import dev.tidepool.workload.format.Op;
 import dev.tidepool.workload.format.Outcome;
@@ -38,7 +39,8 @@ public record Entry(HistoryRow row, long line, long clockErrorUs) {
     @Override
     public String toString() {
         String arguments = switch (row.op()) {
-            case READ -> "";
+            case READ, DELETE -> "";
+            case CREATE -> row.value().isEmpty() ? " alone" : " with " + row.value();
             case PROMOTE, CHECK -> " at epoch " + row.epoch();
             case ATTACH -> " " + row.value() + " at epoch " + row.epoch();
             case GET -> " " + row.key();
@@ -46,7 +48,10 @@ public record Entry(HistoryRow row, long line, long clockErrorUs) {
             case CAS -> " " + row.key() + " from " + quoted(row.expect()) + " to " + quoted(row.value());
         };
         String value = row.op() == Op.GET ? " " + quoted(row.gotValue()) : "";
+        String answer = row.outcome() == Outcome.REFUSED && row.gotEpoch() == Operation.NO_EPOCH
+                ? (row.op() == Op.CREATE ? " (exists)" : " (no such volume)")
+                : value + " " + shown();
         return "line " + line + ": " + row.startUs() + ".." + row.endUs() + " us, " + row.server() + " " + row.op()
-                + arguments + " -> " + row.outcome() + (isAnswer() ? value + " " + shown() : "");
+                + arguments + " -> " + row.outcome() + (isAnswer() ? answer : "");
     }
 }

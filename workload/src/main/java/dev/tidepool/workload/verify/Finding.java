@@ -15,6 +15,7 @@ public record Finding(Kind kind, String volume, String explanation, List<Entry> 
         UNEARNED_EPOCH("each epoch comes from one valid request"),
         WRONG_OUTCOME("an operation succeeds exactly when its condition holds"),
         KEY_NOT_LINEARIZABLE("keys are linearizable"),
+        NAME_NOT_LINEARIZABLE("a name that is created and deleted is linearizable"),
         NOT_THE_WORKLOAD("the history records the workload's events"),
         UNDECIDED("undecided");
 

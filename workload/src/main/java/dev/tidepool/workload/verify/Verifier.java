@@ -20,7 +20,7 @@ import java.util.stream.Collectors;
  *
  * @param clockErrorUs 0 for one clock; for a history merged from several machines, how far any of their clocks may have
  *     been from the true time
- * @param searchBudget how much wasted work the search for one key may do, which also bounds its memory in ints
+ * @param searchBudget how much wasted work the search for one key or name may do, which also bounds its memory in ints
  */
 public record Verifier(long clockErrorUs, long searchBudget) {
     public static final long DEFAULT_SEARCH_BUDGET = 50_000_000;
@@ -102,18 +102,25 @@ public record Verifier(long clockErrorUs, long searchBudget) {
 
     private void checkAnswers(Volumes volumes, String volume, List<Entry> entries) throws Refutation {
         int index = volumes.indexOf(volume);
-        if (index == Volumes.NONE) {
-            throw new Refutation(Kind.NOT_THE_WORKLOAD, "it is not in " + Workload.VOLUMES_FILE, entries.get(0));
-        }
-        Map<String, List<Entry>> byKey = new TreeMap<>();
+        VolumeRecord initial =
+                index == Volumes.NONE ? null : new VolumeRecord(1, volumes.primary(index), volumes.secondary(index));
         for (Entry entry : entries) {
             checkWellFormed(entry);
-            if (entry.row().op().usesKey()) {
-                byKey.computeIfAbsent(entry.row().key(), key -> new ArrayList<>())
-                        .add(entry);
-            }
         }
-        Epochs epochs = Epochs.check(new VolumeRecord(1, volumes.primary(index), volumes.secondary(index)), entries);
+        if (entries.stream().anyMatch(entry -> entry.row().op().changesExistence())) {
+            NameSearch.check(initial, entries, searchBudget);
+        } else if (initial != null) {
+            checkLastingVolume(initial, entries);
+        } else {
+            throw new Refutation(Kind.NOT_THE_WORKLOAD, "it is not in " + Workload.VOLUMES_FILE, entries.get(0));
+        }
+    }
+
+    private void checkLastingVolume(VolumeRecord initial, List<Entry> entries) throws Refutation {
+        Map<String, List<Entry>> byKey = entries.stream()
+                .filter(entry -> entry.row().op().usesKey())
+                .collect(Collectors.groupingBy(entry -> entry.row().key(), TreeMap::new, Collectors.toList()));
+        Epochs epochs = Epochs.check(initial, entries);
         Refutation reason = null;
         for (Map<Long, String> unseenPrimaries : epochs.findChains()) {
             try {

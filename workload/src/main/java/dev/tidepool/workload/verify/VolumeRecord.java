@@ -20,7 +20,8 @@ record VolumeRecord(long epoch, String primary, String secondary) {
             case PROMOTE -> isCurrent && (isPrimary || request.server().equals(secondary));
             case ATTACH -> isCurrent && isPrimary && !request.value().equals(primary);
             case CHECK, PUT -> isCurrent && isPrimary;
-            case READ, GET, CAS -> true;
+            case READ, GET, CAS, DELETE -> true;
+            case CREATE -> false;
         };
     }
 

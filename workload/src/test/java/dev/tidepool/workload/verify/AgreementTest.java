@@ -23,12 +23,26 @@ class AgreementTest {
     }
 
     @Test
+    void agreesWithBruteForceOnNamesThatAreDeletedAndCreated() {
+        long broken = IntStream.range(0, HISTORIES / 3)
+                .parallel()
+                .filter(seed -> !agreedVerdict(seed, 0.15 * (1 + seed % 4)))
+                .count();
+
+        assertThat(broken).isBetween(HISTORIES / 15L, HISTORIES * 4L / 15);
+    }
+
+    @Test
     void agreesOnHistoriesThatOnceShowedAFault() {
         assertThat(agreedVerdict(370_246)).isTrue();
         assertThat(agreedVerdict(82_043)).isTrue();
     }
 
     private static boolean agreedVerdict(int seed) {
+        return agreedVerdict(seed, 0);
+    }
+
+    private static boolean agreedVerdict(int seed, double reuseShare) {
         var random = new SplittableRandom(seed);
         var shape = new RandomHistory(
                 random.nextInt(2, 17),
@@ -36,7 +50,8 @@ class AgreementTest {
                 random.nextInt(4) / 3 + 1,
                 random.nextInt(4),
                 0.2 * random.nextInt(5),
-                0.15 * random.nextInt(5));
+                0.15 * random.nextInt(5),
+                reuseShare);
         List<HistoryRow> rows = shape.draw(random);
         for (int changes = random.nextInt(6); changes > 0; changes--) {
             RandomHistory.disturb(rows, random);

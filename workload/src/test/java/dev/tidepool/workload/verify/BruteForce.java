@@ -10,10 +10,12 @@ import java.util.Set;
 /** The definition of linearizability, tried in every order. For histories of a dozen rows. */
 final class BruteForce {
     private final List<HistoryRow> rows;
+    private final long highestEpoch;
     private final Set<List<Object>> seen = new HashSet<>();
 
     private BruteForce(List<HistoryRow> rows) {
         this.rows = rows.stream().filter(row -> row.outcome() != Outcome.FAILED).toList();
+        highestEpoch = rows.stream().mapToLong(row -> Math.max(row.epoch(), row.gotEpoch())).reduce(1, Math::max);
     }
 
     static boolean isLinearizable(List<HistoryRow> rows) {
@@ -36,9 +38,11 @@ final class BruteForce {
         for (int i = 0; i < rows.size(); i++) {
             HistoryRow row = rows.get(i);
             if ((done & (1 << i)) == 0 && row.startUs() <= firstEndUs) {
-                Model.Result result = state.apply(row);
-                if (explains(result, row) && search(result.state(), done | (1 << i))) {
-                    return true;
+                for (long rise = row.op() == Op.CREATE ? highestEpoch : 1; rise > 0; rise--) {
+                    Model.Result result = state.apply(row, rise);
+                    if (explains(result, row) && search(result.state(), done | (1 << i))) {
+                        return true;
+                    }
                 }
             }
         }
@@ -46,12 +50,12 @@ final class BruteForce {
     }
 
     private static boolean explains(Model.Result result, HistoryRow row) {
-        Model after = result.state();
+        Model after = result.shown();
         return row.outcome() == Outcome.UNKNOWN
                 || (result.ok() == (row.outcome() == Outcome.OK)
                         && after.epoch() == row.gotEpoch()
                         && after.primary().equals(row.gotPrimary())
                         && after.secondary().equals(row.gotSecondary())
-                        && (row.op() != Op.GET || after.valueOf(row.key()).equals(row.gotValue())));
+                        && (row.op() != Op.GET || !result.ok() || after.valueOf(row.key()).equals(row.gotValue())));
     }
 }

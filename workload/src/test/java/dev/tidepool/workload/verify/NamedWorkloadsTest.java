@@ -118,7 +118,8 @@ class NamedWorkloadsTest {
             int volume = volumes.indexOf(event.volume());
             Model state = states.getOrDefault(
                     event.volume(), new Model(1, volumes.primary(volume), volumes.secondary(volume), Map.of()));
-            long epoch = event.epoch() == Operation.NO_EPOCH ? state.epoch() : event.epoch();
+            long epoch =
+                    event.epoch() == Operation.NO_EPOCH ? Math.max(state.epoch(), state.deletedEpoch()) : event.epoch();
             var request = new HistoryRow(
                     event.op(),
                     event.volume(),
@@ -138,11 +139,11 @@ class NamedWorkloadsTest {
                     0,
                     0,
                     0);
-            Model.Result result = state.apply(request);
+            Model.Result result = state.apply(request, 1);
             states.put(event.volume(), result.state());
             Outcome outcome = result.ok() ? Outcome.OK : Outcome.REFUSED;
             rows.add(RandomHistory.row(
-                    request, event.atUs(), event.atUs(), outcome, result.state(), state.valueOf(event.key())));
+                    request, event.atUs(), event.atUs(), outcome, result.shown(), state.valueOf(event.key())));
         }
         return rows;
     }

@@ -15,11 +15,16 @@ import java.util.random.RandomGenerator;
  * @param overlap about how many operations are in progress at once
  * @param valueCount how many different values are written, or 0 for a new one each time
  * @param raiseShare the share of promotes and attaches
+ * @param reuseShare the share of creates and deletes
  */
-record RandomHistory(int length, int overlap, int keyCount, int valueCount, double unknownShare, double raiseShare) {
+record RandomHistory(int length, int overlap, int keyCount, int valueCount, double unknownShare, double raiseShare, double reuseShare) {
     private static final List<String> SERVERS = List.of("a", "b", "c");
     private static final List<Op> OTHER_OPS =
             List.of(Op.GET, Op.GET, Op.GET, Op.PUT, Op.PUT, Op.PUT, Op.CAS, Op.CAS, Op.CAS, Op.CHECK, Op.READ);
+
+    RandomHistory(int length, int overlap, int keyCount, int valueCount, double unknownShare, double raiseShare) {
+        this(length, overlap, keyCount, valueCount, unknownShare, raiseShare, 0);
+    }
 
     static Volumes volumes() {
         var volumes = new Volumes(List.of());
@@ -34,13 +39,13 @@ record RandomHistory(int length, int overlap, int keyCount, int valueCount, doub
             Model now = states.get(i);
             Model believed = states.get(Math.max(0, i - (random.nextBoolean() ? 0 : random.nextInt(overlap + 1))));
             HistoryRow request = request(random, i, believed);
-            Model.Result result = now.apply(request);
+            Model.Result result = now.apply(request, request.op() == Op.CREATE ? random.nextInt(1, 3) : 1);
             boolean isUnknown = random.nextDouble() < unknownShare;
             states.add(isUnknown && random.nextBoolean() ? now : result.state());
             long startUs = 10L * (i - random.nextInt(overlap + 1));
             long endUs = isUnknown ? startUs : 10L * (i + random.nextInt(overlap + 1));
             Outcome answer = result.ok() ? Outcome.OK : Outcome.REFUSED;
-            Model after = result.state();
+            Model after = result.shown();
             rows.add(row(
                     request,
                     startUs,
@@ -55,11 +60,19 @@ record RandomHistory(int length, int overlap, int keyCount, int valueCount, doub
     private HistoryRow request(RandomGenerator random, int index, Model believed) {
         Op raise = believed.secondary().isEmpty() == (random.nextInt(5) > 0) ? Op.ATTACH : Op.PROMOTE;
         Op op = random.nextDouble() < raiseShare ? raise : pick(random, OTHER_OPS);
-        String server = random.nextInt(op == Op.PROMOTE ? 2 : 8) == 0 ? pick(random, SERVERS) : believed.primary();
+        if (reuseShare > 0 && random.nextDouble() < reuseShare) {
+            op = believed.exists() == (random.nextInt(4) > 0) ? Op.DELETE : Op.CREATE;
+        }
+        String server = random.nextInt(op == Op.PROMOTE ? 2 : 8) == 0 || !believed.exists()
+                ? pick(random, SERVERS)
+                : believed.primary();
         String key = op.usesKey() ? "k" + random.nextInt(keyCount) : "";
         String written = "x" + (valueCount == 0 ? index : random.nextInt(valueCount));
         String value = op == Op.ATTACH ? pick(random, SERVERS) : op.writesKey() ? written : "";
-        long epoch = believed.epoch() + (random.nextInt(10) == 0 ? random.nextInt(-1, 2) : 0);
+        if (op == Op.CREATE && random.nextBoolean()) {
+            value = server.equals("a") ? "b" : "a";
+        }
+        long epoch = Math.max(believed.epoch(), believed.deletedEpoch()) + (random.nextInt(10) == 0 ? random.nextInt(-1, 2) : 0);
         String expect = op == Op.CAS ? believed.valueOf(key) : "";
         return new HistoryRow(
                 op, "v", server, epoch, key, expect, value, 0, 0, 0, Outcome.FAILED, 0, "", "", "", 1, 0, 0);

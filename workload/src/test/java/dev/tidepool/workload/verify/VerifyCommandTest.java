@@ -66,6 +66,54 @@ class VerifyCommandTest {
     }
 
     @Test
+    void aNameCanBeDeletedAndCreatedAgain() throws IOException {
+        answers(
+                        "put,a,1,k,,x 0..1 ok,1,a,b,",
+                        "create,c,,,, 2..3 refused,,,,",
+                        "delete,a,,,, 4..5 ok,1,a,b,",
+                        "delete,a,,,, 6..7 refused,,,,",
+                        "promote,b,1,,, 6..7 refused,,,,",
+                        "create,c,,,,a 8..9 ok,3,c,a,",
+                        "get,c,,k,, 10..11 ok,3,c,a,")
+                .passes();
+    }
+
+    @Test
+    void aNameThatWasFreeCannotExistUncreated() throws IOException {
+        String deletion = "delete,a,,,, 0..9 unknown,,,,";
+        answers(deletion, "read,b,,,, 1..2 refused,,,,", "create,c,,,, 3..4 refused,,,,")
+                .fails("created and deleted", "(no such volume)", "(exists)");
+        answers(deletion, "create,c,,,, 1..2 refused,,,,", "read,b,,,, 3..4 refused,,,,")
+                .passes();
+    }
+
+    @Test
+    void aDeletedVolumesEpochIsNeverGranted() throws IOException {
+        String deletion = "delete,a,,,, 0..1 ok,1,a,b,";
+        String creation = "create,b,,,, 2..3 ok,2,b,,";
+        answers(deletion, creation, "promote,b,1,,, 4..5 ok,2,b,,").fails("line 4:", "deletion at epoch 1");
+        answers(deletion, creation, "promote,b,1,,, 4..5 refused,2,b,,").passes();
+    }
+
+    @Test
+    void aNewVolumeHasOneCreatorNewEpochsAndNoKeys() throws IOException {
+        String deletion = "delete,a,,,, 2..3 ok,1,a,b,";
+        String creation = "create,b,,,, 4..5 ok,3,b,,";
+        answers(deletion, creation, "create,c,,,, 4..5 ok,4,c,,").fails("no order");
+        answers(deletion, "create,b,,,, 4..5 ok,1,b,,").fails("no order");
+        answers(deletion, "read,b,,,, 4..5 ok,1,a,b,").fails("no order");
+        answers(deletion, "create,b,,,, 4..5 failed,,,,", "read,b,,,, 6..7 ok,3,b,,").fails("no order");
+        answers("put,a,1,k,,x 0..1 ok,1,a,b,", deletion, creation, "get,b,,k,, 6..7 ok,3,b,,x").fails("no order");
+    }
+
+    @Test
+    void oneDeletionEndsOneVolume() throws IOException {
+        answers("read,b,,,, 0..1 refused,,,,").fails("epoch missing");
+        answers("delete,a,,,, 0..1 unknown,,,,", "create,b,,,, 2..3 ok,3,b,,", "read,b,,,, 4..5 refused,,,,")
+                .fails("no order");
+    }
+
+    @Test
     void bothCopiesCannotWin() throws IOException {
         answers("promote,a,1,,, 0..9 ok,2,a,,", "promote,b,1,,, 0..9 ok,2,b,,")
                 .fails("one primary per epoch", "line 2:", "line 3:");

@@ -1,5 +1,9 @@
 package dev.tidepool.sim.check;
 
+import java.util.Objects;
+import dev.tidepool.cell.VolumeRecord;
+import dev.tidepool.workload.format.Outcome;
+import dev.tidepool.workload.format.HistoryRow;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.wire.Bytes;
@@ -16,11 +20,14 @@ import org.jspecify.annotations.Nullable;
 public record Question(
         Action action, @Nullable Op op, String server, long epoch, String key, String expect, String value) {
     private static final long NO_EPOCH = dev.tidepool.workload.format.Operation.NO_EPOCH;
+    private static final long NS_PER_US = 1_000;
     private static final List<Bytes> TWINS = List.of(Bytes.utf8("left"), Bytes.utf8("right"));
 
     public static final Question READ = new Question(Transaction.READ, Op.READ, "anyone", NO_EPOCH, "", "", "");
     public static final Question DELETE = unworded(new Action.Delete());
 
+    /** For a caller that goes by name. A cell alone cannot say that there is no such volume. */
+    public static final Question DELETE_NAME = new Question(DELETE.action, Op.DELETE, "anyone", NO_EPOCH, "", "", "");
     /** Reads two keys that are only ever written together. */
     public static final Question READ_TWINS = unworded(new Transaction(List.of(), TWINS, List.of()));
 
@@ -66,6 +73,14 @@ public record Question(
 
     private static Question unworded(Action action) {
         return new Question(action, null, "", NO_EPOCH, "", "", "");
+    }
+
+    /** {@code shown} is null if there was no answer, or it had no record. */
+    HistoryRow row(String volume, long startNs, long endNs, Outcome outcome, @Nullable VolumeRecord shown, String got) {
+        VolumeRecord record = Objects.requireNonNullElse(shown, new VolumeRecord(NO_EPOCH, "", null));
+        return new HistoryRow(op, volume, server, epoch, key, expect, value, startNs / NS_PER_US, startNs / NS_PER_US,
+                endNs / NS_PER_US, outcome, record.epoch(), record.primary(),
+                Objects.requireNonNullElse(record.secondary(), ""), got, 1, 0, 0);
     }
 
     /** No two questions write the same value, so such an action stands for its request. */

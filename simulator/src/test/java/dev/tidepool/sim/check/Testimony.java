@@ -24,8 +24,6 @@ import org.jspecify.annotations.Nullable;
 
 /** What clients asked, and what they were told. */
 public final class Testimony {
-    private static final long NS_PER_US = 1_000;
-
     private final World world;
     private final Chronicle chronicle;
     private final Volumes volumes = new Volumes(List.of());
@@ -126,34 +124,15 @@ public final class Testimony {
             }
         }
 
-        /** Histories know no deleted or full volume, so those answers count as "changed nothing". */
+        /** A deleted or full cell's answers count as "changed nothing". */
         private HistoryRow row() {
             var outcome = result == null
                     ? (notApplied ? FAILED : UNKNOWN)
                     : result.verdict() == Verdict.OK ? OK : result.verdict() == Verdict.REFUSED ? REFUSED : FAILED;
-            VolumeRecord record = outcome.isAnswer() ? result.record() : new VolumeRecord(-1, "", null);
             String got = outcome.isAnswer() && question.op() == Op.GET
                     ? result.values().get(0).toString()
                     : "";
-            return new HistoryRow(
-                    question.op(),
-                    decidedAtStart.name(),
-                    question.server(),
-                    question.epoch(),
-                    question.key(),
-                    question.expect(),
-                    question.value(),
-                    startNs / NS_PER_US,
-                    startNs / NS_PER_US,
-                    endNs / NS_PER_US,
-                    outcome,
-                    record.epoch(),
-                    record.primary(),
-                    Objects.requireNonNullElse(record.secondary(), ""),
-                    got,
-                    1,
-                    0,
-                    0);
+            return question.row(decidedAtStart.name(), startNs, endNs, outcome, outcome.isAnswer() ? result.record() : null, got);
         }
     }
 }

@@ -101,7 +101,7 @@ final class Audit {
             Location listed = catalog.get(state.cell());
             String flaw;
             if (!state.isSystem() && listed == null) {
-                flaw = leftOver(cluster, state);
+                flaw = awaitsLostRival(state, catalog, disasters) ? null : leftOver(cluster, state);
             } else if (!canBeSaved(state, disasters)) {
                 flaw = null;
             } else if (state.deleted()) {
@@ -152,6 +152,14 @@ final class Audit {
                         .filter(seat -> seat.incarnation() == 0)
                         .count()
                 <= Seat.PER_CELL - Seat.MAJORITY - disasters.lost.size() - givenUp.getOrDefault(state.cell(), 0);
+    }
+
+    /** A cell that lost the race for its name is kept for as long as the winner cannot answer. */
+    private boolean awaitsLostRival(CellState state, Map<Long, Location> catalog, Disasters disasters) {
+        return !state.deleted()
+                && catalog.keySet().stream()
+                        .map(chronicle::newest)
+                        .anyMatch(rival -> rival.name().equals(state.name()) && !canBeSaved(rival, disasters));
     }
 
     private static @Nullable String leftOver(Cluster cluster, CellState state) {

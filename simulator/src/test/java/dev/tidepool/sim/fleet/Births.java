@@ -1,5 +1,8 @@
 package dev.tidepool.sim.fleet;
 
+import dev.tidepool.cell.VolumeRecord;
+import dev.tidepool.sim.check.Question;
+import dev.tidepool.sim.check.NameTestimony;
 import dev.tidepool.catalog.ShardMap;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.CellState;
@@ -33,6 +36,7 @@ final class Births {
     private final World world;
     private final Cluster cluster;
     private final Chronicle chronicle;
+    private final NameTestimony testimony;
 
     /** The cells that some creator was told have their name. */
     private final Set<Long> acknowledged = new LinkedHashSet<>();
@@ -43,6 +47,7 @@ final class Births {
         this.world = world;
         this.cluster = cluster;
         this.chronicle = chronicle;
+        this.testimony = new NameTestimony(world);
     }
 
     void found(int shards, int rivals) {
@@ -97,19 +102,44 @@ final class Births {
 
     void race(String name) {
         for (int left = 1 + world.random.nextInt(3); left > 0; left--) {
-            new Creator(mortalClient(30 * Scheduler.MS).newRpc(), roster).create(anywhere(name), this::heard);
+            create(anywhere(name), world.chance(0.5) ? () -> delete(name) : () -> {});
         }
     }
 
+    /** Someone reads the name soon after, and then one of its old copies creates it anew and asks in its old epoch. */
     void delete(String name) {
-        var volumes = new Volumes(mortalClient(10 * Scheduler.MS).newRpc(), new ShardMap(roster, null));
-        volumes.submit(name, Request.of(new Action.Delete(), 5 * Scheduler.SECOND), outcome -> {
-            world.reach("deletion: " + outcome.getClass().getSimpleName());
-        });
+        ask(mortalClient(10 * Scheduler.MS), name, Question.DELETE_NAME, () -> {});
+        world.clock.after(
+                world.anyScale(Scheduler.MS, 100 * Scheduler.MS),
+                () -> ask(cluster.newClient(), name, Question.READ, () -> takeOver(name)));
     }
 
-    /** Of all the cells that ever had one name, at most one lives, and their epochs do not overlap. */
+    private void takeOver(String name) {
+        chronicle.newestOfAll().stream()
+                .filter(state -> state.name().equals(name))
+                .map(CellState::record)
+                .max(Comparator.comparingLong(VolumeRecord::epoch))
+                .ifPresent(old -> create(
+                        new NewVolume(name, old.primary(), world.chance(0.5) ? null : old.secondary()),
+                        () -> ask(cluster.newClient(), name, Question.promote(old.primary(), old.epoch()), () -> {})));
+    }
+
+    private void create(NewVolume volume, Runnable then) {
+        new Creator(mortalClient(30 * Scheduler.MS).newRpc(), roster)
+                .create(volume, testimony.open(volume).andThen(this::heard).andThen(creation -> then.run()));
+    }
+
+    private void ask(Wires.Port client, String name, Question question, Runnable then) {
+        new Volumes(client.newRpc(), new ShardMap(roster, null))
+                .submit(
+                        name,
+                        Request.of(question.action(), 5 * Scheduler.SECOND),
+                        testimony.open(name, question).andThen(outcome -> then.run()));
+    }
+
+    /** Of all the cells that ever had one name, at most one lives, their epochs do not overlap, and the answers agree. */
     void check(Set<Long> named) {
+        testimony.verify();
         var lastOfName = new HashMap<String, CellState>();
         List<CellState> inOrder = acknowledged.stream()
                 .map(chronicle::newest)

@@ -23,7 +23,8 @@ final class Bridge {
             new BufferedReader(new InputStreamReader(System.in, UTF_8)).lines().forEach(line -> {
                 String[] fields = line.split(",", -1);
                 CompletableFuture<String> reply = fields[1].equals("create")
-                        ? client.create(new NewVolume(fields[2], fields[3], fields[7])).thenApply(Bridge::describe)
+                        ? client.create(new NewVolume(fields[2], fields[3], fields[7].isEmpty() ? null : fields[7]))
+                                .thenApply(Bridge::describe)
                         : send(client, fields).thenApply(Bridge::describe);
                 reply.thenAccept(text -> System.out.println(fields[0] + "," + text));
             });

@@ -9,7 +9,7 @@ import { answered, findings } from './judge.js';
 
 const [work, seconds, seed, sceneName = 'cluster', ...sceneArgs] = process.argv.slice(2);
 const VOLUMES = ['w1', 'w2', 'w3', 'w4', 'w5', 'w6'];
-/** Deleted and created again and again. `verify` knows neither operation, so only judge.js sees these. */
+/** Deleted and created again and again. They start with no volume, so volumes.csv does not list them. */
 const REUSED_NAMES = ['r1', 'r2'];
 const SERVERS = ['s1', 's2', 's3', 's4', 's5', 's6'];
 const KEYS = ['a', 'b'];
@@ -64,7 +64,7 @@ function nextReuse(random) {
   const volume = random.of(REUSED_NAMES);
   const { record } = seen.get(volume);
   return random.of([
-    { op: 'create', volume, primary: random.of(SERVERS.slice(1)), secondary: SERVERS[0] },
+    { op: 'create', volume, primary: random.of(SERVERS.slice(1)), ...random.of([{}, { secondary: SERVERS[0] }]) },
     { op: 'delete', volume },
     { op: 'promote', volume, server: random.of([record.primary, SERVERS[0]]), epoch: record.epoch },
     { op: 'read', volume },
@@ -84,6 +84,8 @@ async function throughGateways(request, random) {
     inDoubt ||= reply.outcome === 'unknown';
   } while (!answered(reply) && !FINAL_REASONS.includes(reply.reason) && nowUs() < giveUpUs);
   const ending = { ...reply, attempts, endUs: nowUs() };
+  // "Exists" leaves no receipt, and so may be the doing of an earlier try.
+  if (reply.reason === 'exists' && inDoubt) return { ...ending, outcome: 'unknown' };
   if (!answered(reply)) return { ...ending, outcome: inDoubt ? 'unknown' : 'not_applied' };
   if (requestKey && VOLUMES.includes(request.volume) && random.below(4) === 0) {
     await sleep(random.below(300));
@@ -122,7 +124,8 @@ function writeCsv(name, header, lines) {
 }
 
 function writeForVerify() {
-  const lasting = rows.filter((row) => VOLUMES.includes(row.request.volume));
+  // Before 0.4.0, a reused name was not linearizable.
+  const judged = rows.filter((row) => sceneName !== 'upgrade' || VOLUMES.includes(row.request.volume));
   copyFileSync(cluster.nodesFile, `${work}/nodes.csv`);
   writeCsv('servers', 'server,zone,rack', SERVERS.map((server) => [server, 'z1', 'r1']));
   writeCsv('volumes', 'volume,primary,secondary', VOLUMES.map((volume) => [volume, 's1', 's2']));
@@ -131,9 +134,9 @@ function writeForVerify() {
     'history',
     'op,volume,server,epoch,key,expect,value,due_us,start_us,end_us,outcome,' +
       'got_epoch,got_primary,got_secondary,got_value,attempts,redirects,hints',
-    lasting.map(({ request: { op, volume, server = 's1', epoch, key, expected, value, secondary }, record, ...row }) => [
+    judged.map(({ request: { op, volume, primary = 's1', server = primary, epoch, key, expected, value, secondary }, record, ...row }) => [
       ...[op, volume, server, epoch, key, expected, value ?? secondary, row.startUs, row.startUs, row.endUs],
-      row.outcome === 'not_applied' ? 'failed' : row.outcome,
+      row.outcome !== 'not_applied' ? row.outcome : row.reason === 'no_such_volume' ? 'refused' : 'failed',
       ...[record?.epoch, record?.primary, record?.secondary, op === 'get' ? row.value : '', row.attempts, 0, 0],
     ]),
   );

@@ -139,7 +139,9 @@ class ReplayTest {
         assertThat(rows).allMatch(row -> row.outcome().isAnswer());
         assertThat(rows.get(0).outcome()).isEqualTo(Outcome.OK);
         assertThat(rows.get(1).outcome()).isEqualTo(Outcome.REFUSED);
-        assertThat(rows.get(1).endUs()).as("a creator is cut off like any other").isGreaterThan(3_500_000);
+        assertThat(rows.get(1).endUs())
+                .as("a creator is cut off like any other")
+                .isGreaterThan(3_500_000);
     }
 
     @Test

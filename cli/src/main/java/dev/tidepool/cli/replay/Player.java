@@ -1,16 +1,16 @@
 package dev.tidepool.cli.replay;
 
-import dev.tidepool.driver.Route;
-import dev.tidepool.creation.NewVolume;
-import dev.tidepool.creation.Creation;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.Verdict;
 import dev.tidepool.cli.console.CommandFailure;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.client.Reply;
+import dev.tidepool.creation.Creation;
+import dev.tidepool.creation.NewVolume;
 import dev.tidepool.driver.Effort;
 import dev.tidepool.driver.Request;
+import dev.tidepool.driver.Route;
 import dev.tidepool.transport.EventLoop;
 import dev.tidepool.wire.Bytes;
 import dev.tidepool.workload.format.Event;
@@ -189,7 +189,8 @@ final class Player {
             if (leftNs <= 0) {
                 giveUp(clock);
             } else if (asked.op() == Op.CREATE) {
-                var wanted = new NewVolume(asked.volume(), asked.server(), asked.namesSecondary() ? asked.value() : null);
+                var wanted =
+                        new NewVolume(asked.volume(), asked.server(), asked.namesSecondary() ? asked.value() : null);
                 var unused = servers.clientOf(server).create(wanted).thenAccept(creation -> end(creation, clock));
             } else {
                 var request = Request.of(actionOf(asked, epoch), Math.min(leftNs, Replay.TIMEOUT.toNanos()));

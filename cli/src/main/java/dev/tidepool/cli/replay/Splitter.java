@@ -6,7 +6,6 @@ import dev.tidepool.workload.format.Fault;
 import dev.tidepool.workload.format.FaultAction;
 import dev.tidepool.workload.format.Fleet;
 import dev.tidepool.workload.format.Node;
-import dev.tidepool.workload.format.Op;
 import dev.tidepool.workload.format.Operation;
 import dev.tidepool.workload.format.Selection;
 import dev.tidepool.workload.format.Server;

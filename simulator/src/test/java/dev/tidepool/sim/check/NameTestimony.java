@@ -49,7 +49,9 @@ public final class NameTestimony {
         var opened = new Case(name, question);
         return outcome -> {
             if (outcome instanceof Outcome.Answered answered) {
-                opened.end(answered.result().verdict() == Verdict.OK ? OK : REFUSED, answered.result().record());
+                opened.end(
+                        answered.result().verdict() == Verdict.OK ? OK : REFUSED,
+                        answered.result().record());
             } else if (outcome instanceof Outcome.NotApplied refusal) {
                 opened.end(refusal.reason() == Outcome.Reason.GONE ? REFUSED : FAILED, null);
             }

@@ -1,15 +1,15 @@
 package dev.tidepool.sim.check;
 
-import java.util.Objects;
-import dev.tidepool.cell.VolumeRecord;
-import dev.tidepool.workload.format.Outcome;
-import dev.tidepool.workload.format.HistoryRow;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Transaction;
+import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.wire.Bytes;
+import dev.tidepool.workload.format.HistoryRow;
 import dev.tidepool.workload.format.Op;
+import dev.tidepool.workload.format.Outcome;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,9 +78,25 @@ public record Question(
     /** {@code shown} is null if there was no answer, or it had no record. */
     HistoryRow row(String volume, long startNs, long endNs, Outcome outcome, @Nullable VolumeRecord shown, String got) {
         VolumeRecord record = Objects.requireNonNullElse(shown, new VolumeRecord(NO_EPOCH, "", null));
-        return new HistoryRow(op, volume, server, epoch, key, expect, value, startNs / NS_PER_US, startNs / NS_PER_US,
-                endNs / NS_PER_US, outcome, record.epoch(), record.primary(),
-                Objects.requireNonNullElse(record.secondary(), ""), got, 1, 0, 0);
+        return new HistoryRow(
+                op,
+                volume,
+                server,
+                epoch,
+                key,
+                expect,
+                value,
+                startNs / NS_PER_US,
+                startNs / NS_PER_US,
+                endNs / NS_PER_US,
+                outcome,
+                record.epoch(),
+                record.primary(),
+                Objects.requireNonNullElse(record.secondary(), ""),
+                got,
+                1,
+                0,
+                0);
     }
 
     /** No two questions write the same value, so such an action stands for its request. */

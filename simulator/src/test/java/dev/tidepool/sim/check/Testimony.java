@@ -8,7 +8,6 @@ import static dev.tidepool.workload.format.Outcome.UNKNOWN;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Result;
 import dev.tidepool.cell.Verdict;
-import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.sim.world.Violation;
 import dev.tidepool.sim.world.World;
@@ -19,7 +18,6 @@ import dev.tidepool.workload.verify.Finding;
 import dev.tidepool.workload.verify.Verifier;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** What clients asked, and what they were told. */
@@ -132,7 +130,8 @@ public final class Testimony {
             String got = outcome.isAnswer() && question.op() == Op.GET
                     ? result.values().get(0).toString()
                     : "";
-            return question.row(decidedAtStart.name(), startNs, endNs, outcome, outcome.isAnswer() ? result.record() : null, got);
+            return question.row(
+                    decidedAtStart.name(), startNs, endNs, outcome, outcome.isAnswer() ? result.record() : null, got);
         }
     }
 }

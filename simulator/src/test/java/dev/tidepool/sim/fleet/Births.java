@@ -1,11 +1,8 @@
 package dev.tidepool.sim.fleet;
 
-import dev.tidepool.cell.VolumeRecord;
-import dev.tidepool.sim.check.Question;
-import dev.tidepool.sim.check.NameTestimony;
 import dev.tidepool.catalog.ShardMap;
-import dev.tidepool.cell.Action;
 import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.creation.Creation;
 import dev.tidepool.creation.Creator;
 import dev.tidepool.creation.Founder;
@@ -14,6 +11,8 @@ import dev.tidepool.driver.Request;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.sim.check.Chronicle;
+import dev.tidepool.sim.check.NameTestimony;
+import dev.tidepool.sim.check.Question;
 import dev.tidepool.sim.world.Machine;
 import dev.tidepool.sim.world.Violation;
 import dev.tidepool.sim.world.Weather;

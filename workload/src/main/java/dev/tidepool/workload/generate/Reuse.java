@@ -22,8 +22,8 @@ final class Reuse {
 
     Reuse(Script script) {
         this.script = script;
-        servers = script.someOf(
-                script.fleet.servers().stream().map(Server::name).toList(), SERVERS);
+        servers =
+                script.someOf(script.fleet.servers().stream().map(Server::name).toList(), SERVERS);
     }
 
     /** Takes the last volumes, which get the least background traffic. */

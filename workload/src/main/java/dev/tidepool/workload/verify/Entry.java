@@ -1,8 +1,8 @@
 package dev.tidepool.workload.verify;
 
-import dev.tidepool.workload.format.Operation;
 import dev.tidepool.workload.format.HistoryRow;
 import dev.tidepool.workload.format.Op;
+import dev.tidepool.workload.format.Operation;
 import dev.tidepool.workload.format.Outcome;
 
 /**

@@ -9,13 +9,13 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
-import java.util.PriorityQueue;
-import java.util.Queue;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +41,8 @@ final class NameSearch {
     private final Map<Position, List<BitSet>> visited = new HashMap<>();
 
     /** The furthest first, so a doubt is spent only where the answers alone lead nowhere. */
-    private final Queue<Step> open = new PriorityQueue<>(Comparator.comparingInt((Step step) -> -step.position.placed()).thenComparingInt(step -> step.spent.cardinality()));
+    private final Queue<Step> open = new PriorityQueue<>(Comparator.comparingInt((Step step) -> -step.position.placed())
+            .thenComparingInt(step -> step.spent.cardinality()));
 
     /** The answers before {@code first} are placed, and so is the one at {@code first} plus each bit of {@code later}. */
     private record Position(int first, BitSet later, NameState state) {
@@ -58,7 +59,11 @@ final class NameSearch {
     }
 
     /** A position, the doubts that took effect on the way, and the last operation placed. */
-    private record Step(Position position, BitSet spent, @Nullable Entry entry, @Nullable Step before) {}
+    private record Step(
+            Position position,
+            BitSet spent,
+            @Nullable Entry entry,
+            @Nullable Step before) {}
 
     /** The answers that can come next, and the one of them that ends first. */
     private record Frontier(List<Integer> ready, Entry urgent, long lowestEpoch) {}
@@ -69,7 +74,8 @@ final class NameSearch {
                 .toList();
         answers = byStart.stream().filter(Entry::isAnswer).toList();
         doubts = byStart.stream()
-                .filter(entry -> entry.row().outcome() == Outcome.UNKNOWN && entry.row().op().writes())
+                .filter(entry -> entry.row().outcome() == Outcome.UNKNOWN
+                        && entry.row().op().writes())
                 .toList();
         lowestFrom = new long[answers.size() + 1];
         lowestFrom[answers.size()] = Long.MAX_VALUE;
@@ -87,7 +93,9 @@ final class NameSearch {
     }
 
     private static long shownEpoch(Entry answer) {
-        return answer.row().gotEpoch() == Operation.NO_EPOCH ? Long.MAX_VALUE : answer.row().gotEpoch();
+        return answer.row().gotEpoch() == Operation.NO_EPOCH
+                ? Long.MAX_VALUE
+                : answer.row().gotEpoch();
     }
 
     private void run(Step start, long mostSteps) throws Refutation {
@@ -174,7 +182,13 @@ final class NameSearch {
     private static List<Object> requestOf(HistoryRow row) {
         return row.op() == Op.DELETE
                 ? List.of(row.op())
-                : List.of(row.op(), row.server(), row.op().usesEpoch() ? row.epoch() : 0L, row.key(), row.expect(), row.value());
+                : List.of(
+                        row.op(),
+                        row.server(),
+                        row.op().usesEpoch() ? row.epoch() : 0L,
+                        row.key(),
+                        row.expect(),
+                        row.value());
     }
 
     private List<Long> firstEpochs(HistoryRow row, NameState state, long highest) {

@@ -15,7 +15,9 @@ final class BruteForce {
 
     private BruteForce(List<HistoryRow> rows) {
         this.rows = rows.stream().filter(row -> row.outcome() != Outcome.FAILED).toList();
-        highestEpoch = rows.stream().mapToLong(row -> Math.max(row.epoch(), row.gotEpoch())).reduce(1, Math::max);
+        highestEpoch = rows.stream()
+                .mapToLong(row -> Math.max(row.epoch(), row.gotEpoch()))
+                .reduce(1, Math::max);
     }
 
     static boolean isLinearizable(List<HistoryRow> rows) {
@@ -56,6 +58,8 @@ final class BruteForce {
                         && after.epoch() == row.gotEpoch()
                         && after.primary().equals(row.gotPrimary())
                         && after.secondary().equals(row.gotSecondary())
-                        && (row.op() != Op.GET || !result.ok() || after.valueOf(row.key()).equals(row.gotValue())));
+                        && (row.op() != Op.GET
+                                || !result.ok()
+                                || after.valueOf(row.key()).equals(row.gotValue())));
     }
 }

@@ -1,7 +1,7 @@
 package dev.tidepool.workload.verify;
 
-import dev.tidepool.workload.format.Op;
 import dev.tidepool.workload.format.HistoryRow;
+import dev.tidepool.workload.format.Op;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -44,7 +44,11 @@ record Model(long epoch, String primary, String secondary, Map<String, String> k
                 current && (server.equals(primary) || server.equals(secondary))
                         ? new Result(new Model(epoch + 1, server, "", keys, deletedEpoch), true)
                         : new Result(
-                                this, epoch == request.epoch() + 1 && server.equals(primary) && secondary.isEmpty() && request.epoch() > deletedEpoch);
+                                this,
+                                epoch == request.epoch() + 1
+                                        && server.equals(primary)
+                                        && secondary.isEmpty()
+                                        && request.epoch() > deletedEpoch);
             case ATTACH ->
                 currentPrimary && !request.value().equals(server)
                         ? new Result(new Model(epoch + 1, server, request.value(), keys, deletedEpoch), true)

@@ -17,7 +17,14 @@ import java.util.random.RandomGenerator;
  * @param raiseShare the share of promotes and attaches
  * @param reuseShare the share of creates and deletes
  */
-record RandomHistory(int length, int overlap, int keyCount, int valueCount, double unknownShare, double raiseShare, double reuseShare) {
+record RandomHistory(
+        int length,
+        int overlap,
+        int keyCount,
+        int valueCount,
+        double unknownShare,
+        double raiseShare,
+        double reuseShare) {
     private static final List<String> SERVERS = List.of("a", "b", "c");
     private static final List<Op> OTHER_OPS =
             List.of(Op.GET, Op.GET, Op.GET, Op.PUT, Op.PUT, Op.PUT, Op.CAS, Op.CAS, Op.CAS, Op.CHECK, Op.READ);
@@ -72,7 +79,8 @@ record RandomHistory(int length, int overlap, int keyCount, int valueCount, doub
         if (op == Op.CREATE && random.nextBoolean()) {
             value = server.equals("a") ? "b" : "a";
         }
-        long epoch = Math.max(believed.epoch(), believed.deletedEpoch()) + (random.nextInt(10) == 0 ? random.nextInt(-1, 2) : 0);
+        long epoch = Math.max(believed.epoch(), believed.deletedEpoch())
+                + (random.nextInt(10) == 0 ? random.nextInt(-1, 2) : 0);
         String expect = op == Op.CAS ? believed.valueOf(key) : "";
         return new HistoryRow(
                 op, "v", server, epoch, key, expect, value, 0, 0, 0, Outcome.FAILED, 0, "", "", "", 1, 0, 0);

@@ -17,7 +17,8 @@ class ReusedNameTest {
     void aRightHistoryPassesAndOneWrongValueIsFound(int length, int overlap, double unknownShare) {
         List<HistoryRow> rows =
                 new RandomHistory(length, overlap, 1, 0, unknownShare, 0.2, 0.3).draw(new SplittableRandom(1));
-        assertThat(Verifier.ONE_CLOCK.verifyAnswers(RandomHistory.volumes(), rows)).isEmpty();
+        assertThat(Verifier.ONE_CLOCK.verifyAnswers(RandomHistory.volumes(), rows))
+                .isEmpty();
 
         int get = length / 2;
         while (rows.get(get).op() != Op.GET || rows.get(get).outcome() != Outcome.OK) {
@@ -27,6 +28,7 @@ class ReusedNameTest {
         assertThat(Verifier.ONE_CLOCK.verifyAnswers(RandomHistory.volumes(), rows))
                 .extracting(Finding::kind)
                 .containsExactly(Finding.Kind.NAME_NOT_LINEARIZABLE);
-        assertThat(new Verifier(0, 0).verifyAnswers(RandomHistory.volumes(), rows)).isNotEmpty();
+        assertThat(new Verifier(0, 0).verifyAnswers(RandomHistory.volumes(), rows))
+                .isNotEmpty();
     }
 }

@@ -102,8 +102,10 @@ class VerifyCommandTest {
         answers(deletion, creation, "create,c,,,, 4..5 ok,4,c,,").fails("no order");
         answers(deletion, "create,b,,,, 4..5 ok,1,b,,").fails("no order");
         answers(deletion, "read,b,,,, 4..5 ok,1,a,b,").fails("no order");
-        answers(deletion, "create,b,,,, 4..5 failed,,,,", "read,b,,,, 6..7 ok,3,b,,").fails("no order");
-        answers("put,a,1,k,,x 0..1 ok,1,a,b,", deletion, creation, "get,b,,k,, 6..7 ok,3,b,,x").fails("no order");
+        answers(deletion, "create,b,,,, 4..5 failed,,,,", "read,b,,,, 6..7 ok,3,b,,")
+                .fails("no order");
+        answers("put,a,1,k,,x 0..1 ok,1,a,b,", deletion, creation, "get,b,,k,, 6..7 ok,3,b,,x")
+                .fails("no order");
     }
 
     @Test

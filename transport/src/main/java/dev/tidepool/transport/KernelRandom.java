@@ -6,10 +6,11 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 
 /**
- * The source of request ids, ballots, sessions and nonces. Each draw asks the kernel, because a generator or a buffer
+ * The source of request ids, ballots, sessions and nonces. Each such draw asks the kernel, because a generator or a buffer
  * in the process would repeat itself in a process that is resumed from a snapshot of its memory. {@code SecureRandom}
  * has such a buffer. A draw neither blocks nor allocates. One thread at a time.
  */
@@ -17,8 +18,12 @@ public final class KernelRandom implements RandomGenerator {
     /** A stream and not a channel, which one interrupted thread would close for all. */
     private static final InputStream KERNEL = open();
 
+    /** A number from a smaller range than this (18 minutes, in ns) is a pause or a choice, and may repeat. */
+    private static final long LEAST_ID_RANGE = 1L << 40;
+
     private final byte[] bytes = new byte[Long.BYTES];
     private final ByteBuffer view = ByteBuffer.wrap(bytes);
+    private final SplittableRandom jitter = new SplittableRandom(nextLong());
 
     @Override
     public long nextLong() {
@@ -28,6 +33,16 @@ public final class KernelRandom implements RandomGenerator {
             throw new UncheckedIOException(e);
         }
         return view.getLong(0);
+    }
+
+    @Override
+    public long nextLong(long bound) {
+        return bound < LEAST_ID_RANGE ? jitter.nextLong(bound) : RandomGenerator.super.nextLong(bound);
+    }
+
+    @Override
+    public int nextInt(int bound) {
+        return jitter.nextInt(bound);
     }
 
     private static InputStream open() {

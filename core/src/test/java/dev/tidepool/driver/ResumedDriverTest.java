@@ -27,6 +27,8 @@ class ResumedDriverTest {
         start(500, new Request.Key(5, 1), "original", outcomes);
         cell.clock.runFor(3 * Scheduler.MS / 2); // All have promised, and the promises are on their way.
         copy.pause();
+        cell.clock.runFor(Scheduler.MS); // The original has asked for votes, and will never announce the result.
+        cell.network.cut(from -> from == 500, to -> true);
         cell.clock.runUntil(() -> outcomes.size() == 1, OneCell.TIMEOUT_NS);
         copy.stepWallClock(60 * Scheduler.SECOND);
         copy.resume();

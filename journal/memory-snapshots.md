@@ -1,0 +1,53 @@
+# A process that is resumed from a snapshot of its memory
+
+## The problem
+
+Request ids, ballots and exchange ids came from a generator that was seeded once. A client resumed from a snapshot drew the same id
+again, found the receipt of another write, and answered `ok` for a `put` that was never applied. Three more things are copied with the memory:
+
+- **The nonce counter.** Two copies seal different bytes under one AES-GCM nonce.
+- **The session.** Nodes have heard its later packets, so they drop the copy's as replays until its counter has caught up.
+- **A ballot that is in use.** Each copy gives it a value of its own, and both believe that theirs was chosen. `ResumedDriverTest` shows
+  one slot decided twice if the check below is taken out.
+
+## Options for what must be unique
+
+| option | verdict |
+| --- | --- |
+| Reseed when a resume is noticed | Not built. Java cannot notice one reliably. The boot id stays the same, the wall clock jumps only once something sets it, and the kernel's own notices of a new VM generation need native code or privileges. |
+| `SecureRandom`, or reading the kernel in blocks | Not built. Either keeps bytes in the process, which are copied too. |
+| Read `/dev/urandom` for every draw | Built first. 6.9 `read` calls for each promote on the client's loop, counting its wake-ups. |
+| **The same, but pauses and choices come from a local generator** | Chosen: 4.9 calls. A draw takes 0.84 to 0.90 µs of CPU and allocates nothing, so at most 4.5 µs a promote. |
+
+The calls were counted in `/proc` over 1,000 promotes, one at a time, on a machine at a load of about 60 on 32 cores.
+
+A nonce's first 4 bytes are drawn for each burst and not for each packet, which would be 7 draws a round. The draw comes after the
+payloads are fixed, so copies that part in the middle of a burst send identical packets. Copies that part earlier collide once in 2³²
+packets, and only while they share a session.
+
+## Being heard again
+
+Taking a new session after a second of silence was the first idea. It fails when a few nodes still answer, because they never heard the
+original's later packets. Changing session every second would keep every node's table of callers full. So the node says it: a packet from
+behind its window gets a reply with no message. A 0.3.0 client ignores that. The sender keeps its former session for late replies, and
+changes at most once a second, since heavy reordering looks the same.
+
+## The ballot in use
+
+Fresh randomness cannot help, since the promises were for the old ballot. Members could refuse a second value, but a later driver that saw
+both could not tell which had won. So a driver compares the wall clock's offset from the monotonic one when it draws a ballot, and again
+once it has fixed the value. After a jump it starts over. A limit on the ballot's age would catch a little more, but could starve a slow machine.
+Where the clock is not set before the client runs, this stays an [assumption](../docs/promises.md#what-all-of-them-assume).
+
+## What was seen
+
+No real snapshot was taken: CRIU does not start on the test machine's kernel. A real client ran against seven node processes, and its
+fields were set back by reflection.
+
+| set back | 0.3.0 client | this client, 0.3.0 nodes | this client and these nodes |
+| --- | --- | --- | --- |
+| the generator, by one put | 10 of 10 puts lost | none lost | none lost |
+| the session, by 300 puts | no answer in 10 s | no answer in 10 s | `ok` in 0.3 s |
+
+A node's own driver and sessions use the same code. Its votes are another matter: a resumed node has forgotten the later ones, and
+nothing here tells it so.

@@ -6,12 +6,16 @@ import dev.tidepool.env.Invariant;
 /**
  * When yes-answers suffice. Any two quorums share a member that remembers: four proven seats meet every other quorum
  * in a proven one, and all seven meet it in four, of which at most three disks are assumed to be rolled back.
+ * Of unwitnessed seats at most one is, so together they weigh as one suspect, and any five of them will do.
  */
 public final class Quorum {
     private Quorum() {}
 
-    public static boolean reached(int answers, int suspectsAmongThem) {
-        Invariant.check(suspectsAmongThem <= answers && answers <= Seat.PER_CELL, "a seat was counted twice");
-        return answers - Math.min(suspectsAmongThem, Seat.PER_CELL - Seat.MAJORITY) >= Seat.MAJORITY;
+    public static boolean reached(int answers, int suspectsAmongThem, int unwitnessedAmongThem) {
+        Invariant.check(
+                suspectsAmongThem + unwitnessedAmongThem <= answers && answers <= Seat.PER_CELL,
+                "a seat was counted twice");
+        int mayBeOld = suspectsAmongThem + Math.min(unwitnessedAmongThem, 1);
+        return answers - Math.min(mayBeOld, Seat.PER_CELL - Seat.MAJORITY) >= Seat.MAJORITY;
     }
 }

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param suspect whether the seat's disk may be an old copy
  * @param promised for the slot after {@code slot}
  * @param vote in that slot; its value is left empty in the answer to an {@link Accept}
+ * @param unwitnessed of a suspect seat: its witnesses know of no loss, so a quorum need allow for only one such disk
+ * @param hearsay another member's higher vote, which this seat may have cast and lost. It is no vote toward a decision
  */
 public record Status(
         long slot,
@@ -23,7 +25,9 @@ public record Status(
         @Nullable Seat seat,
         boolean suspect,
         Ballot promised,
-        @Nullable Vote vote)
+        @Nullable Vote vote,
+        boolean unwitnessed,
+        @Nullable Vote hearsay)
         implements Writable {
 
     public static final Status NO_SUCH_CELL = new Status(-1, null, null, false, Ballot.NONE, null);
@@ -31,6 +35,27 @@ public record Status(
     /** Far enough from the end of the range that a driver can count on from it. */
     private static final long MAX_SLOT = 1L << 62;
 
+    public Status(
+            long slot,
+            @Nullable CellState state,
+            @Nullable Seat seat,
+            boolean suspect,
+            Ballot promised,
+            @Nullable Vote vote) {
+        this(slot, state, seat, suspect, promised, vote, false, null);
+    }
+
+    /** An unwitnessed seat's answer as a client of 0.3.0 can read it, which members send as well. */
+    public Status asSuspect() {
+        return new Status(slot, state, seat, true, promised, vote);
+    }
+
+    /** The most that the seat may have voted for. */
+    public @Nullable Vote highestKnown() {
+        return Vote.higher(vote, hearsay);
+    }
+
+    /** The last two fields are sent only if they say something, since a client of 0.3.0 drops a reply that has them. */
     public static Status read(WireReader in) {
         var status = new Status(
                 in.varint() - 1,
@@ -38,7 +63,9 @@ public record Status(
                 in.optional(Seat::read),
                 in.bool(),
                 Ballot.read(in),
-                in.optional(Vote::read));
+                in.optional(Vote::read),
+                in.hasMore() && in.bool(),
+                in.hasMore() ? in.optional(Vote::read) : null);
         WireReader.require(status.slot >= -1 && status.slot < MAX_SLOT, "a slot is out of range");
         WireReader.require(status.state == null || status.state.slot() == status.slot, "a state is of another slot");
         WireReader.require(
@@ -50,5 +77,8 @@ public record Status(
     public void write(WireWriter out) {
         out.varint(slot + 1).optional(state, WireWriter::value).optional(seat, WireWriter::value);
         out.bool(suspect).value(promised).optional(vote, WireWriter::value);
+        if (unwitnessed || hearsay != null) {
+            out.bool(unwitnessed).optional(hearsay, WireWriter::value);
+        }
     }
 }

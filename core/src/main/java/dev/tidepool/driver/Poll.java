@@ -147,6 +147,9 @@ final class Poll<Q extends Writable> implements Rpc.Listener<Status> {
             return;
         }
         Status earlier = replies.get(node);
+        if (earlier != null && earlier.unwitnessed() && earlier.asSuspect().equals(status)) {
+            return;
+        }
         if (earlier == null || earlier.slot() <= status.slot()) {
             replies.put(node, status);
         }

@@ -45,7 +45,7 @@ final class Tally {
 
     /** A quorum had not voted in the next slot, so it was not decided. A member that is behind has not. */
     boolean quiet() {
-        return quorum(status -> voteOf(status) == null);
+        return quorum(status -> knownTo(status) == null);
     }
 
     boolean promised(Ballot ballot) {
@@ -76,7 +76,7 @@ final class Tally {
     Vote highestVote(Predicate<Status> among) {
         Vote highest = null;
         for (Status status : voters) {
-            Vote vote = voteOf(status);
+            Vote vote = knownTo(status);
             if (vote != null
                     && among.test(status)
                     && (highest == null || vote.ballot().outranks(highest.ballot()))) {
@@ -100,15 +100,21 @@ final class Tally {
         return status.slot() == slot ? status.vote() : null;
     }
 
+    private @Nullable Vote knownTo(Status status) {
+        return status.slot() == slot ? status.highestKnown() : null;
+    }
+
     private boolean quorum(Predicate<Status> yes) {
         int answers = 0;
         int suspects = 0;
+        int unwitnessed = 0;
         for (Status status : voters) {
             if (yes.test(status)) {
                 answers++;
-                suspects += status.suspect() ? 1 : 0;
+                suspects += status.suspect() && !status.unwitnessed() ? 1 : 0;
+                unwitnessed += status.unwitnessed() ? 1 : 0;
             }
         }
-        return Quorum.reached(answers, suspects);
+        return Quorum.reached(answers, suspects, unwitnessed);
     }
 }

@@ -3,6 +3,7 @@ package dev.tidepool.health;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.gossip.Gossip;
 import dev.tidepool.gossip.Peers;
+import dev.tidepool.roster.NameGuard;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.Roster;
 import dev.tidepool.roster.RosterListener;
@@ -28,6 +29,7 @@ public final class Health {
     private final Judge judge;
     private final Observer observer;
     private final DiskWatch disk;
+    private final TwinCheck twins;
     private final Starvation starvation = new Starvation();
     private final List<IntConsumer> listeners = new ArrayList<>();
     private long ringBuiltAt = -1;
@@ -41,15 +43,17 @@ public final class Health {
         prober = new Prober(rpc);
         judge = new Judge(view, rpc.scheduler(), settings, this::changed);
         observer = new Observer(roster.self(), prober, diagnoses, judge, settings.graceNs(), this::heard);
+        twins = new TwinCheck(rpc, roster);
         disk = new DiskWatch(store);
         diagnoses.onChange(node -> judge.heard(node, diagnoses.of(node)));
         gossip.avoid(judge::silent);
         rpc.takeForSilent(judge::silent);
         roster.gossip().avoid(judge::silent);
-        dispatcher.serve(
-                HealthMethods.PING,
-                (unused, responder) -> responder.answer(
-                        new HealthMethods.Heartbeat(roster.gossip().root(), gossip.root())));
+        dispatcher.serve(HealthMethods.PING, (unused, responder) -> {
+            responder.answer(new HealthMethods.Heartbeat(roster.gossip().root(), gossip.root()));
+            roster.own().reached();
+            twins.pinged();
+        });
         dispatcher.serve(HealthMethods.PROBE, (suspect, responder) -> {
             if (view.node(suspect.node()) != null) { // Without its address, failing to reach it would mean nothing.
                 prober.testify(suspect.node(), responder);
@@ -58,14 +62,18 @@ public final class Health {
         view.listen(new RosterChanges());
     }
 
+    public NameGuard nameGuard() {
+        return twins;
+    }
+
     public void start() {
         gossip.start(true, () -> {});
         rpc.scheduler().after(rpc.random().nextLong(Prober.TICK_NS), this::tick);
     }
 
-    /** Every node is held while this one has no full roster or is {@link #cutOff}, and so is an unknown node. */
+    /** Every node is held while this one is not in a full roster or is {@link #cutOff}, and so is an unknown node. */
     public NodeState state(int node) {
-        if (!roster.ready() || view.node(node) == null) {
+        if (!roster.own().holdsName() || view.node(node) == null) {
             return NodeState.HELD;
         }
         // A program that lacks the cluster's protocol level answers pings, but must hold no seat.
@@ -116,7 +124,7 @@ public final class Health {
         }
         starvation.sample(Math.max(0, lateNs));
         Diagnosis own = disk.sample(Math.max(0, lateNs)) ? Diagnosis.BAD_DISK : Diagnosis.FIT;
-        if (!roster.ready() || roster.refusal() != null) {
+        if (!roster.own().holdsName()) {
             return;
         }
         if (ringBuiltAt != view.nodeChanges()) {
@@ -165,6 +173,11 @@ public final class Health {
         @Override
         public void becameReady() {
             view.nodeIds().forEach(Health.this::changed);
+        }
+
+        @Override
+        public void tookName() {
+            becameReady();
         }
     }
 

@@ -88,7 +88,7 @@ final class Assessment {
         for (int i = 0; i < seats.size(); i++) {
             if (members.get(i) == Presence.ABSENT) {
                 impact.awaited.add(seats.get(i).node());
-            } else if (members.get(i) == Presence.SUSPECT && Prognosis.of(members) == Prognosis.NEEDS_VOUCH) {
+            } else if (members.get(i).isUnproven() && Prognosis.of(members) == Prognosis.NEEDS_VOUCH) {
                 impact.toVouchFor.add(seats.get(i).node());
             }
         }
@@ -98,7 +98,7 @@ final class Assessment {
     private static int counterOf(CellState state, List<Presence> members) {
         int first = members.contains(Presence.VOTING)
                 ? members.indexOf(Presence.VOTING)
-                : members.indexOf(Presence.SUSPECT);
+                : members.stream().map(Presence::isUnproven).toList().indexOf(true);
         return first < 0 ? 0 : state.membership().seats().get(first).node();
     }
 

@@ -161,7 +161,7 @@ final class Explainer {
                 members,
                 commits ? Prognosis.slack(presences) : null,
                 switch (prognosis) {
-                    case NEEDS_VOUCH -> Words.vouchCommand(named(members, Presence.SUSPECT));
+                    case NEEDS_VOUCH -> Words.vouchCommand(unproven(members));
                     case NEEDS_RECOVERY -> Words.RECOVER_COMMAND;
                     case COMMITS, NEEDS_NODES -> null;
                 });
@@ -188,6 +188,8 @@ final class Explainer {
                         Objects.requireNonNull(holding).replica().state(),
                         read);
             case SUSPECT -> "rebooted, so its disk may be an old copy";
+            case UNWITNESSED -> "rebooted while out of touch with its witnesses, so the cell needs five answers";
+            case WITHHELD -> "casts no vote: it is asking its witnesses, or its folder is a copy";
             case ABSENT -> holding == null ? "does not answer" : "disk fault: " + holding.diskFault();
             case LOST -> removed ? "removed from the cluster" : "answers, but no longer has this seat";
         };
@@ -210,9 +212,17 @@ final class Explainer {
                 : Words.count(slots, "slot") + " behind; the next write brings it level";
     }
 
+    private static List<String> unproven(List<Member> members) {
+        return members.stream()
+                .filter(member -> member.presence().isUnproven())
+                .map(Member::node)
+                .sorted()
+                .toList();
+    }
+
     private static String why(Prognosis prognosis, List<Member> members, int slack) {
         int voting = named(members, Presence.VOTING).size();
-        List<String> suspects = named(members, Presence.SUSPECT);
+        List<String> suspects = unproven(members);
         List<String> absent = named(members, Presence.ABSENT);
         String count = voting + " of 7 members can vote, and 4 are needed. ";
         String waiting = absent.isEmpty() ? "" : "It waits for " + String.join(", ", absent) + ". ";

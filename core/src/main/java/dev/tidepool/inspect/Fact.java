@@ -7,7 +7,11 @@ public enum Fact {
     /** What the node is short of, in words. */
     SHORTAGE(20),
     /** 1 if it refuses growth for that. */
-    FULL(21);
+    FULL(21),
+    /** The {@link dev.tidepool.witness.DiskCheck.Finding} of this start, unless the disk is trusted. */
+    DISK(10),
+    /** The address of a process that was lately refused this node's name. */
+    TWIN(11);
 
     final int tag;
 

@@ -12,6 +12,7 @@ import dev.tidepool.rpc.Responder;
 import dev.tidepool.store.Standing;
 import dev.tidepool.store.Store;
 import dev.tidepool.volumes.Volumes;
+import dev.tidepool.witness.DiskCheck;
 import java.util.ArrayDeque;
 import java.util.EnumMap;
 import java.util.List;
@@ -33,6 +34,7 @@ public final class InspectService {
 
     private final Parts parts;
     private final Repair repair;
+    private final DiskCheck diskCheck;
     private final Scheduler scheduler;
     private final Scanner scanner;
     private final CatalogWatch watch;
@@ -42,9 +44,9 @@ public final class InspectService {
     private final Map<Fact, Supplier<@Nullable Object>> reporters = new EnumMap<>(Fact.class);
     private @Nullable Sighting kept;
     private Runnable onVouch = () -> {};
-    private boolean folderIsACopy;
 
-    public InspectService(Parts parts, Repair repair, Volumes volumes) {
+    public InspectService(Parts parts, Repair repair, Volumes volumes, DiskCheck diskCheck) {
+        this.diskCheck = diskCheck;
         this.parts = parts;
         this.repair = repair;
         scheduler = parts.rpc().scheduler();
@@ -57,6 +59,8 @@ public final class InspectService {
         // Left to the first survey, this pass over a large table would outlast the asker's patience.
         repair.whenSettled(FIRST_COUNT_WITHIN_NS, () -> scanner.countOldSeats(oldSeats -> {}));
 
+        report(Fact.DISK, () -> diskCheck.finding() == DiskCheck.Finding.TRUSTED ? null : diskCheck.finding());
+        report(Fact.TWIN, parts.roster().own()::recentTwin);
         Dispatcher dispatcher = parts.dispatcher();
         dispatcher.serve(InspectMethods.VITALS, (nothing, responder) -> vitals(responder::answer));
         dispatcher.serve(InspectMethods.OPINION, (nothing, responder) -> responder.answer(opinion()));
@@ -73,11 +77,6 @@ public final class InspectService {
 
     public Inspector inspector() {
         return inspector;
-    }
-
-    /** From now on, a vouch must say that it holds for a folder that was copied, restored or moved. */
-    public void folderIsACopy() {
-        folderIsACopy = true;
     }
 
     public void onVouch(Runnable listener) {
@@ -158,7 +157,7 @@ public final class InspectService {
     private Holding holding(long cell) {
         Replica replica = Objects.requireNonNullElse(parts.replicas().get(cell), Replica.NOTHING);
         List<Standing> standings = replica.grants().stream()
-                .map(grant -> parts.store().standing(grant.incarnation()))
+                .map(grant -> parts.replicas().trust().standing(grant.incarnation(), grant.serial()))
                 .toList();
         return new Holding(replica, standings, parts.store().fault());
     }
@@ -168,10 +167,12 @@ public final class InspectService {
         Store store = parts.store();
         if (word.incarnation() != store.incarnation()) {
             responder.answer(Inspector.Vouched.RESTARTED);
-        } else if (folderIsACopy && !word.evenIfCopied()) {
+        } else if (diskCheck.finding() == DiskCheck.Finding.OLD) {
+            responder.answer(Inspector.Vouched.OLD);
+        } else if (diskCheck.isUnconfirmedCopy() && !word.evenIfCopied()) {
             responder.answer(Inspector.Vouched.COPIED);
         } else if (store.fault() == null) {
-            store.vouch();
+            parts.replicas().trust().vouch();
             store.whenDurable(() -> {
                 onVouch.run();
                 responder.answer(Inspector.Vouched.DONE);

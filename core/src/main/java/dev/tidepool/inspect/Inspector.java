@@ -40,7 +40,9 @@ public final class Inspector {
         RESTARTED,
         /** Its folder was copied, restored or moved, which the operator's word did not cover. */
         COPIED,
-        UNKNOWN;
+        UNKNOWN,
+        /** A witness has shown that its disk is old, which no word outweighs. */
+        OLD;
 
         private static final List<Vouched> ALL = List.of(values());
 

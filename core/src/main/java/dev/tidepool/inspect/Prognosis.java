@@ -17,10 +17,12 @@ public enum Prognosis {
 
     static Prognosis of(List<Presence> members) {
         int suspects = Collections.frequency(members, Presence.SUSPECT);
-        int answers = Collections.frequency(members, Presence.VOTING) + suspects;
-        if (Quorum.reached(answers, suspects)) {
+        int unwitnessed = Collections.frequency(members, Presence.UNWITNESSED);
+        int answers = Collections.frequency(members, Presence.VOTING) + suspects + unwitnessed;
+        if (Quorum.reached(answers, suspects, unwitnessed)) {
             return COMMITS;
         }
+        answers += Collections.frequency(members, Presence.WITHHELD);
         if (answers >= Seat.MAJORITY) {
             return NEEDS_VOUCH;
         }
@@ -31,6 +33,7 @@ public enum Prognosis {
 
     /** How many more members, whichever they are, a cell that commits can lose. */
     static int slack(List<Presence> members) {
-        return Math.max(0, Collections.frequency(members, Presence.VOTING) - Seat.MAJORITY);
+        int unwitnessed = Math.max(0, Collections.frequency(members, Presence.UNWITNESSED) - 1);
+        return Math.max(0, Collections.frequency(members, Presence.VOTING) + unwitnessed - Seat.MAJORITY);
     }
 }

@@ -9,6 +9,7 @@ import dev.tidepool.member.Replicas;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.store.Store;
 import dev.tidepool.store.Table;
+import dev.tidepool.store.Trust;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
@@ -36,12 +37,14 @@ final class Scanner implements Replicas.Listener {
     private final int self;
     private final Replicas replicas;
     private final Store store;
+    private final Trust trust;
     private final RosterView roster;
     private final Scheduler scheduler;
     private final Map<Scenario, ArrayDeque<Consumer<Impact>>> scans = new HashMap<>();
     private final ArrayDeque<Consumer<List<OldSeats>>> oldSeatWaiters = new ArrayDeque<>();
-    private Map<Integer, Long> oldSeatsByIncarnation = Map.of();
+    private Map<Integer, Long> seatsByIncarnation = Map.of();
     private long oldSeatsCountedAt = -1;
+    private int countedIn;
     private @Nullable Finished last;
 
     /** Rises when any cell's members change. Writes, promotes and attaches leave it alone. */
@@ -53,6 +56,7 @@ final class Scanner implements Replicas.Listener {
         this.self = replicas.node();
         this.replicas = replicas;
         this.store = store;
+        this.trust = replicas.trust();
         this.roster = roster;
         this.scheduler = scheduler;
     }
@@ -104,7 +108,8 @@ final class Scanner implements Replicas.Listener {
 
     /** New seats are all of the running incarnation, so once there are no old ones this never scans again. */
     void countOldSeats(Consumer<List<OldSeats>> done) {
-        if (oldSeatsCountedAt == reseatings || (oldSeatsCountedAt >= 0 && oldSeatsByIncarnation.isEmpty())) {
+        if (oldSeatsCountedAt == reseatings
+                || (countedIn == trust.incarnation() && oldSeats().isEmpty())) {
             done.accept(oldSeats());
             return;
         }
@@ -115,8 +120,8 @@ final class Scanner implements Replicas.Listener {
         long startedAt = reseatings;
         var counts = new TreeMap<Integer, Long>();
         pass(0, (state, seat) -> counts.merge(seat.incarnation(), 1L, Long::sum), () -> {
-            counts.remove(store.incarnation());
-            oldSeatsByIncarnation = counts;
+            countedIn = trust.incarnation();
+            seatsByIncarnation = counts;
             oldSeatsCountedAt = startedAt;
             var waiters = List.copyOf(oldSeatWaiters);
             oldSeatWaiters.clear();
@@ -125,8 +130,10 @@ final class Scanner implements Replicas.Listener {
     }
 
     private List<OldSeats> oldSeats() {
-        return oldSeatsByIncarnation.entrySet().stream()
-                .map(old -> new OldSeats(old.getKey(), store.standing(old.getKey()), old.getValue()))
+        return seatsByIncarnation.entrySet().stream()
+                .map(old -> new OldSeats(old.getKey(), trust.standing(old.getKey()), old.getValue()))
+                .filter(old -> old.incarnation() != trust.incarnation()
+                        || !old.standing().isProven())
                 .toList();
     }
 

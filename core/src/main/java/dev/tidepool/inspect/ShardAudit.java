@@ -120,7 +120,9 @@ final class ShardAudit {
             return null;
         }
         Seat seat = replica.seat(self());
-        return seat == null || parts.store().standing(seat.incarnation()) == Standing.VOID ? null : replica.state();
+        return seat == null || parts.replicas().trust().standing(seat.incarnation()) == Standing.VOID
+                ? null
+                : replica.state();
     }
 
     private boolean isUp(int node) {

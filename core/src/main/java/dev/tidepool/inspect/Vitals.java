@@ -1,7 +1,6 @@
 package dev.tidepool.inspect;
 
 import dev.tidepool.repair.Census;
-import dev.tidepool.store.Standing;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
@@ -27,7 +26,7 @@ public record Vitals(
         implements Writable {
     public long suspectSeats() {
         return oldSeats.stream()
-                .filter(seats -> seats.standing() == Standing.SUSPECT)
+                .filter(seats -> Presence.of(seats.standing()).isUnproven())
                 .mapToLong(OldSeats::count)
                 .sum();
     }

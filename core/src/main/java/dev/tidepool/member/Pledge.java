@@ -8,10 +8,42 @@ import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
 import org.jspecify.annotations.Nullable;
 
-/** A member's promise and vote in one slot. */
-public record Pledge(long slot, Ballot promised, @Nullable Vote vote) implements Writable {
+/**
+ * A member's promise and vote in one slot.
+ *
+ * @param hearsay a partner's vote, which this member may have cast too and lost with an old disk
+ */
+public record Pledge(
+        long slot,
+        Ballot promised,
+        @Nullable Vote vote,
+        @Nullable Vote hearsay) implements Writable {
+    public Pledge(long slot, Ballot promised, @Nullable Vote vote) {
+        this(slot, promised, vote, null);
+    }
+
     public static Pledge decode(byte[] row) {
-        return new WireReader(row).whole(in -> new Pledge(in.varint(), Ballot.read(in), in.optional(Vote::read)));
+        return new WireReader(row).whole(Pledge::read);
+    }
+
+    /** Reads to the end of the input. */
+    public static Pledge read(WireReader in) {
+        return new Pledge(in.varint(), Ballot.read(in), in.optional(Vote::read), in.hasMore() ? Vote.read(in) : null);
+    }
+
+    Pledge promising(Ballot ballot) {
+        return new Pledge(slot, ballot, vote, hearsay);
+    }
+
+    /** With a partner's promise and vote, where they are higher. */
+    Pledge overhearing(Pledge partner) {
+        Vote theirs = Vote.higher(partner.vote, partner.hearsay);
+        boolean news = theirs != null && theirs.ballot().outranks(votedIn());
+        return new Pledge(
+                slot,
+                partner.promised.outranks(promised) ? partner.promised : promised,
+                vote,
+                news ? Vote.higher(hearsay, theirs) : hearsay);
     }
 
     /** The acceptor's rules, for each change within a slot. */
@@ -31,5 +63,8 @@ public record Pledge(long slot, Ballot promised, @Nullable Vote vote) implements
     @Override
     public void write(WireWriter out) {
         out.varint(slot).value(promised).optional(vote, WireWriter::value);
+        if (hearsay != null) {
+            out.value(hearsay);
+        }
     }
 }

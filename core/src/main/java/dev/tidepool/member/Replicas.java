@@ -8,9 +8,11 @@ import dev.tidepool.rpc.Responder;
 import dev.tidepool.store.LogStore;
 import dev.tidepool.store.Store;
 import dev.tidepool.store.Table;
+import dev.tidepool.store.Trust;
 import dev.tidepool.wire.Writable;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -23,11 +25,18 @@ public final class Replicas {
     private final int node;
     private final Store store;
     private final Limits limits;
+    private final Trust trust;
     private final List<Listener> listeners = new ArrayList<>();
     private BooleanSupplier abstains = () -> false;
     private Consumer<String> onPromote = server -> {};
 
+    /** With no witnesses: only the store's mark speaks for the disk. */
     public Replicas(int node, Store store) {
+        this(node, store, store);
+    }
+
+    public Replicas(int node, Store store, Trust trust) {
+        this.trust = trust;
         this.node = node;
         this.store = store;
         this.limits = new Limits(store);
@@ -64,6 +73,10 @@ public final class Replicas {
 
     public int node() {
         return node;
+    }
+
+    public Trust trust() {
+        return trust;
     }
 
     public @Nullable Replica get(long cell) {
@@ -170,6 +183,16 @@ public final class Replicas {
         byte[] row = store.get(Table.PLEDGES, state.cell());
         Pledge pledge = row == null ? null : Pledge.decode(row);
         return pledge != null && pledge.slot() == state.slot() + 1 ? pledge : blankAfter(state);
+    }
+
+    /** Takes a partner's pledge for the slot after this state. Returns whether it held a vote that was news. */
+    public boolean overhear(CellState state, Pledge partner) {
+        Pledge own = pledge(state);
+        Pledge merged = partner.slot() == own.slot() ? own.overhearing(partner) : own;
+        if (!merged.equals(own)) {
+            put(state.cell(), own, merged);
+        }
+        return !Objects.equals(merged.hearsay(), own.hearsay());
     }
 
     private static Pledge blankAfter(CellState state) {

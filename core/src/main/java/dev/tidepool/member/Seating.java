@@ -10,9 +10,7 @@ import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Responder;
 import dev.tidepool.store.Standing;
 import dev.tidepool.store.Store;
-import dev.tidepool.store.Table;
-import dev.tidepool.wire.WireReader;
-import dev.tidepool.wire.WireWriter;
+import dev.tidepool.store.Trust;
 import java.util.ArrayList;
 import java.util.Objects;
 import java.util.Optional;
@@ -20,15 +18,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Grants seats, and syncs the states that fill them. */
 public final class Seating {
-    /** The row of {@link Table#NODE} that holds the last serial used. */
-    private static final long SERIAL_ROW = 1;
-
     private final Store store;
     private final Replicas replicas;
+    private final Trust trust;
+    private final Serials serials;
 
     public Seating(Store store, Replicas replicas) {
         this.store = store;
         this.replicas = replicas;
+        trust = replicas.trust();
+        serials = new Serials(store);
     }
 
     public void serve(Dispatcher dispatcher) {
@@ -37,7 +36,7 @@ public final class Seating {
     }
 
     private void onOffer(Offer offer, Responder<Offer.Granted> responder) {
-        int serial = nextSerial();
+        int serial = serials.next();
         var seats = new ArrayList<Optional<Seat>>();
         for (long cell : offer.newCells()) {
             Replica replica = held(cell);
@@ -78,8 +77,8 @@ public final class Seating {
                 return Optional.of(new Seat(replicas.node(), grant.incarnation(), grant.serial()));
             }
         }
-        return replicas.put(cell, replica, replica.with(new Replica.Grant(store.incarnation(), serial, generation)))
-                ? Optional.of(new Seat(replicas.node(), store.incarnation(), serial))
+        return replicas.put(cell, replica, replica.with(new Replica.Grant(trust.incarnation(), serial, generation)))
+                ? Optional.of(new Seat(replicas.node(), trust.incarnation(), serial))
                 : Optional.empty();
     }
 
@@ -88,18 +87,8 @@ public final class Seating {
      * same first state only if they get the same seats, even across a reboot.
      */
     private boolean isRepeatable(Replica.Grant grant) {
-        Standing standing = store.standing(grant.incarnation());
+        Standing standing = trust.standing(grant.incarnation(), grant.serial());
         return grant.generation() == 0 ? standing != Standing.VOID : standing == Standing.CURRENT;
-    }
-
-    private int nextSerial() {
-        byte[] row = store.get(Table.NODE, SERIAL_ROW);
-        int serial = Math.incrementExact(row == null ? 0 : new WireReader(row).int32());
-        store.put(
-                Table.NODE,
-                SERIAL_ROW,
-                new WireWriter(Integer.BYTES).int32(serial).toArray());
-        return serial;
     }
 
     private void onInstall(Install install, Responder<Install.Report> responder) {
@@ -129,7 +118,7 @@ public final class Seating {
             return Install.Holding.DIVERGED;
         }
         Seat seat = replica.seat(replicas.node());
-        boolean votes = seat != null && store.standing(seat.incarnation()) != Standing.VOID;
+        boolean votes = seat != null && trust.standing(seat.incarnation()) != Standing.VOID;
         return votes ? Install.Holding.SEATED : Install.Holding.UNSEATED;
     }
 }

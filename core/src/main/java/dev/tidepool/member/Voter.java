@@ -67,12 +67,12 @@ public final class Voter {
         } else if (mayTakeOver(query, post)) {
             syncThenAnswer(post, new Pledge(pledge.slot(), ballot, Vote.TAKEOVER), responder, true);
         } else if (ballot.isLight()) {
-            var promise = new Pledge(pledge.slot(), ballot, pledge.vote());
+            var promise = pledge.promising(ballot);
             replicas.put(query.cell(), pledge, promise);
             Status status = post.status(promise);
             store.whenWritten(() -> show(status, query.cell(), responder));
         } else {
-            syncThenAnswer(post, new Pledge(pledge.slot(), ballot, pledge.vote()), responder, true);
+            syncThenAnswer(post, pledge.promising(ballot), responder, true);
         }
     }
 
@@ -121,8 +121,8 @@ public final class Voter {
         }
         CellState news = state.slot() > knownSlot ? state : null;
         Seat seat = replica.seat(replicas.node());
-        Standing standing = seat == null ? Standing.VOID : store.standing(seat.incarnation());
-        if (seat == null || standing == Standing.VOID) {
+        Standing standing = seat == null ? Standing.VOID : replicas.trust().standing(seat.incarnation(), seat.serial());
+        if (seat == null || !standing.votes()) {
             responder.answer(new Status(state.slot(), news, null, false, Ballot.NONE, null));
             return null;
         }
@@ -141,21 +141,29 @@ public final class Voter {
         store.whenDurable(() -> {
             awaitingSync--;
             unsynced.computeIfPresent(cell, (key, count) -> count == 1 ? null : count - 1);
-            responder.answer(status);
+            answer(responder, status);
         });
     }
 
     /** Four answers that show one vote make it a decision, so a vote that a crash could erase is never shown. */
     private void show(Status status, long cell, Responder<Status> responder) {
         if (status.vote() == null || !unsynced.containsKey(cell)) {
-            responder.answer(status);
+            answer(responder, status);
         } else if (!refusedForSlowDisk(responder)) {
             awaitingSync++;
             store.whenDurable(() -> {
                 awaitingSync--;
-                responder.answer(status);
+                answer(responder, status);
             });
         }
+    }
+
+    /** A client of 0.3.0 cannot read that a seat is unwitnessed, so it is first told that the seat is suspect. */
+    private static void answer(Responder<Status> responder, Status status) {
+        if (status.unwitnessed() && status.hearsay() == null) {
+            responder.answer(status.asSuspect());
+        }
+        responder.answer(status);
     }
 
     private boolean refusedForSlowDisk(Responder<Status> responder) {
@@ -184,10 +192,18 @@ public final class Voter {
         }
 
         Status status(Pledge shown) {
-            return new Status(state.slot(), news, seat, standing == Standing.SUSPECT, promised(shown), shown.vote());
+            return new Status(
+                    state.slot(),
+                    news,
+                    seat,
+                    !standing.isProven(),
+                    promised(shown),
+                    shown.vote(),
+                    standing == Standing.UNWITNESSED,
+                    shown.hearsay());
         }
 
-        /** A seat of an earlier incarnation may have lost any light promise, so it keeps them all. */
+        /** A seat from before a reboot may have lost any light promise, so it keeps them all. */
         private Ballot promised(Pledge by) {
             return standing != Standing.CURRENT && by.promised().isLight() ? Ballot.TOP_LIGHT : by.promised();
         }

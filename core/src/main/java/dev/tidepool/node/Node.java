@@ -30,6 +30,8 @@ import dev.tidepool.store.Store;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.upgrade.Upgrader;
 import dev.tidepool.volumes.Volumes;
+import dev.tidepool.witness.DiskCheck;
+import dev.tidepool.witness.DiskTrust;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
@@ -43,6 +45,7 @@ public final class Node {
     private final Replicas replicas;
     private final Roster roster;
     private final Health health;
+    private final DiskCheck diskCheck;
     private final Volumes volumes;
     private final Catalog catalog;
     private final Repair repair;
@@ -54,22 +57,27 @@ public final class Node {
      *
      * @param seeds nodes to ask for the roster
      * @param discoveryFrozen never true outside a test cluster; see {@link Catalog}
+     * @param folderCopied whether the files were copied or restored since the node last ran in them
      */
     public record Config(
             NodeInfo self,
             List<Integer> seeds,
             HealthSettings health,
             BooleanSupplier discoveryFrozen,
-            RepairSettings repair) {}
+            RepairSettings repair,
+            boolean folderCopied) {}
 
     public Node(Config config, Scheduler scheduler, Network network, Store store, RandomGenerator random) {
         rpc = new Rpc(network, scheduler, random);
         dispatcher = new Dispatcher(network, scheduler, random);
-        replicas = new Replicas(config.self().id(), store);
+        var trust = new DiskTrust(store, config.folderCopied(), random);
+        replicas = new Replicas(config.self().id(), store, trust);
         new Voter(store, replicas).serve(dispatcher);
         new Seating(store, replicas).serve(dispatcher);
-        roster = new Roster(config.self(), config.seeds(), store, rpc, dispatcher);
+        roster = new Roster(config.self(), config.seeds(), store, trust, rpc, dispatcher);
         health = new Health(roster, store, rpc, dispatcher, config.health());
+        roster.own().guardWith(health.nameGuard(), refusal::refuse);
+        diskCheck = new DiskCheck(store, replicas, trust, roster, health, rpc, dispatcher);
         // A takeover names no request, so only a server's own driver, which sees all its tries, can account for one.
         Shortcuts shortcuts = Shortcuts.DEFAULT == Shortcuts.TAKEOVERS ? Shortcuts.LIGHT_PROMISES : Shortcuts.DEFAULT;
         volumes = new Volumes(
@@ -77,17 +85,19 @@ public final class Node {
         catalog = new Catalog(roster, replicas, volumes.driver(), rpc, dispatcher, config.discoveryFrozen());
         var parts = new Parts(store, replicas, rpc, dispatcher, volumes.driver(), roster, health, catalog);
         repair = new Repair(parts, config.repair());
-        inspection = new InspectService(parts, repair, volumes);
+        inspection = new InspectService(parts, repair, volumes, diskCheck);
         inspection.report(Fact.SHORTAGE, limits()::shortage);
         inspection.report(Fact.FULL, () -> limits().refusesGrowth() ? 1 : null);
+        trust.onChange(roster.own()::announce);
+        diskCheck.onOpenSlot(repair::scrub);
         new RemnantService(store, replicas, roster.view()).serve(dispatcher);
         new Upgrader(roster, rpc, dispatcher, refusal::refuse);
         new Turnstile().serve(dispatcher);
         // Its cells may have been recovered without it, and must not answer beside their successors.
         replicas.abstainWhile(() -> roster.view().role(replicas.node()) == NodeRole.REMOVED);
-        roster.onRefusal(refusal::refuse);
         roster.start();
         health.start();
+        diskCheck.start();
     }
 
     /** The network's address book must know the seeds, and follow this roster's nodes. */
@@ -113,6 +123,10 @@ public final class Node {
     /** Whoever runs the node hands these their gauges. */
     public Limits limits() {
         return replicas.limits();
+    }
+
+    public DiskCheck diskCheck() {
+        return diskCheck;
     }
 
     public Health health() {

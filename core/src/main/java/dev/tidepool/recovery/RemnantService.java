@@ -115,7 +115,7 @@ public final class RemnantService {
 
         void add(long cell, Replica replica) {
             List<Replica.Grant> usable = replica.grants().stream()
-                    .filter(grant -> store.standing(grant.incarnation()) != Standing.VOID)
+                    .filter(grant -> replicas.trust().standing(grant.incarnation()) != Standing.VOID)
                     .toList();
             CellState state = replica.state();
             Vote vote = state == null ? null : replicas.pledge(state).vote();

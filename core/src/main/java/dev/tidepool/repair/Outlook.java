@@ -5,7 +5,7 @@ import dev.tidepool.health.Health;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.Roster;
 import dev.tidepool.roster.RosterListener;
-import dev.tidepool.store.Store;
+import dev.tidepool.store.Trust;
 import dev.tidepool.topology.NodeInfo;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -29,7 +29,7 @@ final class Outlook {
 
     private final Roster roster;
     private final Health health;
-    private final Store store;
+    private final Trust trust;
     private final Scheduler scheduler;
     private final Map<Integer, NodeInfo> nodes = new TreeMap<>();
     private final List<BiConsumer<Fitness, Fitness>> listeners = new ArrayList<>();
@@ -40,10 +40,10 @@ final class Outlook {
     private boolean refreshDue;
     private boolean allChanged;
 
-    Outlook(Roster roster, Health health, Store store, Scheduler scheduler) {
+    Outlook(Roster roster, Health health, Trust trust, Scheduler scheduler) {
         this.roster = roster;
         this.health = health;
-        this.store = store;
+        this.trust = trust;
         this.scheduler = scheduler;
         restUntilNs = scheduler.nowNs();
         health.onChange(node -> {
@@ -120,7 +120,7 @@ final class Outlook {
             NodeInfo info = nodes.get(id);
             if (info != null) {
                 boolean draining = roster.view().role(id) != NodeRole.ACTIVE;
-                int incarnation = id == self ? store.incarnation() : health.incarnation(id);
+                int incarnation = id == self ? trust.incarnation() : health.incarnation(id);
                 beliefs.add(new Fitness.Belief(info, health.state(id), draining, incarnation));
             }
         }

@@ -42,7 +42,7 @@ public final class Repair {
         scheduler = parts.rpc().scheduler();
         Replicas replicas = parts.replicas();
         RosterView view = parts.roster().view();
-        outlook = new Outlook(parts.roster(), parts.health(), parts.store(), scheduler);
+        outlook = new Outlook(parts.roster(), parts.health(), replicas.trust(), scheduler);
         agenda = new Agenda(scheduler, settings);
         budget = new Budget(scheduler, this::seats, () -> agenda.count(Chore::urgent), parts.health()::restNs);
         var planner = new Planner(view);
@@ -84,6 +84,11 @@ public final class Repair {
     /** The listener is told, in words for a log, of two members that hold different states for one slot. */
     public void onDivergence(Consumer<String> listener) {
         scrub.onDivergence(listener);
+    }
+
+    /** Visits the cell soon, which finishes a slot that was left open. */
+    public void scrub(long cell) {
+        agenda.add(Chore.SCRUB, cell);
     }
 
     /** This node's cells that need a swap and could get one, whichever member is to drive it. */

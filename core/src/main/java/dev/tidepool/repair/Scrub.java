@@ -8,6 +8,7 @@ import dev.tidepool.consensus.Install.Holding;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.member.Replica;
 import dev.tidepool.rpc.Priority;
+import dev.tidepool.store.Standing;
 import dev.tidepool.store.Table;
 import dev.tidepool.topology.NodeInfo;
 import java.util.List;
@@ -31,7 +32,11 @@ final class Scrub {
     /** While this many wait, as during a storm, the scrub does not go on. */
     private static final int MAX_WAITING = 256;
 
+    /** Whatever else the power cut broke is mended first. */
+    private static final long RENEW_AFTER_NS = 600 * Scheduler.SECOND;
+
     private final Parts parts;
+    private final long startedNs;
     private final Steps steps;
     private final Mender mender;
     private final Outlook outlook;
@@ -43,6 +48,7 @@ final class Scrub {
 
     Scrub(Parts parts, Steps steps, Mender mender, Outlook outlook, Agenda agenda) {
         this.parts = parts;
+        startedNs = parts.rpc().scheduler().nowNs();
         this.steps = steps;
         this.mender = mender;
         this.outlook = outlook;
@@ -72,12 +78,21 @@ final class Scrub {
         Replica replica = Replica.decode(row);
         CellState state = replica.state();
         int self = parts.replicas().node();
-        if (state == null || replica.seat(self) == null) {
+        Seat seat = replica.seat(self);
+        if (state == null || seat == null) {
             agenda.add(Chore.RETIRE, cell);
+        } else if (lacksShortcuts(seat)) {
+            agenda.add(Chore.RENEW, cell);
         } else if (new Checkup(state, outlook.now()).turnOf(self) == 0
                 || Math.floorMod(cell + self + passes, OTHERS_ONE_IN) == 0) {
             agenda.add(Chore.SCRUB, cell);
         }
+    }
+
+    /** A seat that may have lost a promise in a power cut counts in full, but its writes take a round more. */
+    private boolean lacksShortcuts(Seat seat) {
+        return parts.rpc().scheduler().nowNs() - startedNs >= RENEW_AFTER_NS
+                && parts.replicas().trust().standing(seat.incarnation(), seat.serial()) == Standing.INTACT;
     }
 
     boolean visit(CellState known, Runnable done) {

@@ -1,7 +1,6 @@
 package dev.tidepool.roster;
 
 import dev.tidepool.cell.Location;
-import dev.tidepool.env.Scheduler;
 import dev.tidepool.gossip.Entry;
 import dev.tidepool.gossip.Gossip;
 import dev.tidepool.gossip.Ledger;
@@ -10,41 +9,32 @@ import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Responder;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.store.Store;
+import dev.tidepool.store.Trust;
 import dev.tidepool.topology.NodeInfo;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A node's own copy of the roster: stored, gossiped, and kept truthful about the node itself. */
 public final class Roster {
-    /** Two processes under one name overwrite each other for ever, so each does it no more often than this. */
-    private static final long ANNOUNCE_PAUSE_NS = Scheduler.SECOND / 2;
-
-    /** Time for a stale copy to catch up, and for the news of a removal to be saved and passed on. */
-    private static final long REFUSAL_DELAY_NS = 5 * Scheduler.SECOND;
-
     private static final int DISK_FAULT_HINT_MS = 1_000;
 
     private final NodeInfo self;
     private final Store store;
-    private final Scheduler scheduler;
+    private final List<Integer> seeds;
     private final RosterRows rows;
     private final Ledger ledger;
     private final RosterView view;
     private final Gossip gossip;
     private final ServerLookUp servers;
-    private boolean announcementDue;
-    private @Nullable String refusal;
-    private Consumer<String> onRefusal = cause -> {};
+    private final OwnEntries own;
 
     /** Loads the stored copy. The network must know the addresses of the seeds, which may include this node. */
-    public Roster(NodeInfo self, List<Integer> seeds, Store store, Rpc rpc, Dispatcher dispatcher) {
+    public Roster(NodeInfo self, List<Integer> seeds, Store store, Trust trust, Rpc rpc, Dispatcher dispatcher) {
         this.self = self;
         this.store = store;
-        this.scheduler = rpc.scheduler();
-        rows = new RosterRows(store, scheduler);
+        this.seeds = seeds.stream().filter(id -> id != self.id()).toList();
+        rows = new RosterRows(store, rpc.scheduler());
         ledger = rows.ledger;
         view = new RosterView(ledger);
         // The roster's own rows are saved late, so they may be behind the folder's level.
@@ -57,34 +47,37 @@ public final class Roster {
                 StoredProtocol.raise(store, view.protocol());
             }
         });
-        var peers = new Members(
-                self.id(), seeds.stream().filter(id -> id != self.id()).toList(), view);
+        var peers = new Members(self.id(), this.seeds, view);
         gossip = new Gossip(rpc, dispatcher, RosterMethods.TOPIC, ledger, peers);
         dispatcher.serve(RosterMethods.SAVE, this::save);
         Charter.serve(store, dispatcher);
         servers = new ServerLookUp(this, seeds, rpc, dispatcher);
-        long describedAt = Kind.NODE.key(self.id());
-        long incarnationAt = Kind.INCARNATION.key(self.id());
-        long versionAt = Kind.SETTING.key(NodeVersion.SETTING_PREFIX + self.id());
-        ledger.onChange(entry -> {
-            if (entry.key() == describedAt || entry.key() == incarnationAt || entry.key() == versionAt) {
-                announceLater();
-            }
-        });
+        own = new OwnEntries(self, trust, rpc.scheduler(), view);
     }
 
     /** Begins to gossip. The address book must follow {@link #view} before the loop next runs. */
     public void start() {
         gossip.start(rows.whole(), () -> {
             rows.markWhole();
-            announce();
+            own.rosterIsWhole();
             view.tell(RosterListener::becameReady);
         });
-        announce(); // Only now, since gossip passes on nothing before it knows that the copy is whole.
+        if (rows.whole()) {
+            own.rosterIsWhole(); // Only now, since gossip passes on nothing before it knows that the copy is whole.
+        }
     }
 
     public NodeInfo self() {
         return self;
+    }
+
+    /** Without this node. */
+    public List<Integer> seeds() {
+        return seeds;
+    }
+
+    public OwnEntries own() {
+        return own;
     }
 
     public RosterView view() {
@@ -106,20 +99,7 @@ public final class Roster {
 
     /** Why this node cannot enter itself into the roster, such as a clash of ids, or null. */
     public @Nullable String refusal() {
-        return refusal;
-    }
-
-    /** Tells, a moment later, of this node's removal or of a {@link #refusal} that stands. Call it before the start. */
-    public void onRefusal(Consumer<String> listener) {
-        onRefusal = listener;
-        view.followRemovals(node -> {
-            if (node == self.id()) {
-                scheduler.after(
-                        REFUSAL_DELAY_NS,
-                        () -> listener.accept("it was removed from the cluster, for good. Disable its service, and"
-                                + " give any successor another name and an empty folder"));
-            }
-        });
+        return own.conflict();
     }
 
     /** Tells every node where a catalog shard is. A location older than the known one is ignored. */
@@ -136,56 +116,7 @@ public final class Roster {
 
     /** Speaks for a node whose program cannot announce its version. One that can will overwrite this. */
     public void publishUnannounced(int node) {
-        ledger.merge(List.of(versionEntry(node, NodeVersion.UNANNOUNCED)));
-    }
-
-    private Entry versionEntry(int node, NodeVersion version) {
-        String name = NodeVersion.SETTING_PREFIX + node;
-        return ledger.next(Kind.SETTING.key(name), Kind.encode(new Kind.Setting(name, version.toString())));
-    }
-
-    /** Waits for a full copy: only that shows a clash, and the version to beat after a wiped disk. */
-    private void announce() {
-        if (!ready()) {
-            return;
-        }
-        var entries = new ArrayList<Entry>();
-        if (!self.equals(view.node(self.id()))) {
-            refusal = Conflicts.find(view, List.of(self), Map.of());
-            if (refusal != null) {
-                scheduler.after(REFUSAL_DELAY_NS, this::confirmRefusal);
-                return;
-            }
-            entries.add(ledger.next(Kind.NODE.key(self.id()), Kind.encode(self)));
-        }
-        refusal = null;
-        if (view.incarnation(self.id()) != store.incarnation()) {
-            entries.add(
-                    ledger.next(Kind.INCARNATION.key(self.id()), Kind.encode(out -> out.int32(store.incarnation()))));
-        }
-        if (!NodeVersion.OWN.equals(view.version(self.id()))) {
-            entries.add(versionEntry(self.id(), NodeVersion.OWN));
-        }
-        ledger.merge(entries);
-    }
-
-    private void confirmRefusal() {
-        String conflict = Conflicts.find(view, List.of(self), Map.of());
-        if (conflict == null) {
-            announce();
-        } else if (refusal != null) {
-            onRefusal.accept(conflict);
-        }
-    }
-
-    private void announceLater() {
-        if (!announcementDue) {
-            announcementDue = true;
-            scheduler.after(ANNOUNCE_PAUSE_NS, () -> {
-                announcementDue = false;
-                announce();
-            });
-        }
+        ledger.merge(List.of(OwnEntries.versionEntry(ledger, node, NodeVersion.UNANNOUNCED)));
     }
 
     private void save(RosterMethods.Save page, Responder<RosterMethods.Saved> responder) {

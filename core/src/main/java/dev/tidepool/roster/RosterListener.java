@@ -20,6 +20,8 @@ public interface RosterListener {
 
     /** A node's version has changed, and with it {@link RosterView#outdated}. */
     default void outdatedChanged(int node) {}
+    /** Only a node's own copy says this, when the process has made sure that it is the only one of its name. */
+    default void tookName() {}
 
     /** Only a node's own copy says this, once, and only if it was not ready at the start. */
     default void becameReady() {}

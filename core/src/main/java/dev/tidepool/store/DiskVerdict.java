@@ -4,7 +4,7 @@ package dev.tidepool.store;
 public enum DiskVerdict {
     WHOLE("the log is whole up to the mark, so the node carries on as before"),
     SYNCED_ONLY("all synced data is here but some unsynced data is not, so the node's seats are intact"),
-    NO_MARK("there is no mark, as after a reboot, so the node's seats are suspect until they are renewed"),
+    NO_MARK("there is no mark, as after a reboot, so the node asks its witnesses about the disk"),
     EMPTY("the data folder is empty, so the node holds no seats"),
     DAMAGED("the log is damaged, so its files were set aside and the node's seats are void"),
     BEHIND_MARK("the log is an old or diverged copy, so its files were set aside and the node's seats are void"),

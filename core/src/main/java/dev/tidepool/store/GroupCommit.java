@@ -57,7 +57,10 @@ final class GroupCommit {
     void change(int table, long key, byte @Nullable [] value) {
         changedPosition = log.sealed().position() + 1;
         changedBytes += Tables.rowBytes(value) + 1;
-        changedAtNs = scheduler.nowNs();
+        // A node notes a tick twice a second for ever, which must not put housekeeping off.
+        if (table != Table.NODE.code() && table != Table.WITNESSED.code()) {
+            changedAtNs = scheduler.nowNs();
+        }
         append(table, key, value);
     }
 

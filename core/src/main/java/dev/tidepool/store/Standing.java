@@ -1,13 +1,42 @@
 package dev.tidepool.store;
 
-/** How far a node can trust what it wrote during one incarnation. */
+/** How far a node can trust what it wrote for a seat. The order is sent and stored. */
 public enum Standing {
-    /** The running incarnation. Nothing written is lost, synced or not. */
+    /** Nothing written is lost, synced or not. */
     CURRENT,
-    /** An earlier one of which all that was synced is still here, as the mark showed or an operator vouched. */
+    /** All that was synced is still here, as the mark or the witnesses showed, or an operator vouched. */
     INTACT,
-    /** An earlier one whose mark is gone, as after a reboot: the disk may be an old copy. */
+    /** The mark is gone, as after a reboot, and no witnesses have spoken: the disk may be an old copy. */
     SUSPECT,
-    /** Unknown here, or known to have lost synced data. Its seats never count again. */
-    VOID
+    /** Unknown here, or known to have lost synced data. The seat never counts again. */
+    VOID,
+    /** The witnesses know of nothing that the disk lacks, but they had not heard from it just before its end. */
+    UNWITNESSED,
+    /** The seat casts no vote: the witnesses are still being asked, or the folder is a copy that none confirmed. */
+    WITHHELD;
+
+    /** Whether the seat is sure to remember every vote that it has cast. */
+    public boolean isProven() {
+        return this == CURRENT || this == INTACT;
+    }
+
+    public boolean votes() {
+        return this != VOID && this != WITHHELD;
+    }
+
+    /** The one that is trusted less. */
+    public Standing orWorse(Standing other) {
+        return other.doubt() > doubt() ? other : this;
+    }
+
+    private int doubt() {
+        return switch (this) {
+            case CURRENT -> 0;
+            case INTACT -> 1;
+            case UNWITNESSED -> 2;
+            case SUSPECT -> 3;
+            case WITHHELD -> 4;
+            case VOID -> 5;
+        };
+    }
 }

@@ -3,7 +3,7 @@ package dev.tidepool.store;
 import org.jspecify.annotations.Nullable;
 
 /** A node's tables. Reads see a change at once. Nobody changes an array after putting or getting it. */
-public interface Store {
+public interface Store extends Trust {
     byte @Nullable [] get(Table table, long key);
 
     void put(Table table, long key, byte[] value);
@@ -34,14 +34,6 @@ public interface Store {
     /** Why no change can be saved just now, such as a full disk, or null. Callers refuse work meanwhile. */
     @Nullable
     String fault();
-
-    /** Random and never 0. It is drawn anew at each start that cannot prove that nothing was lost. */
-    int incarnation();
-
-    Standing standing(int incarnation);
-
-    /** Takes an operator's word that the disk was not restored: every suspect incarnation becomes intact. */
-    void vouch();
 
     /** Sees rows. */
     interface Visitor {

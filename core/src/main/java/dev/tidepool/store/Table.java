@@ -10,6 +10,8 @@ public enum Table {
     ROSTER(3),
     /** A few values about the node itself. */
     NODE(4),
+    /** By node: the last ticks heard from each node of which this one is a witness. */
+    WITNESSED(5),
     /** The protocol level, once it is above the first. */
     PROTOCOL(6);
 

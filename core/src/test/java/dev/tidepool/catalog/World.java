@@ -101,7 +101,7 @@ final class World {
         var replicas = new Replicas(node.id(), store);
         new Voter(store, replicas).serve(dispatcher);
         new Seating(store, replicas).serve(dispatcher);
-        var roster = new Roster(node, ids.subList(0, 3), store, rpc, dispatcher);
+        var roster = new Roster(node, ids.subList(0, 3), store, store, rpc, dispatcher);
         var driver = new Driver(rpc, (route, priority) -> {});
         var catalog = new Catalog(roster, replicas, driver, rpc, dispatcher, () -> frozen);
         roster.start();

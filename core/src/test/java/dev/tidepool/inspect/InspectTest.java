@@ -13,6 +13,7 @@ import dev.tidepool.inspect.StatusReport.Condition;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.store.Standing;
+import dev.tidepool.store.Trust;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -117,25 +118,25 @@ class InspectTest {
     @Test
     void theCommandThatStatusGivesFreesTheCells() {
         var pool = new Pool(5, 7, 7, 1, 20);
-        IntStream.range(2, 7).forEach(node -> pool.losePower(pool.id(node)));
-        IntStream.range(2, 6).forEach(node -> pool.start(pool.id(node)));
+        pool.losePowerOutOfTouch(IntStream.range(0, 7).mapToObj(pool::id).toList());
+        IntStream.range(0, 4).forEach(node -> pool.start(pool.id(node)));
         pool.clock.runFor(10 * SECOND);
         StatusReport.Stuck stuck = status(pool, pool.id(0)).stuck();
         assertThat(stuck.needVouch()).isEqualTo(pool.cells());
-        assertThat(stuck.awaitedNodes()).containsExactly("n6");
+        assertThat(stuck.awaitedNodes()).containsExactlyInAnyOrder("n4", "n5", "n6");
         assertThat(stuck.command())
-                .isEqualTo("tidepool vouch n2 n3 n4 n5")
+                .isEqualTo("tidepool vouch n0 n1 n2 n3")
                 .isEqualTo(explain(pool, pool.id(0), "v0").command());
         assertThat(commits(pool, 0)).isFalse();
 
-        for (int node = 2; node < 6; node++) {
+        for (int node = 0; node < 4; node++) {
             int id = pool.id(node);
             Inspector.Vouched outcome =
                     pool.await(done -> inspector(pool, pool.id(0)).vouch(id, false, done));
             assertThat(outcome).isEqualTo(Inspector.Vouched.DONE);
         }
         assertThat(commits(pool, 0)).isTrue();
-        assertThat(status(pool, pool.id(0)).cells().canLose().get(2)).isEqualTo(pool.cells());
+        assertThat(status(pool, pool.id(0)).cells().canLose().get(0)).isEqualTo(pool.cells());
     }
 
     @Test
@@ -149,11 +150,12 @@ class InspectTest {
         var pool = new Pool(6, 7, 7, 1, 5);
         int node = pool.id(3);
         int before = pool.at(node).store().incarnation();
-        pool.losePower(node);
+        pool.losePowerOutOfTouch(List.of(node));
         pool.start(node);
+        pool.clock.runFor(SECOND);
         assertThat(pool.ask(node, InspectMethods.VOUCH, new Vouch(before, false)))
                 .isEqualTo(Inspector.Vouched.RESTARTED);
-        assertThat(pool.at(node).store().standing(before)).isEqualTo(Standing.SUSPECT);
+        assertThat(pool.at(node).node().replicas().trust().standing(before)).isEqualTo(Standing.UNWITNESSED);
     }
 
     @Test
@@ -161,14 +163,15 @@ class InspectTest {
         var pool = new Pool(9, 7, 7, 1, 0);
         int node = pool.id(1);
         int before = pool.at(node).store().incarnation();
-        pool.losePower(node);
-        pool.start(node);
-        pool.at(node).node().inspection().folderIsACopy();
+        pool.losePowerOutOfTouch(List.of(node));
+        pool.start(node, true);
+        pool.clock.runFor(SECOND);
+        Trust trust = pool.at(node).node().replicas().trust();
         int now = pool.at(node).store().incarnation();
         assertThat(pool.ask(node, InspectMethods.VOUCH, new Vouch(now, false))).isEqualTo(Inspector.Vouched.COPIED);
-        assertThat(pool.at(node).store().standing(before)).isEqualTo(Standing.SUSPECT);
+        assertThat(trust.standing(before)).isEqualTo(Standing.WITHHELD);
         assertThat(pool.ask(node, InspectMethods.VOUCH, new Vouch(now, true))).isEqualTo(Inspector.Vouched.DONE);
-        assertThat(pool.at(node).store().standing(before)).isEqualTo(Standing.INTACT);
+        assertThat(trust.standing(before).isProven()).isTrue();
     }
 
     @Test

@@ -48,7 +48,7 @@ class SalvageTest {
     @Test
     void rebootedMembersStillCountAndWipedOnesDoNot() {
         pool.change(new RosterChange().stopRepair(true));
-        members.forEach(pool::losePower);
+        pool.losePowerOutOfTouch(members);
         members.subList(0, 3).forEach(pool::startEmpty);
         members.subList(3, 7).forEach(pool::start);
         assertThat(pool.run(0, Transaction.READ)).isInstanceOf(Outcome.NotApplied.class);

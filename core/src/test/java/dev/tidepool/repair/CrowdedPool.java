@@ -71,9 +71,10 @@ final class CrowdedPool {
         coreOf(zone("z0").get(0).id()).slowDown(times);
     }
 
+    /** Its switches lose power first, so every seat in it must be renewed. */
     Course rebootAZone(long limitNs) {
         List<NodeInfo> zone = zone("z1");
-        zone.forEach(node -> pool.losePower(node.id()));
+        pool.losePowerOutOfTouch(zone.stream().map(NodeInfo::id).toList());
         pool.clock.runFor(5 * SECOND);
         for (NodeInfo node : zone) {
             pool.start(node.id());

@@ -75,10 +75,8 @@ class MendingTest {
     void allWhoAreNextInLineStepInTogether() {
         var pool = new Pool(1, 12, 6, 1, 3_000);
         pool.network.cut(node -> node == pool.id(0), node -> node == pool.id(2) || node == pool.id(3));
-        for (int node : List.of(pool.id(2), pool.id(8))) {
-            pool.losePower(node);
-            pool.start(node);
-        }
+        pool.startEmpty(pool.id(2));
+        pool.startEmpty(pool.id(8));
         pool.within(10 * SECOND, pool::whole);
     }
 
@@ -130,7 +128,7 @@ class MendingTest {
     @Test
     void aRenewalCostsTheCatalogNoWrite() {
         var pool = new Pool(5, 7, 7, 1, 500);
-        pool.losePower(pool.id(4));
+        pool.losePowerOutOfTouch(List.of(pool.id(4)));
         pool.start(pool.id(4));
         pool.becomesWholeWithin(5 * SECOND);
         pool.clock.runFor(2 * SECOND);
@@ -143,23 +141,25 @@ class MendingTest {
     /** Until its peers hear of it, they renew the node's seats again and again, which itself keeps the roster busy. */
     @ParameterizedTest
     @CsvSource({"false, 200", "true, 3000"})
-    void aRebootIsHeardOfWhileTheRosterKeepsChanging(boolean firstWordIsLost, long withinMs) {
+    void aNewIncarnationIsHeardOfWhileTheRosterKeepsChanging(boolean firstWordIsLost, long withinMs) {
         for (long seed = 0; seed < 5; seed++) {
             var pool = new Pool(seed, 12, 6, 1, 0);
             int rebooted = pool.id(7);
+            int before = pool.at(rebooted).store().incarnation();
+            var image = pool.storage(rebooted).disk().snapshot();
             pool.kill(pool.id(0));
             pool.kill(pool.id(1));
             keepMovingAShard(pool, pool.at(pool.id(3)).node().roster());
             pool.clock.runFor(2 * SECOND);
-            pool.losePower(rebooted);
             pool.network.isolate(node -> firstWordIsLost && node == rebooted);
-            pool.start(rebooted);
+            pool.rebootOnto(rebooted, image);
             pool.clock.runFor(100 * MS);
             pool.network.heal();
             pool.clock.runFor(withinMs * MS);
             assertThat(pool.running.values())
                     .extracting(each -> each.node().health().incarnation(rebooted))
-                    .containsOnly(pool.at(rebooted).store().incarnation());
+                    .containsOnly(pool.at(rebooted).node().replicas().trust().incarnation())
+                    .doesNotContain(before);
         }
     }
 
@@ -167,21 +167,6 @@ class MendingTest {
         Location now = Objects.requireNonNull(roster.view().shard(0));
         roster.publishShard(0, new Location(now.cell(), now.generation() + 1, now.nodes()));
         pool.clock.after(100 * MS, () -> keepMovingAShard(pool, roster));
-    }
-
-    @Test
-    void cellsThatWaitAfterAPowerCutNameTheMissingNodeUntilAnOperatorVouches() {
-        var pool = new Pool(6, 12, 6, 1, 100);
-        write(pool);
-        pool.infos.forEach(info -> pool.losePower(info.id()));
-        pool.infos.subList(0, 11).forEach(info -> pool.start(info.id()));
-        pool.clock.runFor(30 * SECOND);
-        assertThat(pool.census().awaitedNodes()).containsExactly(pool.id(11));
-        assertThat(pool.whole()).isFalse();
-        pool.running.values().forEach(each -> each.store().vouch());
-        pool.becomesWholeWithin(15 * SECOND);
-        assertThat(pool.census().awaitedNodes()).isEmpty();
-        assertWritten(pool);
     }
 
     @Test

@@ -28,7 +28,6 @@ import dev.tidepool.roster.RosterEditor;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
-import dev.tidepool.store.Standing;
 import dev.tidepool.store.Store;
 import dev.tidepool.testing.SimHost;
 import dev.tidepool.testing.SimNetwork;
@@ -58,9 +57,9 @@ public final class Pool {
 
     public final SimScheduler clock = new SimScheduler();
     public final SimNetwork network;
-    final List<NodeInfo> infos = new ArrayList<>();
-    final Map<Integer, Running> running = new LinkedHashMap<>();
-    final List<Route> routes = new ArrayList<>();
+    public final List<NodeInfo> infos = new ArrayList<>();
+    public final Map<Integer, Running> running = new LinkedHashMap<>();
+    public final List<Route> routes = new ArrayList<>();
     public final Rpc client;
     private final Map<Integer, SimStorage> storages = new HashMap<>();
     private final SplittableRandom random;
@@ -174,13 +173,49 @@ public final class Pool {
         start(id);
     }
 
+    /** The node's network goes two seconds before its power, so that no witness can confirm its disk. */
+    public void losePowerOutOfTouch(List<Integer> ids) {
+        ids.forEach(id -> network.isolate(node -> node == id));
+        clock.runFor(2 * SECOND);
+        ids.forEach(this::losePower);
+        network.heal();
+    }
+
+    /** Reboots a node onto an image of its disk, which its witnesses will find old. */
+    void rebootOnto(int id, Map<String, byte[]> image) {
+        losePower(id);
+        storage(id).disk().restore(image);
+        start(id);
+    }
+
+    public SimStorage storage(int id) {
+        return Objects.requireNonNull(storages.get(id));
+    }
+
     public void start(int id) {
+        start(id, false);
+    }
+
+    public void start(int id, boolean folderCopied) {
         NodeInfo info =
                 infos.stream().filter(each -> each.id() == id).findFirst().orElseThrow();
-        SimHost host = network.start(id);
-        Store store = Objects.requireNonNull(storages.get(id)).open(host);
-        var config = new Node.Config(info, seeds, new HealthSettings(HOLD_NS, 10 * SECOND), () -> false, SETTINGS);
-        running.put(id, new Running(host, store, new Node(config, host, host, store, random.split())));
+        running.put(id, run(info, network.start(id), storage(id), folderCopied));
+    }
+
+    /** A second process under a node's name, which nobody has the address of. A null image is an empty folder. */
+    public Running startTwin(int index, @Nullable Map<String, byte[]> image) {
+        NodeInfo real = infos.get(index);
+        var storage = new SimStorage(1, real.id(), random.split());
+        storage.disk().restore(image == null ? Map.of() : image);
+        var info = new NodeInfo(real.name(), real.site(), real.machine(), "127.0.2.1:" + (7_000 + index));
+        return run(info, network.start(-100 - index), storage, image != null);
+    }
+
+    private Running run(NodeInfo info, SimHost host, SimStorage storage, boolean folderCopied) {
+        Store store = storage.open(host);
+        var config = new Node.Config(
+                info, seeds, new HealthSettings(HOLD_NS, 10 * SECOND), () -> false, SETTINGS, folderCopied);
+        return new Running(host, store, new Node(config, host, host, store, random.split()));
     }
 
     public void change(RosterChange change) {
@@ -188,7 +223,7 @@ public final class Pool {
         assertThat(refusal(done -> editor.apply(change, done))).isEmpty();
     }
 
-    Census census() {
+    public Census census() {
         return running.values().stream()
                 .map(each -> each.node().repair().census())
                 .reduce(Census.EMPTY, Census::plus);
@@ -199,7 +234,7 @@ public final class Pool {
     }
 
     /** Judged from the disks: the newest state of every cell is held, with a live seat, by seven running nodes. */
-    boolean whole() {
+    public boolean whole() {
         var cells = new ArrayList<Long>();
         routes.forEach(route -> cells.add(route.cell()));
         for (int shard = 0; shard < shards; shard++) {
@@ -217,14 +252,14 @@ public final class Pool {
                 () -> census().cellsWith(7) == cells() && census().cellsWithAtMost(6) == 0 && !census().counting());
     }
 
-    void within(long limitNs, BooleanSupplier condition) {
+    public void within(long limitNs, BooleanSupplier condition) {
         for (long spentNs = 0; !condition.getAsBoolean(); spentNs += SECOND / 4) {
             assertThat(spentNs).as("time spent, with %s", census()).isLessThan(limitNs);
             clock.runFor(SECOND / 4);
         }
     }
 
-    CellState newest(long cell) {
+    public CellState newest(long cell) {
         return running.values().stream()
                 .map(each -> each.node().replicas().state(cell))
                 .filter(Objects::nonNull)
@@ -250,7 +285,7 @@ public final class Pool {
                 done -> new Driver(client, (lost, priority) -> {}).submit(route, Request.of(action, 2 * SECOND), done));
     }
 
-    Outcome.Answered answer(int volume, Action action) {
+    public Outcome.Answered answer(int volume, Action action) {
         Outcome outcome = run(volume, action);
         assertThat(outcome).isInstanceOf(Outcome.Answered.class);
         return (Outcome.Answered) outcome;
@@ -286,7 +321,7 @@ public final class Pool {
         return member != null
                 && replica != null
                 && seat.equals(replica.seat(seat.node()))
-                && member.store().standing(seat.incarnation()) == Standing.CURRENT;
+                && member.node().replicas().trust().standing(seat.incarnation()).isProven();
     }
 
     private void describeNext() {

@@ -89,8 +89,9 @@ class RaceTest {
         pool.becomesWholeWithin(0);
     }
 
+    /** In such a way that their seats must be renewed. */
     private static void reboot(Pool pool, List<Integer> nodes) {
-        nodes.forEach(pool::losePower);
+        pool.losePowerOutOfTouch(nodes);
         nodes.forEach(pool::start);
     }
 

@@ -5,6 +5,7 @@ import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.testing.SimHost;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Repair on a node that gets a core only now and then. */
@@ -14,7 +15,7 @@ class StarvationTest {
 
     @Test
     void aStarvedNodeIsRenewedSlowlyAndThenAtFullSpeed() {
-        pool.losePower(starved);
+        pool.losePowerOutOfTouch(List.of(starved));
         pool.start(starved);
         starveFor(5 * SECOND);
         long before = pool.census().swapped();

@@ -43,12 +43,12 @@ class StocktakeTest {
     }
 
     @Test
-    void aRebootHurriesALeisurelyPass() {
+    void aNewIncarnationHurriesALeisurelyPass() {
+        var image = pool.storage(pool.id(1)).disk().snapshot();
         rack.forEach(pool::kill);
         assertThat(pool.clock.runUntil(() -> watched.census().counting(), 5 * SECOND))
                 .isTrue();
-        pool.losePower(pool.id(1));
-        pool.start(pool.id(1));
+        pool.rebootOnto(pool.id(1), image);
         assertThat(pool.clock.runUntil(() -> watched.cellsInNeed() > 0, 300 * MS))
                 .isTrue();
     }

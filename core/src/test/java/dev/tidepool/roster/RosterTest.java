@@ -161,7 +161,11 @@ class RosterTest {
         Member removed = cluster.node(8);
         Member stray = cluster.startEmpty(new NodeInfo("stray", new Site("z1", "r0"), "m", "127.0.0.1:2"));
         for (Member member : List.of(removed, stray, cluster.node(7))) {
-            member.roster().onRefusal(cause -> causes.put(member.info().name(), cause));
+            member.roster()
+                    .own()
+                    .guardWith(
+                            taken -> taken.accept(false),
+                            cause -> causes.put(member.info().name(), cause));
         }
         assertThat(cluster.apply(new RosterChange().setRole(removed.info().name(), NodeRole.REMOVED)))
                 .isNull();

@@ -117,7 +117,7 @@ public final class SimCluster {
         SimHost host = network.start(info.id());
         var rpc = new Rpc(host, host, random.split());
         var dispatcher = new Dispatcher(host, host, random.split());
-        var roster = new Roster(info, seeds, store, rpc, dispatcher);
+        var roster = new Roster(info, seeds, store, store, rpc, dispatcher);
         host.knowOnly(node -> seeds.contains(node) || roster.view().node(node) != null);
         var health = new Health(roster, store, rpc, dispatcher, HealthSettings.DEFAULT);
         health.onChange(node -> {

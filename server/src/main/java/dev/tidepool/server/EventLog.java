@@ -9,6 +9,7 @@ import dev.tidepool.repair.Census;
 import dev.tidepool.roster.RosterListener;
 import dev.tidepool.store.Store;
 import dev.tidepool.topology.NodeInfo;
+import dev.tidepool.witness.DiskCheck;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -20,6 +21,7 @@ import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
+import org.slf4j.event.Level;
 
 /**
  * Tells the operator, in the log, what has changed. It runs on the node's loop, and has no timer while all is quiet.
@@ -78,6 +80,10 @@ public final class EventLog {
             }
         });
         node.repair().onDivergence(finding -> log.error("Replicas disagree: {}", finding));
+        node.diskCheck()
+                .onFinding(finding -> log.atLevel(finding == DiskCheck.Finding.TRUSTED ? Level.INFO : Level.WARN)
+                        .log("This node finds that {}", finding.explanation()));
+        node.roster().own().onTwin(address -> log.warn("A second process at {} was refused this node's name", address));
         node.inspection()
                 .onVouch(() -> log.warn("An operator vouched for this disk: seats from before any reboot count again"));
     }

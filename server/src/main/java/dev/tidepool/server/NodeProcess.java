@@ -29,6 +29,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -39,6 +40,7 @@ public final class NodeProcess implements AutoCloseable {
     /** The exit status after a bug: {@code EX_SOFTWARE}. */
     public static final int EXIT_BUG = 70;
 
+    private static final int LAST_SYNC_SECONDS = 2;
     private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
 
     private final CompletableFuture<Void> closed = new CompletableFuture<>();
@@ -50,6 +52,7 @@ public final class NodeProcess implements AutoCloseable {
     private final Transport transport;
     private final Node node;
     private final KeyWatcher keys;
+    private final FolderOrigin origin;
     private @Nullable DiskStore disk;
     private @Nullable LimitsWatch limits;
 
@@ -76,6 +79,7 @@ public final class NodeProcess implements AutoCloseable {
             throw new IOException("fault controls are refused: this cluster was not founded for testing");
         }
         faults = config.faultBoard() == null ? null : FaultBoard.open(config.faultBoard());
+        origin = new FolderOrigin(config.dataDir());
         loop = EventLoop.start("node-" + self.name(), onBug);
         AddressBook addresses = AddressBook.of(cluster);
         try {
@@ -171,6 +175,7 @@ public final class NodeProcess implements AutoCloseable {
         }
         try {
             keys.close();
+            stopVoting();
             release(transport.addresses());
             LOG.info("Node {} has stopped. Packets: {}", self.name(), transport.traffic());
         } finally {
@@ -196,26 +201,26 @@ public final class NodeProcess implements AutoCloseable {
                 self.name(),
                 config.dataDir(),
                 disk.store().verdict().explanation());
+        boolean copied = disk.store().verdict().keepsData() && origin.isCopy();
+        if (copied) {
+            LOG.info("{} was copied, restored or moved here", config.dataDir());
+        }
         var assembled = new Node(
                 new Node.Config(
                         self,
                         cluster.seedIds(),
                         HealthSettings.DEFAULT,
                         () -> board != null && board.discoveryFrozen(),
-                        RepairSettings.DEFAULT),
+                        RepairSettings.DEFAULT,
+                        copied),
                 loop,
                 board == null ? party : new Headless(party, board),
                 disk.store(),
                 new KernelRandom());
         assembled.roster().view().followNodes(peer -> socket.addresses().put(peer.id(), peer.address()));
         assembled.tellTime(() -> ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()));
-        if (FolderOrigin.isElsewhere(
-                disk.store(),
-                config.dataDir(),
-                AddressBook.parse(self.address()).getHostString())) {
-            LOG.info("{} was copied, restored or moved here, so a plain vouch does not cover it", config.dataDir());
-            assembled.inspection().folderIsACopy();
-        }
+        // Until the log has noted that the folder is a copy, the old note must go on showing it.
+        disk.store().whenDurable(origin::start);
         assembled.roster().view().followRemovals(socket.addresses()::ban);
         disk.setAside().describe().ifPresent(LOG::warn);
         ReachabilityLog.follow(assembled, socket, LOG);
@@ -230,6 +235,17 @@ public final class NodeProcess implements AutoCloseable {
                     Transport.SOCKET_BUFFER_BYTES);
         }
         return assembled;
+    }
+
+    /** Without this a reboot costs no data, but the node's seats lose their shortcuts until they are renewed. */
+    private void stopVoting() {
+        var synced = new CompletableFuture<Boolean>();
+        try {
+            loop.execute(() -> node.diskCheck().stop(() -> synced.complete(true)));
+        } catch (RejectedExecutionException stopped) {
+            return;
+        }
+        synced.completeOnTimeout(false, LAST_SYNC_SECONDS, TimeUnit.SECONDS).join();
     }
 
     private void stopAsRefused(String cause) {
@@ -264,6 +280,7 @@ public final class NodeProcess implements AutoCloseable {
         if (limits != null) {
             limits.close();
         }
+        origin.close();
         if (disk != null) {
             disk.close();
         }

@@ -1,6 +1,7 @@
 package dev.tidepool.cli.local;
 
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.server.disk.FolderOrigin;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -56,6 +57,10 @@ public final class TestNode {
     public synchronized void startOnSnapshot() throws IOException {
         if (!isRunning()) {
             Folders.replace(launch.data(), snapshotFolder());
+            // The files of a disk image keep their inodes, and so show no sign of the restore.
+            try (var origin = new FolderOrigin(launch.data())) {
+                origin.start();
+            }
             start();
         }
     }

@@ -78,7 +78,7 @@ public final class Drill {
 
     private void start(NodeInfo info) {
         Store store = Nowhere.store(info.id(), sandbox, random.split());
-        var config = new Node.Config(info, ids, HealthSettings.DEFAULT, () -> false, RepairSettings.DEFAULT);
+        var config = new Node.Config(info, ids, HealthSettings.DEFAULT, () -> false, RepairSettings.DEFAULT, false);
         var node = new Node(config, sandbox, sandbox.connect(info.id()), store, random.split());
         EventLog.follow(node, store, NOPLogger.NOP_LOGGER);
         nodes.add(node);

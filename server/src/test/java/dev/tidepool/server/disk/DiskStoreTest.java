@@ -124,25 +124,9 @@ class DiskStoreTest {
     }
 
     @Test
-    void folderThatWasCopiedOrIsOnAnotherHostIsNoticed() throws Exception {
-        try (var node = new Node("data", 1)) {
-            assertThat(FolderOrigin.isElsewhere(node.store, root.resolve("data"), "here"))
-                    .isFalse();
-        }
+    void dataFolderIsPrivate() throws Exception {
+        new Node("data", 1).close();
         assertThat(Files.getPosixFilePermissions(root.resolve("data"))).hasSize(3);
-        copy(root.resolve("data"), root.resolve("copy"));
-        Files.delete(DiskStore.markPath(root, 7, 1));
-        try (var node = new Node("data", 1)) {
-            assertThat(FolderOrigin.isElsewhere(node.store, root.resolve("data"), "here"))
-                    .isFalse();
-            assertThat(FolderOrigin.isElsewhere(node.store, root.resolve("data"), "there"))
-                    .isTrue();
-        }
-        Files.delete(DiskStore.markPath(root, 7, 1));
-        try (var node = new Node("copy", 1)) {
-            assertThat(FolderOrigin.isElsewhere(node.store, root.resolve("copy"), "here"))
-                    .isTrue();
-        }
     }
 
     @Test

@@ -21,6 +21,7 @@ import dev.tidepool.sim.world.Wires;
 import dev.tidepool.sim.world.World;
 import dev.tidepool.store.Standing;
 import dev.tidepool.store.Store;
+import dev.tidepool.store.Trust;
 import dev.tidepool.wire.Writable;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -50,13 +51,14 @@ final class Cell {
         machines.forEach(Machine::start);
     }
 
-    private void serve(Wires.Port port, Store store) {
+    private Trust serve(Wires.Port port, Store store) {
         var dispatcher = new Dispatcher(port, port.loop, world.random.split());
         var held = new Replicas(port.id, store);
         new Voter(store, held).serve(dispatcher);
         new Seating(store, held).serve(dispatcher);
         chronicle.watch(held);
         replicas.put(port.id, held);
+        return store;
     }
 
     /** Seats the first 7 machines. Up to 3 of them miss the install, as when a creator dies. */

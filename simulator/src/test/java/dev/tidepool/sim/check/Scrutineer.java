@@ -8,24 +8,33 @@ import dev.tidepool.consensus.Consensus;
 import dev.tidepool.consensus.Decision;
 import dev.tidepool.consensus.Status;
 import dev.tidepool.sim.world.Wires;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 
 /**
- * Counts the votes that members send. Four from proven seats, or all seven, for one ballot decide the slot, whether or
+ * Counts the votes that members send. Four from proven seats, five from seats that are at least unwitnessed, or all seven, for one ballot decide the slot, whether or
  * not anyone hears them.
  */
 final class Scrutineer implements Consumer<Wires.Packet> {
     private final Consumer<Decision> decided;
     private final Map<Long, Long> cellByExchange = new HashMap<>();
     private final Map<Election, Batch> proposed = new HashMap<>();
-    private final Map<Election, Map<Integer, Boolean>> provenByVoter = new HashMap<>();
+    private final Map<Election, Map<Integer, Worth>> votersByElection = new HashMap<>();
     private final Set<Election> won = new HashSet<>();
 
     private record Election(long cell, long slot, Ballot ballot) {}
+
+    private enum Worth {
+        SUSPECT,
+        UNWITNESSED,
+        PROVEN
+    }
 
     Scrutineer(Consumer<Decision> decided) {
         this.decided = decided;
@@ -54,10 +63,14 @@ final class Scrutineer implements Consumer<Wires.Packet> {
                 cellByExchange.get(packet.exchange()),
                 status.slot() + 1,
                 status.vote().ballot());
-        Map<Integer, Boolean> voters = provenByVoter.computeIfAbsent(election, first -> new HashMap<>());
-        voters.merge(packet.from(), !status.suspect(), Boolean::logicalOr);
-        long proven = voters.values().stream().filter(Boolean::booleanValue).count();
-        if ((proven >= Seat.MAJORITY || voters.size() == Seat.PER_CELL) && won.add(election)) {
+        Map<Integer, Worth> voters = votersByElection.computeIfAbsent(election, first -> new HashMap<>());
+        Worth worth = status.unwitnessed() ? Worth.UNWITNESSED : status.suspect() ? Worth.SUSPECT : Worth.PROVEN;
+        voters.merge(packet.from(), worth, BinaryOperator.maxBy(Comparator.naturalOrder()));
+        int proven = Collections.frequency(voters.values(), Worth.PROVEN);
+        int unwitnessed = Collections.frequency(voters.values(), Worth.UNWITNESSED);
+        boolean quorum =
+                proven >= Seat.MAJORITY || proven + unwitnessed > Seat.MAJORITY || voters.size() == Seat.PER_CELL;
+        if (quorum && won.add(election)) {
             Batch value = election.ballot().equals(Ballot.TAKEOVER) ? Batch.TAKEOVER : proposed.get(election);
             decided.accept(new Decision(election.cell(), election.slot(), value));
         }

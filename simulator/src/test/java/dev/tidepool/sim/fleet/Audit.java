@@ -179,7 +179,7 @@ final class Audit {
                 return seat + " is on a dead node";
             } else if (disasters.draining.contains(seat.node())) {
                 return seat + " is on a draining node";
-            } else if (cluster.machine(seat.node()).store().standing(seat.incarnation()) != Standing.CURRENT) {
+            } else if (!node.replicas().trust().standing(seat.incarnation()).isProven()) {
                 return seat + " was not renewed";
             } else if (row == null || !seat.equals(row.seat(seat.node()))) {
                 return seat + " is not held";

@@ -14,6 +14,7 @@ import dev.tidepool.sim.world.Violation;
 import dev.tidepool.sim.world.Wires;
 import dev.tidepool.sim.world.World;
 import dev.tidepool.store.Store;
+import dev.tidepool.store.Trust;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.topology.Site;
 import dev.tidepool.volumes.Volumes;
@@ -76,8 +77,8 @@ final class Cluster {
         machines.forEach(Machine::start);
     }
 
-    private void boot(Member member, Wires.Port port, Store store) {
-        var config = new Node.Config(member.info, seeds, health, () -> discoveryFrozen, repair);
+    private Trust boot(Member member, Wires.Port port, Store store) {
+        var config = new Node.Config(member.info, seeds, health, () -> discoveryFrozen, repair, false);
         member.node = new Node(config, port.loop, port, store, world.random.split());
         var addressBook = new HashSet<>(seeds);
         member.node.roster().view().followNodes(node -> addressBook.add(node.id()));
@@ -85,7 +86,11 @@ final class Cluster {
         member.node.repair().onDivergence(alarm -> {
             throw new Violation(alarm);
         });
+        member.node.refusal().tell(cause -> {
+            throw new Violation("refused: " + cause);
+        });
         inspector.accept(member.node.replicas());
+        return member.node.replicas().trust();
     }
 
     Machine machine(int id) {

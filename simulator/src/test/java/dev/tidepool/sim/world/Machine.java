@@ -8,6 +8,7 @@ import dev.tidepool.store.LogStore;
 import dev.tidepool.store.Standing;
 import dev.tidepool.store.Store;
 import dev.tidepool.store.Table;
+import dev.tidepool.store.Trust;
 import dev.tidepool.testing.SimDisk;
 import dev.tidepool.testing.SimStorage;
 import java.util.Map;
@@ -24,6 +25,7 @@ public final class Machine {
     private final SimStorage storage;
     private Wires.@Nullable Port port;
     private @Nullable LogStore store;
+    private @Nullable Trust trust;
     private @Nullable Map<String, byte[]> backup;
     private long longestSyncNs = Scheduler.MS;
     private int stepsToLive;
@@ -33,7 +35,8 @@ public final class Machine {
 
     /** What a node runs. */
     public interface Program {
-        void start(Wires.Port port, Store store);
+        /** Returns what the process makes of its disk. */
+        Trust start(Wires.Port port, Store store);
     }
 
     public Machine(World world, int id, Program program) {
@@ -59,7 +62,7 @@ public final class Machine {
                 && Replica.decode(row).grants().stream()
                         .anyMatch(
                                 grant -> grant.incarnation() == seat.incarnation() && grant.serial() == seat.serial());
-        return held ? store.standing(seat.incarnation()) : Standing.VOID;
+        return held ? trust.standing(seat.incarnation(), seat.serial()) : Standing.VOID;
     }
 
     public boolean isUp() {
@@ -82,7 +85,7 @@ public final class Machine {
             store = storage.open(started.loop);
             world.trace.note("%d starts: %s, incarnation %d", id, store.verdict(), store.incarnation());
             world.reach("start: " + store.verdict());
-            program.start(started, store);
+            trust = program.start(started, store);
         } catch (DiskException | World.Death failure) {
             world.reach("start: cut short");
             kill();
@@ -164,7 +167,7 @@ public final class Machine {
     /** An honest operator: says that the disk was never restored, if that is so. */
     public void vouch() {
         if (store != null && !rolledBack && port != null) {
-            Store vouchedFor = store;
+            Trust vouchedFor = trust;
             port.loop.after(0, vouchedFor::vouch);
         }
     }

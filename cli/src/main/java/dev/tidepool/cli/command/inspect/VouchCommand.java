@@ -50,6 +50,7 @@ public final class VouchCommand implements Callable<Integer> {
                         case SILENT -> "does not answer, and is not vouched for";
                         case RESTARTED -> "started again meanwhile; check its disk, and vouch again";
                         case COPIED -> "is not vouched for: its folder was copied, restored or moved; see --moved";
+                        case OLD -> "is not vouched for: a witness has shown that its disk is old";
                         case UNKNOWN -> "did not confirm; its disk may be faulty";
                     }));
             console.result(text.toString(), Map.of("nodes", outcomes));

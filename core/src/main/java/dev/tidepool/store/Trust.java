@@ -1,0 +1,17 @@
+package dev.tidepool.store;
+
+/** How far a node can trust the seats on its disk. A {@link Store} judges by its mark alone. */
+public interface Trust {
+    /** Of the seats granted now. Random and never 0. It is drawn anew when the earlier seats cannot be proven. */
+    int incarnation();
+
+    Standing standing(int incarnation);
+
+    /** Of one seat. It can be {@link Standing#INTACT} where later seats of its incarnation are current. */
+    default Standing standing(int incarnation, int serial) {
+        return standing(incarnation);
+    }
+
+    /** Takes an operator's word that the disk was not restored: every seat that is not void counts in full. */
+    void vouch();
+}

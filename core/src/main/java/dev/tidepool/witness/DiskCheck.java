@@ -1,0 +1,230 @@
+package dev.tidepool.witness;
+
+import dev.tidepool.env.Scheduler;
+import dev.tidepool.health.Health;
+import dev.tidepool.health.NodeState;
+import dev.tidepool.member.Replicas;
+import dev.tidepool.roster.Roster;
+import dev.tidepool.rpc.Dispatcher;
+import dev.tidepool.rpc.Priority;
+import dev.tidepool.rpc.Rpc;
+import dev.tidepool.store.Store;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+
+/** Asks a node's witnesses about its disk at each start, and acts on what they say, however late they say it. */
+public final class DiskCheck {
+    /** No seat votes before every witness has answered, or has had this long and five requests to. */
+    private static final long FIRST_ROUND_NS = 800 * Scheduler.MS;
+
+    private static final long LAST_CALL_NS = 100 * Scheduler.MS;
+    private static final long ASK_AGAIN_NS = 100 * Scheduler.MS;
+
+    /** For a witness that is taken for dead. */
+    private static final long ASK_LATE_NS = 5 * Scheduler.SECOND;
+
+    private final int self;
+    private final Store store;
+    private final Rpc rpc;
+    private final Health health;
+    private final DiskTrust trust;
+    private final WitnessService witnessed;
+    private final Ticker ticker;
+    private final PartnerSync partners;
+    private final Evidence evidence;
+    private Consumer<Finding> onFinding = finding -> {};
+    private Finding finding = Finding.ASKING;
+    private boolean waitedEnough;
+    private boolean recorded;
+    private boolean caughtUp;
+    private boolean proving;
+    private boolean stopped;
+
+    /** Where the check of this start stands. The sentences are for logs and status. */
+    public enum Finding {
+        ASKING("it is asking its witnesses about its disk"),
+        TRUSTED("its disk is its own and latest, so its seats count"),
+        UNWITNESSED("its witnesses lost touch with it before it went down, so its cells need 5 answers until renewed"),
+        SUSPECT("too few witnesses can speak for its disk, so its seats count only where all 7 members answer"),
+        COPY("its folder is a copy that no witnesses confirm, so the seats in it do not vote"),
+        OLD("a witness heard it later than its disk remembers, so the disk is old and the seats on it are void");
+
+        private final String explanation;
+
+        Finding(String explanation) {
+            this.explanation = explanation;
+        }
+
+        public String explanation() {
+            return explanation;
+        }
+    }
+
+    public DiskCheck(
+            Store store,
+            Replicas replicas,
+            DiskTrust trust,
+            Roster roster,
+            Health health,
+            Rpc rpc,
+            Dispatcher dispatcher) {
+        this.store = store;
+        this.rpc = rpc;
+        this.health = health;
+        this.trust = trust;
+        self = replicas.node();
+        witnessed = new WitnessService(store, dispatcher);
+        ticker = new Ticker(store, rpc, roster, health, trust, witnessed);
+        partners = new PartnerSync(store, replicas, health, rpc, dispatcher);
+        evidence = new Evidence(trust.lineage);
+        if (trust.lineage.copied) {
+            witnessed.markRestored();
+        }
+    }
+
+    /** The network must know the addresses of the witnesses before the loop next runs. */
+    public void start() {
+        List.copyOf(evidence.awaited()).forEach(witness -> rpc.scheduler().soon(() -> ask(witness)));
+        rpc.scheduler().after(FIRST_ROUND_NS, () -> {
+            waitedEnough = true;
+            review();
+        });
+        health.onChange(node -> {
+            if (evidence.awaited().contains(node)) {
+                rpc.scheduler().soon(this::review);
+                askOnce(node, LAST_CALL_NS, () -> {});
+            }
+        });
+        trust.onChange(() -> rpc.scheduler().soon(this::review));
+        caughtUp = !trust.awaitsProof() || evidence.awaited().isEmpty();
+        if (!caughtUp) {
+            partners.catchUp(() -> {
+                caughtUp = true;
+                review();
+            });
+        }
+        store.whenDurable(() -> {
+            recorded = true;
+            review();
+        });
+    }
+
+    /** Ends all voting. Once {@code done} has run, a reboot loses nothing, and the seats keep their shortcuts. */
+    public void stop(Runnable done) {
+        stopped = true;
+        trust.withhold(true);
+        ticker.stop(done);
+    }
+
+    public Finding finding() {
+        return finding;
+    }
+
+    /** Whether seats are withheld because the folder is a copy that no witnesses confirmed. */
+    public boolean isUnconfirmedCopy() {
+        return trust.isUnconfirmedCopy();
+    }
+
+    public void onFinding(Consumer<Finding> listener) {
+        onFinding = listener;
+    }
+
+    /** The listener hears of each cell in which catching up found a slot open that this node had not voted in. */
+    public void onOpenSlot(LongConsumer listener) {
+        partners.onOpenSlot(listener);
+    }
+
+    private void ask(int witness) {
+        askOnce(witness, FIRST_ROUND_NS, () -> {
+            if (evidence.awaited().contains(witness) && finding != Finding.OLD) {
+                rpc.scheduler().after(isAlive(witness) ? ASK_AGAIN_NS : ASK_LATE_NS, () -> ask(witness));
+            }
+        });
+    }
+
+    private void askOnce(int witness, long patienceNs, Runnable then) {
+        var subject = new WitnessService.Subject(self);
+        rpc.ask(List.of(witness), WitnessService.ASK, Priority.HEARTBEAT, subject, patienceNs, statement -> {
+            if (statement != null) {
+                evidence.add(witness, statement);
+                review();
+            }
+            then.run();
+        });
+    }
+
+    private void review() {
+        if (stopped || !recorded || finding == Finding.OLD) {
+            return;
+        }
+        if (evidence.contradicted()) {
+            witnessed.markRestored();
+            partners.stop();
+            trust.condemn();
+            conclude(Finding.OLD);
+        } else if (trust.awaitsProof()) {
+            if (waitedEnough || evidence.heardAll()) {
+                witnessed.becomeCredible();
+                judgeReboot();
+            }
+        } else if (waitedEnough || evidence.heardAll() || evidence.confirmed()) {
+            // With a mark this only guards against a copy that ran elsewhere, which any three would know of.
+            renewUnlessProven();
+            conclude(Finding.TRUSTED);
+        }
+    }
+
+    private void judgeReboot() {
+        if (!caughtUp || proving) {
+            return;
+        }
+        if (evidence.confirmed()) {
+            proving = true;
+            // A cut may have just healed, and the witnesses that are nearest answer first.
+            evidence.unheard().forEach(witness -> askOnce(witness, LAST_CALL_NS, () -> {}));
+            rpc.scheduler().after(evidence.heardAll() ? 0 : LAST_CALL_NS, () -> partners.catchUp(this::prove));
+            return;
+        }
+        boolean hopeless = !evidence.couldBeConfirmedBy(
+                evidence.awaited().stream().filter(this::isAlive).count());
+        if (hopeless) {
+            renewUnlessProven();
+        }
+        // Witnesses that started with this node need a moment to become credible.
+        if (hopeless || waitedEnough) {
+            boolean unwitnessed = evidence.acquainted() && !trust.lineage.copied;
+            if (unwitnessed && finding != Finding.UNWITNESSED) {
+                trust.markUnwitnessed();
+            }
+            conclude(unwitnessed ? Finding.UNWITNESSED : trust.lineage.copied ? Finding.COPY : Finding.SUSPECT);
+        }
+    }
+
+    private void prove() {
+        if (finding != Finding.OLD && !stopped) {
+            trust.prove();
+        }
+    }
+
+    private void renewUnlessProven() {
+        if (!trust.ofNewSeats().isProven()) {
+            trust.askForRenewal();
+            ticker.start();
+        }
+    }
+
+    private boolean isAlive(int witness) {
+        return health.state(witness) != NodeState.DOWN;
+    }
+
+    private void conclude(Finding found) {
+        if (found != finding) {
+            finding = found;
+            witnessed.becomeCredible();
+            ticker.start();
+            trust.withhold(false);
+            onFinding.accept(found);
+        }
+    }
+}

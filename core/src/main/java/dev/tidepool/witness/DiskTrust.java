@@ -1,0 +1,205 @@
+package dev.tidepool.witness;
+
+import dev.tidepool.member.Serials;
+import dev.tidepool.store.Standing;
+import dev.tidepool.store.Store;
+import dev.tidepool.store.Trust;
+import dev.tidepool.witness.Lineage.Incarnation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which of a node's seats count, by all that its mark, its witnesses and its operator have said. A reboot that is proven
+ * keeps the incarnation, so to other nodes it is an ordinary restart.
+ */
+public final class DiskTrust implements Trust {
+    /** Older ones become void. Each began with the renewal of all seats before it. */
+    private static final int MOST_INCARNATIONS = 64;
+
+    /** More offers than a node answers in the second that an old disk could have lost unseen. */
+    private static final int SERIALS_SKIPPED = 1 << 16;
+
+    private static final int MOST_SERIAL_AT_START = 1 << 30;
+
+    final Lineage lineage;
+    private final Store store;
+    private final RandomGenerator random;
+    private final List<Runnable> listeners = new ArrayList<>();
+    private boolean withholding = true;
+
+    /**
+     * Notes this start. No seat votes until a {@link DiskCheck} has let it.
+     *
+     * @param copied whether the files are known to have been copied or restored since the node last ran
+     */
+    public DiskTrust(Store store, boolean copied, RandomGenerator random) {
+        this.store = store;
+        this.random = random;
+        Lineage stored = Lineage.load(store);
+        lineage = stored == null ? new Lineage() : stored;
+        if (stored == null) {
+            lineage.history = random.nextLong();
+            lineage.incarnations.add(new Incarnation(store.incarnation()));
+            lineage.others = copied ? Standing.WITHHELD : Standing.CURRENT;
+        } else {
+            noteRestart(store.standing(lineage.run), copied);
+        }
+        lineage.run = store.incarnation();
+        lineage.beginBranch(random.nextLong());
+        lineage.save(store);
+        if (lineage.stopped) {
+            lineage.stopped = false;
+            lineage.saveTick(store);
+        }
+    }
+
+    private void noteRestart(Standing lastRun, boolean copied) {
+        if (lineage.tick > lineage.endTick) {
+            // Only the log's end can be put to the witnesses, so a doubt about an earlier start now stays.
+            lineage.incarnations.forEach(each -> each.ifProven = each.standing);
+            lineage.endTick = lineage.tick;
+            lineage.copied = false;
+        }
+        var serials = new Serials(store);
+        if (!lastRun.isProven()) {
+            lineage.copied |= copied;
+            lineage.others = lineage.others.orWorse(copied ? Standing.WITHHELD : Standing.CURRENT);
+            Standing doubt = lineage.copied ? Standing.WITHHELD : Standing.SUSPECT;
+            lineage.incarnations.forEach(each -> each.standing = each.standing.orWorse(doubt));
+            serials.setLast(serials.last() + SERIALS_SKIPPED + random.nextInt(SERIALS_SKIPPED));
+        }
+        if (lastRun != Standing.CURRENT && !lineage.stopped) {
+            lineage.incarnations.forEach(each -> each.lastLossySerial = Integer.MAX_VALUE);
+            serving().lastLossySerial = serials.last();
+        }
+        if (serials.last() > MOST_SERIAL_AT_START) {
+            beginIncarnation();
+        }
+    }
+
+    @Override
+    public int incarnation() {
+        return serving().id;
+    }
+
+    @Override
+    public Standing standing(int incarnation) {
+        return standing(incarnation, Integer.MAX_VALUE);
+    }
+
+    @Override
+    public Standing standing(int id, int serial) {
+        Incarnation incarnation = find(id);
+        Standing standing;
+        if (incarnation == null) {
+            standing = store.standing(id);
+            standing = standing.isProven() && lineage.others != Standing.VOID
+                    ? standing
+                    : standing.orWorse(lineage.others);
+        } else {
+            standing = incarnation.standing.orWorse(
+                    serial <= incarnation.lastLossySerial ? Standing.INTACT : Standing.CURRENT);
+        }
+        return withholding ? standing.orWorse(Standing.WITHHELD) : standing;
+    }
+
+    @Override
+    public void vouch() {
+        store.vouch();
+        lineage.incarnations.forEach(each -> each.ifProven = Standing.CURRENT);
+        lineage.others = lineage.others == Standing.VOID ? Standing.VOID : Standing.CURRENT;
+        prove();
+    }
+
+    boolean isUnconfirmedCopy() {
+        return lineage.others == Standing.WITHHELD
+                || lineage.incarnations.stream().anyMatch(each -> each.standing == Standing.WITHHELD);
+    }
+
+    /** The listener hears when the incarnation or a standing may have changed. */
+    public void onChange(Runnable listener) {
+        listeners.add(listener);
+    }
+
+    boolean awaitsProof() {
+        return lineage.incarnations.stream().anyMatch(each -> each.standing != each.ifProven);
+    }
+
+    /** The standing of new seats. */
+    Standing ofNewSeats() {
+        return serving().standing;
+    }
+
+    void withhold(boolean votes) {
+        withholding = votes;
+        listeners.forEach(Runnable::run);
+    }
+
+    void prove() {
+        lineage.copied = false;
+        lineage.incarnations.forEach(each -> each.standing = each.ifProven);
+        changed();
+    }
+
+    /** The witnesses know the disk, but cannot confirm its end. */
+    void markUnwitnessed() {
+        for (Incarnation each : lineage.incarnations) {
+            if (each.standing != each.ifProven && !lineage.copied) {
+                each.standing = each.ifProven.orWorse(Standing.UNWITNESSED);
+            }
+        }
+        changed();
+    }
+
+    /** Gives up waiting for a proof. Other nodes see the new incarnation, and renew the seats by consensus. */
+    void askForRenewal() {
+        beginIncarnation();
+        changed();
+    }
+
+    /** The disk is old. Its rows stay, since a recovery may find nothing better. */
+    void condemn() {
+        beginIncarnation();
+        lineage.incarnations.subList(1, lineage.incarnations.size()).clear();
+        lineage.others = Standing.VOID;
+        lineage.history = random.nextLong();
+        lineage.copied = false;
+        changed();
+    }
+
+    /** Until it has ticked, the folder may go back to a release that knows only the store's incarnations. */
+    private void beginIncarnation() {
+        int id = lineage.tick == 0 ? store.incarnation() : 0;
+        while (id == 0 || find(id) != null) {
+            id = random.nextInt();
+        }
+        if (id != store.incarnation()) {
+            new Serials(store).setLast(0);
+        }
+        lineage.incarnations.add(0, new Incarnation(id));
+        if (lineage.incarnations.size() > MOST_INCARNATIONS) {
+            lineage.incarnations.remove(MOST_INCARNATIONS);
+            lineage.others = Standing.VOID;
+        }
+    }
+
+    private void changed() {
+        lineage.save(store);
+        listeners.forEach(Runnable::run);
+    }
+
+    private Incarnation serving() {
+        return lineage.incarnations.get(0);
+    }
+
+    private @Nullable Incarnation find(int id) {
+        for (int i = 0; i < lineage.incarnations.size(); i++) {
+            if (lineage.incarnations.get(i).id == id) {
+                return lineage.incarnations.get(i);
+            }
+        }
+        return null;
+    }
+}

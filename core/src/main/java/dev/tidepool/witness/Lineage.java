@@ -1,0 +1,148 @@
+package dev.tidepool.witness;
+
+import dev.tidepool.store.Standing;
+import dev.tidepool.store.Store;
+import dev.tidepool.store.Table;
+import dev.tidepool.wire.WireReader;
+import dev.tidepool.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The stored form of what a node knows of its disk's past. It is two rows, since the second changes with every tick. */
+final class Lineage {
+    private static final long ROW = 10;
+    private static final long TICK_ROW = 11;
+    private static final int BRANCHES_KEPT = 16;
+    private static final List<Standing> STANDINGS = List.of(Standing.values());
+
+    long history;
+
+    /** The store's incarnation at the last start. How the store judges it now says what has happened since. */
+    int run;
+
+    /** Newest first. The first one grants new seats. */
+    List<Incarnation> incarnations = new ArrayList<>();
+
+    /** The most that any other incarnation is trusted. Those are from before this row, and the store judges them. */
+    Standing others = Standing.CURRENT;
+
+    /** The last tick before the start that is yet to be proven, if there is one. */
+    long endTick;
+
+    /** Whether that start found the folder to be a copy. */
+    boolean copied;
+
+    List<Integer> witnesses = List.of();
+
+    /** The branches that led to this log, newest first, each with its last tick. The running one is not among them. */
+    List<Tick> past = new ArrayList<>();
+
+    /** The last tick of the branches that are no longer listed. */
+    long forgottenTick;
+
+    long branch;
+    long tick;
+
+    /** Whether the node had stopped voting when this was synced, so that a reboot took nothing. */
+    boolean stopped;
+
+    /** One label of seats. */
+    static final class Incarnation {
+        final int id;
+        Standing standing = Standing.CURRENT;
+
+        /** What the standing becomes if the witnesses confirm {@link Lineage#endTick}. */
+        Standing ifProven = Standing.CURRENT;
+
+        /** Seats up to this serial are from before a start that may have lost unsynced promises. */
+        int lastLossySerial;
+
+        Incarnation(int id) {
+            this.id = id;
+        }
+    }
+
+    void beginBranch(long drawn) {
+        if (tick > (past.isEmpty() ? forgottenTick : past.get(0).counter())) {
+            past.add(0, latest());
+        }
+        if (past.size() > BRANCHES_KEPT) {
+            forgottenTick = past.remove(BRANCHES_KEPT).counter();
+        }
+        branch = drawn;
+    }
+
+    Tick latest() {
+        return new Tick(history, branch, tick);
+    }
+
+    /** Whether a tick shows that this log, or another copy of it, has gone on in a way that this one does not hold. */
+    boolean lacks(Tick heard) {
+        return heard.history() == history && heard.counter() > forgottenTick && heard.branch() != branch && !had(heard);
+    }
+
+    /** Whether this log made the tick before the running process began. */
+    boolean had(Tick heard) {
+        return past.stream()
+                .anyMatch(end -> end.history() == heard.history()
+                        && end.branch() == heard.branch()
+                        && heard.counter() <= end.counter());
+    }
+
+    static @Nullable Lineage load(Store store) {
+        byte[] row = store.get(Table.NODE, ROW);
+        if (row == null) {
+            return null;
+        }
+        Lineage lineage = new WireReader(row).whole(Lineage::read);
+        byte[] tickRow = store.get(Table.NODE, TICK_ROW);
+        if (tickRow != null) {
+            var in = new WireReader(tickRow);
+            lineage.tick = in.varint();
+            lineage.stopped = in.bool();
+        }
+        return lineage;
+    }
+
+    private static Lineage read(WireReader in) {
+        var lineage = new Lineage();
+        lineage.history = in.int64();
+        lineage.run = in.int32();
+        lineage.incarnations = new ArrayList<>(in.list(each -> {
+            var incarnation = new Incarnation(each.int32());
+            incarnation.standing = each.oneOf(STANDINGS);
+            incarnation.ifProven = each.oneOf(STANDINGS);
+            incarnation.lastLossySerial = each.int32();
+            return incarnation;
+        }));
+        lineage.others = in.oneOf(STANDINGS);
+        lineage.endTick = in.varint();
+        lineage.copied = in.bool();
+        lineage.witnesses = in.list(WireReader::int32);
+        lineage.past = new ArrayList<>(in.list(Tick::read));
+        lineage.forgottenTick = in.varint();
+        lineage.branch = in.int64();
+        return lineage;
+    }
+
+    void save(Store store) {
+        var out = new WireWriter().int64(history).int32(run);
+        out.list(
+                incarnations,
+                (each, incarnation) -> each.int32(incarnation.id)
+                        .varint(STANDINGS.indexOf(incarnation.standing))
+                        .varint(STANDINGS.indexOf(incarnation.ifProven))
+                        .int32(incarnation.lastLossySerial));
+        out.varint(STANDINGS.indexOf(others)).varint(endTick).bool(copied).list(witnesses, WireWriter::int32);
+        out.list(past).varint(forgottenTick).int64(branch);
+        store.put(Table.NODE, ROW, out.toArray());
+    }
+
+    void saveTick(Store store) {
+        store.put(
+                Table.NODE,
+                TICK_ROW,
+                new WireWriter().varint(tick).bool(stopped).toArray());
+    }
+}

@@ -1,0 +1,145 @@
+package dev.tidepool.witness;
+
+import dev.tidepool.rpc.Dispatcher;
+import dev.tidepool.rpc.Method;
+import dev.tidepool.rpc.Nothing;
+import dev.tidepool.store.Store;
+import dev.tidepool.store.Table;
+import dev.tidepool.wire.WireReader;
+import dev.tidepool.wire.WireWriter;
+import dev.tidepool.wire.Writable;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** A node as the witness of others: it keeps their newest ticks, and repeats them when asked. */
+final class WitnessService {
+    static final Method<Report, Nothing> TICK =
+            new Method<>(35, "witness.tick", in -> new Report(in.int32(), Tick.read(in)), Nothing::read);
+    static final Method<Subject, Statement> ASK = new Method<>(
+            36, "witness.ask", in -> new Subject(in.int32()), in -> new Statement(in.bool(), in.list(Heard::read)));
+
+    /** A process that started on the wrong folder must not push out the ticks that would show the right one's age. */
+    private static final int BRANCHES_KEPT = 4;
+
+    private final Store store;
+
+    /** By node, newest first: those that have changed since the start. */
+    private final Map<Integer, List<Heard>> changed = new HashMap<>();
+
+    /** They are saved with this node's own tick, so hearing one costs no write. */
+    private final Set<Integer> unsaved = new LinkedHashSet<>();
+
+    private boolean credible;
+
+    record Report(int node, Tick tick) implements Writable {
+        @Override
+        public void write(WireWriter out) {
+            out.int32(node).value(tick);
+        }
+    }
+
+    record Subject(int node) implements Writable {
+        @Override
+        public void write(WireWriter out) {
+            out.int32(node);
+        }
+    }
+
+    /** Where a witness has a tick from, best first. The order is sent and stored. */
+    enum Source {
+        /** The running process heard it. */
+        MEMORY,
+        DISK,
+        /** A disk that was restored, perhaps to the same moment as the subject's. */
+        RESTORED_DISK;
+
+        private static final List<Source> ALL = List.of(values());
+    }
+
+    record Heard(Tick tick, Source source) implements Writable {
+        static Heard read(WireReader in) {
+            return new Heard(Tick.read(in), in.oneOf(Source.ALL));
+        }
+
+        Heard atBest(Source best) {
+            return source.compareTo(best) < 0 ? new Heard(tick, best) : this;
+        }
+
+        @Override
+        public void write(WireWriter out) {
+            out.value(tick).varint(Source.ALL.indexOf(source));
+        }
+    }
+
+    /** @param credible false while the witness's own disk may yet be found old. Its ticks are true either way */
+    record Statement(boolean credible, List<Heard> heard) implements Writable {
+        @Override
+        public void write(WireWriter out) {
+            out.bool(credible).list(heard);
+        }
+    }
+
+    WitnessService(Store store, Dispatcher dispatcher) {
+        this.store = store;
+        dispatcher.serve(TICK, (report, unused) -> heard(report.node(), report.tick()));
+        dispatcher.serve(
+                ASK, (subject, responder) -> responder.answer(new Statement(credible, ticksOf(subject.node()))));
+    }
+
+    void becomeCredible() {
+        credible = true;
+    }
+
+    /** What a restored disk remembers can still expose another that is old, but it must confirm none. */
+    void markRestored() {
+        store.scan(Table.WITNESSED, 0, Integer.MAX_VALUE, (node, row) -> unsaved.add((int) node));
+        for (int node : unsaved) {
+            changed.put(
+                    node,
+                    ticksOf(node).stream()
+                            .map(heard -> heard.source() == Source.DISK ? heard.atBest(Source.RESTORED_DISK) : heard)
+                            .toList());
+        }
+        save();
+    }
+
+    void save() {
+        for (int node : unsaved) {
+            store.put(
+                    Table.WITNESSED, node, new WireWriter().list(ticksOf(node)).toArray());
+        }
+        unsaved.clear();
+    }
+
+    private void heard(int node, Tick tick) {
+        var ticks = new ArrayList<>(List.of(new Heard(tick, Source.MEMORY)));
+        for (Heard kept : ticksOf(node)) {
+            boolean sameBranch =
+                    kept.tick().history() == tick.history() && kept.tick().branch() == tick.branch();
+            if (sameBranch && kept.tick().counter() >= tick.counter()) {
+                return;
+            }
+            if (!sameBranch && ticks.size() < BRANCHES_KEPT) {
+                ticks.add(kept);
+            }
+        }
+        changed.put(node, ticks);
+        unsaved.add(node);
+    }
+
+    private List<Heard> ticksOf(int node) {
+        List<Heard> ticks = changed.get(node);
+        if (ticks != null) {
+            return ticks;
+        }
+        byte[] row = store.get(Table.WITNESSED, node);
+        return row == null
+                ? List.of()
+                : new WireReader(row)
+                        .whole(in -> in.list(each -> Heard.read(each).atBest(Source.DISK)));
+    }
+}

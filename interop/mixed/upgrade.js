@@ -52,6 +52,12 @@ export async function start(work, old, manner) {
     const { upgrade } = await status();
     assert.deepEqual(upgrade.old_nodes, [...some].sort());
     assert(upgrade.protocol < upgrade.latest_protocol);
+    const headers = { authorization: `Bearer ${(await tidepool('token', 'monitor', 'upgrade')).token}` };
+    await until(`the metrics name ${some} as old`, async () => {
+      const pages = await Promise.all(cluster.api.map(async (api) => (await fetch(`http://${api}/metrics`, { headers })).text()));
+      const series = pages.join('').matchAll(/^tidepool_node_version\{node="(\w+)",protocol="1"/gm);
+      return String([...series].map(([, node]) => node).sort()) === String(upgrade.old_nodes);
+    });
   }
 
   async function assertEitherReadsStatusFrom(some) {
@@ -62,7 +68,7 @@ export async function start(work, old, manner) {
 
   /** Once the level is on, the old program refuses its folder, and on an empty one is left with no seat. */
   async function tooLateToGoBack(node) {
-    const folder = `${cluster.data}/${node}`;
+    const folder = `${cluster.data}/${readdirSync(cluster.data).find((name) => name.startsWith(`${node}.`))}`;
     await assert.rejects(tidepool('upgrade', 'hold'), { code: 1 });
     await stop(node);
     await assert.rejects(up(old), ({ stdout, stderr }) => /only a newer Tidepool can read/.test(stdout + stderr));

@@ -19,6 +19,8 @@ whose nodes and clients know nothing of it, and must leave a way back.
 
 These were settled by reading 0.3.0, and not built. The entry's version is the level itself, so no late or rival write lowers it.
 Each node's version is one more setting, of about 45 bytes: by arithmetic, 135 kB at 3,000 nodes.
+In `GossipAtScale` with 2,800 nodes, each sends 2.4 MB until all are ready, where it was 1.8 MB, and that takes 0.76 s, where it was 0.77 s.
+At 1,000 nodes the roster's and the detector's idle traffic was unchanged, at 5.8 messages a second. The question below adds 0.4.
 
 ## Gossip is not enough to raise it
 
@@ -52,3 +54,16 @@ From 0.4.0 on, a program that finds a level beyond its own exits.
 `Vitals` cannot grow either, so there is a new method whose answer ends in tagged facts, and readers pass on the tags that they
 do not know. An old node's "not understood" used to be dropped like a lost packet; it now reaches the caller, which asks in the old form
 at once. Waiting out the 2 s instead would have called every old node silent.
+
+## On real processes
+
+`interop/upgrade` from 0.3.0, with 9 nodes, 28 callers over HTTP, gRPC and Java clients of both releases, and 3,000 idle volumes.
+It had 4 or 5 cores of a machine whose load average was about 75, so its waits say nothing of Tidepool.
+
+| run | steps | operations verified | unanswered among them |
+| --- | --- | --- | --- |
+| `rolling` | hold; all 9 forward; 4 back; the hold lifted, and the level stayed; those 4 forward; the level rose | 56,817 | 0 |
+| `cold` | all 9 at once; the level rose by itself | 9,603 | 0 |
+
+In both, 0.3.0 then refused a node's folder, which 0.4.0 opened again with its seats. Started on an empty folder, 0.3.0 was shown as
+outdated with no cell short of members within 22 and 29 s of the node's stop. All idle volumes were read back.

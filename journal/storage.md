@@ -26,7 +26,8 @@ disk, busy with other work at a load average near 20, so small differences are n
   With 36 writers the median hides it. We pay it, because an inline sync would hold up every read and every unsynced
   promise behind the disk, and a slow disk would make the node look dead.
 - **`write()` does not stall behind a sync** here: the worst took 3.1 ms. So the loop writes, and a promise that needs no
-  sync needs no second thread either. Devices that need stable pages may behave differently.
+  sync needs no second thread either. Devices that need stable pages may behave differently. A frozen file system does, so
+  [the writes later left the loop](blocking-and-refusals.md#the-logs-own-write).
 - **`O_DIRECT`** had the best p99, and is the next thing to try. It needs whole blocks, and a separate buffered path for
   writes that must not wait for the device. `O_DSYNC` alone gained nothing clear.
 - **RocksDB** syncs about as fast as an append. It cannot run on a simulated disk, and the mark needs a log position that

@@ -11,7 +11,9 @@ public enum Fact {
     /** The {@link dev.tidepool.witness.DiskCheck.Finding} of this start, unless the disk is trusted. */
     DISK(10),
     /** The address of a process that was lately refused this node's name. */
-    TWIN(11);
+    TWIN(11),
+    /** The size of the void data that starts have kept, if any. */
+    SET_ASIDE_BYTES(30);
 
     final int tag;
 

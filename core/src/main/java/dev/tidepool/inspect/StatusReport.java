@@ -65,7 +65,8 @@ public record StatusReport(
             Condition condition,
             @Nullable Long seats,
             @Nullable String diskFault,
-            @Nullable String shortage) {}
+            @Nullable String shortage,
+            long setAsideBytes) {}
 
     /**
      * The cells of volumes and of the catalog.
@@ -192,7 +193,8 @@ public record StatusReport(
                     condition,
                     vitals == null ? null : vitals.census().seats(),
                     fault,
-                    vitals == null ? null : vitals.facts().text(Fact.SHORTAGE)));
+                    vitals == null ? null : vitals.facts().text(Fact.SHORTAGE),
+                    vitals == null ? 0 : vitals.facts().number(Fact.SET_ASIDE_BYTES, 0)));
         }
         nodes.sort(Comparator.comparing(NodeStatus::zone)
                 .thenComparing(NodeStatus::rack)

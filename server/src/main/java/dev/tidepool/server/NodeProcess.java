@@ -2,6 +2,7 @@ package dev.tidepool.server;
 
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.health.HealthSettings;
+import dev.tidepool.inspect.Fact;
 import dev.tidepool.inspect.KeyUse;
 import dev.tidepool.node.Node;
 import dev.tidepool.repair.RepairSettings;
@@ -223,6 +224,10 @@ public final class NodeProcess implements AutoCloseable {
         disk.store().whenDurable(origin::start);
         assembled.roster().view().followRemovals(socket.addresses()::ban);
         disk.setAside().describe().ifPresent(LOG::warn);
+        assembled.inspection().report(Fact.SET_ASIDE_BYTES, () -> {
+            long bytes = setAside().bytes();
+            return bytes == 0 ? null : bytes;
+        });
         ReachabilityLog.follow(assembled, socket, LOG);
         assembled.fitInto(Runtime.getRuntime().maxMemory());
         limits = new LimitsWatch(assembled.limits(), disk.store(), config.dataDir(), this::diskFinished, LOG);

@@ -99,6 +99,14 @@ public final class StatusCommand implements Callable<Integer> {
         if (shown.size() < nodes.size()) {
             text.line("(--all lists the other " + Words.count(nodes.size() - shown.size(), "node") + ")");
         }
+        List<String> keepers = nodes.stream()
+                .filter(node -> node.setAsideBytes() > 0)
+                .map(NodeStatus::node)
+                .toList();
+        if (!keepers.isEmpty()) {
+            text.line("Void data is kept in the set-aside folders of " + Words.some(keepers)
+                    + ". Delete them once every cell is whole.");
+        }
     }
 
     private static void cells(Text text, StatusReport.Cells cells) {

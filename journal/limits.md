@@ -40,7 +40,18 @@ Only connections take many descriptors. Refusing writes would free none, so conn
 
 ## Figures
 
-`experiments/limits/fill.py` runs real nodes into each limit.
+`experiments/limits/fill.py` puts 7,000 bytes into each of 6,000 volumes on real nodes, and creates 200 more. Then it kills and
+restarts every node. It ran once for each case, on a busy machine, so it gives no times.
+
+| case | puts applied; refused | creates | then |
+| --- | --- | --- | --- |
+| 7 heaps of 64 MiB | 1,555; 4,445 | refused | at 81% |
+| 7 disks of 64 MiB | 1,067; 4,933 | refused | at 82%, with no disk fault |
+| one heap of 64 MiB among 9 nodes | 2,885; 3,115 | all made, on the others | that node was full |
+| 128 descriptors, and 300 idle connections to each node | 6,000; 0 | all made | 48 descriptors were open |
+
+After the restart, each case answered all 6,000 promotes, attaches and reads. After 4,800 deletes, puts were applied again.
+No node exited. On full nodes, the command of 0.3.0 had its promote and read answered, and its put ended as unknown.
 
 ## Left
 

@@ -71,6 +71,11 @@ test("the page shows the fleet and a volume, and names stay text", async () => {
 
   await page.setViewportSize({ width: 375, height: 700 });
   assert.equal(await overflows(page), false);
+  cluster.run("create", "promoted", "east", "west");
+  cluster.run("promote", "promoted", "--server=west", "--epoch=1");
+  await lookUp(page, "promoted");
+  await page.getByText("· epoch 2 · primary west").waitFor();
+  cluster.run("delete", "promoted");
   await lookUp(page, "absent");
   await page.getByText("There is no volume of this name").waitFor();
   await lookUp(page, "x".repeat(200));

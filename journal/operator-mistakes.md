@@ -25,8 +25,8 @@ and brought the volume back. A replacement now needs the entry to mention the ce
 A driver that sees a later slot without its receipt knows that its write lost. A sealed state is 2⁴⁸ slots later and had no receipts,
 so the write was sent on to the new cell, which had inherited its effect. Three things changed:
 
-- A sealed state keeps the highest stamp of the writes in it as its horizon, and claims that every epoch may have been taken over. Clients of
-  0.3.0 therefore answer "unknown" too. Before, a promote that had taken effect could be reported as refused.
+- A sealed state keeps the highest stamp of the writes in it as its horizon, and claims that every epoch may have been taken over. By reasoning,
+  clients of 0.3.0 then answer "unknown" too. Before, a promote that had taken effect could be reported as refused.
 - A driver takes no sealed state as proof, since the lost members may have decided a write that no survivor saw, and a backup may have it.
 - The new cell's horizon is at least the sealed one. The time of the recovery alone missed a key from a clock that is ahead.
 

@@ -7,7 +7,6 @@ import dev.tidepool.cell.Location;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.VolumeRecord;
-import dev.tidepool.driver.Driver;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
@@ -33,20 +32,17 @@ final class Explainer {
     /** Each pointer leads to a later generation, and the catalog is seldom more than one behind. */
     private static final int MAX_POINTERS_FOLLOWED = 4;
 
-    private static final String DELETED_OR_REUSED = "A volume of this name has been deleted. Its catalog shard has no"
-            + " quorum from here, so it is not known whether the name has been used again.";
-
     private static final String UNCONFIRMED =
             " The cell could not be read, so its primary is not known: the record shown may have been overtaken.";
 
     private final RosterView roster;
-    private final Driver driver;
+    private final Volumes volumes;
     private final CatalogClient catalog;
     private final FanOut<InspectMethods.CellId, Holding> holdings;
 
     Explainer(Rpc rpc, RosterView roster, Volumes volumes) {
         this.roster = roster;
-        this.driver = volumes.driver();
+        this.volumes = volumes;
         this.catalog = volumes.catalog();
         holdings = new FanOut<>(rpc, InspectMethods.HOLDING, Priority.CLIENT, Inspector.PATIENCE_NS);
     }
@@ -61,7 +57,7 @@ final class Explainer {
             Entries entries = reply.answer();
             Location location = entries == null ? null : entries.first().location();
             if (location != null) {
-                new Visit(volume, fresh, done).ask(location);
+                new Visit(volume, done).ask(location);
             } else if (entries != null) {
                 done.accept(
                         Explanation.withoutCell(volume, Finding.NO_SUCH_VOLUME, "There is no volume of this name."));
@@ -77,18 +73,33 @@ final class Explainer {
         });
     }
 
+    /** A deletion counts once the catalog has freed the name, which a read sees to. The name may have a new cell. */
+    private void followDeletion(String volume, Consumer<Explanation> done) {
+        volumes.submit(volume, Request.of(Transaction.READ, Inspector.PATIENCE_NS), outcome -> {
+            if (outcome instanceof Outcome.Answered answer) {
+                new Visit(volume, done).ask(answer.state().location());
+            } else if (outcome instanceof Outcome.NotApplied failed && failed.reason() == Outcome.Reason.GONE) {
+                done.accept(Explanation.withoutCell(volume, Finding.NO_SUCH_VOLUME, "The volume has been deleted."));
+            } else {
+                done.accept(Explanation.withoutCell(
+                        volume,
+                        Finding.CATALOG_UNREACHABLE,
+                        "A deletion of the volume has begun. Too few nodes answer from here to tell whether it has"
+                                + " ended, or whether the name has been used again."));
+            }
+        });
+    }
+
     /** One look at the cell that the catalog names. */
     private final class Visit {
         private final String volume;
-        private final boolean namedNow;
         private final Consumer<Explanation> done;
         private int pointersLeft = MAX_POINTERS_FOLLOWED;
         private @Nullable CellState newest;
         private boolean read;
 
-        Visit(String volume, boolean namedNow, Consumer<Explanation> done) {
+        Visit(String volume, Consumer<Explanation> done) {
             this.volume = volume;
-            this.namedNow = namedNow;
             this.done = done;
         }
 
@@ -110,11 +121,7 @@ final class Explainer {
             if (state != null && state.generation() > location.generation() && pointersLeft-- > 0) {
                 ask(state.location());
             } else if (state != null && state.deleted()) {
-                done.accept(
-                        namedNow
-                                ? Explanation.withoutCell(
-                                        volume, Finding.NO_SUCH_VOLUME, "The volume has been deleted.")
-                                : Explanation.withoutCell(volume, Finding.CATALOG_UNREACHABLE, DELETED_OR_REUSED));
+                followDeletion(volume, done);
             } else {
                 Explanation seen = describe(volume, location, state, held, read);
                 if (read || state == null || seen.finding() != Finding.CAN_COMMIT) {
@@ -127,7 +134,7 @@ final class Explainer {
 
         /** Members hear of a promote late or never, and until then only their votes, in a quorum, show it. */
         private void read(CellState known, Runnable answered, Runnable unanswered) {
-            driver.submit(new Route(known), Request.of(Transaction.READ, Inspector.PATIENCE_NS), outcome -> {
+            volumes.driver().submit(new Route(known), Request.of(Transaction.READ, Inspector.PATIENCE_NS), outcome -> {
                 if (outcome instanceof Outcome.Answered answer) {
                     read = true;
                     learn(answer.state());

@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Transaction;
+import dev.tidepool.creation.Creation;
+import dev.tidepool.creation.Creator;
+import dev.tidepool.creation.NewVolume;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.inspect.Explanation.Finding;
 import dev.tidepool.inspect.InspectMethods.Vouch;
@@ -49,6 +52,16 @@ class InspectTest {
         assertThat(explanation.epoch()).isEqualTo(2);
         assertThat(explanation.copies()).extracting(Explanation.Copy::server).containsExactly("s1");
         assertThat(explanation.members()).allMatch(member -> member.detail().startsWith("not told yet"));
+    }
+
+    @Test
+    void aVolumeThatIsCalledDeletedCanBeCreatedAgain() {
+        var pool = new Pool(11, 7, 7, 1, 1);
+        pool.run(0, new Action.Delete()); // As by a deleter that died before it could tell the catalog.
+        assertThat(explain(pool, pool.id(0), "v0").finding()).isEqualTo(Finding.NO_SUCH_VOLUME);
+        var creator = new Creator(pool.client, pool.at(pool.id(0)).node().roster().view());
+        Creation creation = pool.await(done -> creator.create(new NewVolume("v0", "s0", "s1"), done));
+        assertThat(creation.status()).isEqualTo(Creation.Status.CREATED);
     }
 
     @Test

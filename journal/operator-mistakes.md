@@ -16,6 +16,10 @@ sealed cell, with the last copy of the keys, was dropped in its turn.
 | Keep a cell whose epoch is above the entry's | Safe, but the loser of a race with a higher first epoch would stay for ever |
 | **Keep a cell until the one that has its name answers a read** | Chosen. A sealed cell never answers, and sealing comes before building. No new form, and the sealed cell now outlives a successor that does not work |
 
+On 11 node processes, a debugger held `recover volumes` just before its claim. We expected 700 s to destroy the volume on 0.3.0, and it did not:
+the 600 s of retention start only when the scrub finds a row, member by member. With the retention cut to 20 s and the scrub to 10 s in both builds, and a pause of 240 s,
+0.3.0 reported the volume recovered and could then not read it, and this version kept its keys (one run each).
+
 A restore and a create claim a free name, which `Disown` already guards, and shards are never dropped for want of a name.
 One sibling was real: a run that resumed after another had recovered the volume, and a user had deleted it, found the name free
 and brought the volume back. A replacement now needs the entry to mention the cell that it replaces.
@@ -29,6 +33,8 @@ so the write was sent on to the new cell, which had inherited its effect. Three 
   clients of 0.3.0 then answer "unknown" too. Before, a promote that had taken effect could be reported as refused.
 - A driver takes no sealed state as proof, since the lost members may have decided a write that no survivor saw, and a backup may have it.
 - The new cell's horizon is at least the sealed one. The time of the recovery alone missed a key from a clock that is ahead.
+
+In the 700 s run, a suspended client's `cas` was kept by the recovery and undone by another. On resuming, 0.3.0 applied it again and said `ok`. It now ends as unknown.
 
 Passing the receipts on would give more definite answers, and is wrong: the survivors' vote may have lost to the other copy's promote, and
 its receipt would then grant that epoch a second time. An endless horizon was the other idea. It would have ended every new keyed write that

@@ -59,7 +59,8 @@ class InspectTest {
         var pool = new Pool(11, 7, 7, 1, 1);
         pool.run(0, new Action.Delete()); // As by a deleter that died before it could tell the catalog.
         assertThat(explain(pool, pool.id(0), "v0").finding()).isEqualTo(Finding.NO_SUCH_VOLUME);
-        var creator = new Creator(pool.client, pool.at(pool.id(0)).node().roster().view());
+        var creator =
+                new Creator(pool.client, pool.at(pool.id(0)).node().roster().view());
         Creation creation = pool.await(done -> creator.create(new NewVolume("v0", "s0", "s1"), done));
         assertThat(creation.status()).isEqualTo(Creation.Status.CREATED);
     }

@@ -81,7 +81,7 @@ async function throughGateways(request, random) {
   do {
     if (attempts++ > 0) await sleep(Math.min(attempts * attempts, 200));
     reply = await random.of(gateways)(request, requestKey, random.of(WAITS_MS));
-    inDoubt ||= reply.outcome === 'unknown';
+    inDoubt ||= requestKey && reply.outcome === 'unknown';
   } while (!answered(reply) && !FINAL_REASONS.includes(reply.reason) && nowUs() < giveUpUs);
   const ending = { ...reply, attempts, endUs: nowUs() };
   // "Exists" leaves no receipt, and so may be the doing of an earlier try.

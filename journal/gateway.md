@@ -60,6 +60,8 @@ failover that never ends. A promote is fenced by its epoch, and so needs no key 
 - With a key that the cell can no longer vouch for, the node asks again without it. A grant is passed on. Anything else
   stays `unknown`, since an earlier try may have been granted and overtaken.
 
+The limit alone was not enough: see [clocks.md](clocks.md).
+
 A node's driver never uses the takeover shortcut, whose vote names no request.
 
 ## Tokens and certificates

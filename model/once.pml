@@ -5,10 +5,15 @@
  * linearizable read, as seats.pml allows. The command is a compare-and-set whose condition other
  * commands turn on and off, while their receipts push its own out of the state. The client may give up
  * on its first driver, which runs on, and retry through a second.
+ *
+ * A driver may propose the command with a stamp above the horizon, if it knows that the command is
+ * absent: from its own looks at the state, or from a member that remembers dropped receipts. That
+ * member may restart or miss slots at any time. The way out of a horizon that is far in the future
+ * rests on time, and is not modelled.
  */
 #define SLOTS 7
 #define RECEIPTS 2
-#define STAMP 2                    /* the command's; the others carry 1, 2 or 3 */
+#define STAMP 2                    /* the command's; the others carry 1, 2, 3 or the horizon + 1 */
 #define FIRST 0
 #define RETRY 1
 
@@ -23,8 +28,14 @@ byte outcome[RECEIPTS], stamp[RECEIPTS];  /* oldest first */
 
 byte effects;
 bool retried, toldRefused;
+bool finished;                     /* the sole owner has refused: it sends nothing more */
 byte proposedFor[2];               /* the slot of each driver's last Accept */
-bool offered;                      /* an Accept for the next slot holds the command */
+byte offered;                      /* the command's stamp in an Accept for the next slot, or 0 */
+
+byte memberHorizon;                /* no receipt that the member lacks has a higher stamp */
+bool memberHasIt;                  /* the command's receipt is among the dropped ones that it keeps */
+bool tracked;                      /* a driver knows of a state that the command was absent from */
+byte addedSince;                   /* receipts after that state; more than RECEIPTS is a gap */
 
 #define RECEIPT (outcome[0] == APPLIED || outcome[0] == REFUSED -> outcome[0] : \
                 (outcome[1] == APPLIED || outcome[1] == REFUSED -> outcome[1] : NONE))
@@ -35,18 +46,20 @@ inline record(result, itsStamp) {
 #elif !defined(NO_HORIZON)
   horizon = (stamp[0] > horizon -> stamp[0] : horizon);
 #endif
+  memberHasIt = memberHasIt || outcome[0] == APPLIED || outcome[0] == REFUSED;
+  addedSince = (tracked && addedSince <= RECEIPTS -> addedSince + 1 : addedSince);
   outcome[0] = outcome[1];
   stamp[0] = stamp[1];
   outcome[1] = result;
   stamp[1] = itsStamp
 }
 
-inline endSlot() { slot++; offered = false }
+inline endSlot() { slot++; offered = 0 }
 
 #ifdef KNOWN_IDS_APPLY_AGAIN
-#define SKIPPED (STAMP <= horizon)
+#define SKIPPED (offered <= horizon)
 #else
-#define SKIPPED (RECEIPT != NONE || STAMP <= horizon)
+#define SKIPPED (RECEIPT != NONE || offered <= horizon)
 #endif
 
 /* The batch may begin with another command, which makes the condition hold. */
@@ -59,10 +72,10 @@ inline decideCommand(batched) {
     fi;
     if
     :: SKIPPED
-    :: !SKIPPED && conditionHolds -> effects++; record(APPLIED, STAMP)
+    :: !SKIPPED && conditionHolds -> effects++; record(APPLIED, offered)
     :: else ->
 #ifndef REFUSAL_LEAVES_NO_RECEIPT
-      record(REFUSED, STAMP)
+      record(REFUSED, offered)
 #else
       toldRefused = true
 #endif
@@ -77,7 +90,34 @@ inline decideOther(itsStamp, holds) {
 
 #define RUNNING(d) (d == FIRST || retried)
 
-inline propose(d) { d_step { RUNNING(d) -> proposedFor[d] = slot + 1; offered = true } }
+inline propose(d) { d_step { RUNNING(d) -> proposedFor[d] = slot + 1; offered = STAMP } }
+
+inline memberForgets() {
+  d_step {
+#ifndef MEMBER_HIDES_A_GAP
+    memberHorizon = horizon;
+#endif
+    memberHasIt = false
+  }
+}
+
+#ifdef TRACKED_ACROSS_A_GAP
+#define TRACKED (tracked && RECEIPT == NONE)
+#else
+#define TRACKED (tracked && RECEIPT == NONE && addedSince <= RECEIPTS)
+#endif
+#define RULED_OUT (RECEIPT == NONE && (STAMP > horizon || (STAMP > memberHorizon && !memberHasIt)))
+
+inline track() { d_step { RULED_OUT || TRACKED -> tracked = true; addedSince = 0 } }
+
+/* The new stamp holds for this slot alone. */
+inline proposeAboveHorizon(d) {
+  d_step {
+    RUNNING(d) && !(d == FIRST && finished) && TRACKED && STAMP <= horizon ->
+    proposedFor[d] = slot + 1;
+    offered = horizon + 1
+  }
+}
 
 /* The state shows that the command has not been applied. */
 #ifdef NO_RECEIPT_MEANS_NOT_APPLIED
@@ -98,8 +138,6 @@ inline propose(d) { d_step { RUNNING(d) -> proposedFor[d] = slot + 1; offered = 
 #define SOLE_OWNER(d) (d == FIRST && !retried)
 #endif
 
-bool finished;                     /* the sole owner has refused: it sends nothing more */
-
 inline refuseByRead(d) {
   d_step {
     RUNNING(d) && SOLE_OWNER(d) && NEVER_PROPOSED(d) && !conditionHolds ->
@@ -112,9 +150,12 @@ init {
   do
   :: decideCommand(false) :: decideCommand(true)
   :: decideOther(1, true) :: decideOther(2, true) :: decideOther(3, true)
+  :: decideOther(horizon + 1, true)
   :: decideOther(1, false) :: decideOther(2, false) :: decideOther(3, false)
   :: atomic { !finished -> propose(FIRST) }
   :: propose(RETRY)
+  :: proposeAboveHorizon(FIRST) :: proposeAboveHorizon(RETRY)
+  :: track() :: memberForgets()
   :: d_step { !finished -> retried = true }
   :: refuseByRead(FIRST) :: refuseByRead(RETRY)
   :: d_step { RECEIPT == REFUSED -> toldRefused = true }

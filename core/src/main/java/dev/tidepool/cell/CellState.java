@@ -81,6 +81,21 @@ public record CellState(
         return cell == earlier.cell && slot - earlier.slot > 0 && (nothingWentBack || membership.isSealed());
     }
 
+    /** The receipts that an earlier state had and this has not, or null if others may have come and gone between. */
+    public @Nullable List<Receipts.Receipt> receiptsDroppedSince(CellState earlier) {
+        if (membership.isSealed()) {
+            return null;
+        }
+        List<Receipts.Receipt> dropped = receipts.droppedSince(earlier.receipts);
+        // A slot keeps all its own receipts, even if it drops all others.
+        return dropped == null && slot == earlier.slot + 1 ? earlier.receipts.recent() : dropped;
+    }
+
+    /** Whether each command that was applied up to here has its receipt here, or was applied up to the other state. */
+    public boolean lacksOnlyReceiptsOf(CellState other) {
+        return cell == other.cell && (slot <= other.slot || receiptsDroppedSince(other) != null);
+    }
+
     /** Whether a takeover ended this epoch, or it ended too long ago to tell. */
     public boolean mayHaveBeenTakenOver(long epoch) {
         long age = record.epoch() - 1 - epoch;

@@ -48,6 +48,22 @@ public record Receipts(long horizon, List<Receipt> recent) {
         return newest + 1;
     }
 
+    /** The earlier receipts that these have dropped, or null if others may have come and gone in between. */
+    @Nullable
+    List<Receipt> droppedSince(Receipts earlier) {
+        if (earlier.recent.isEmpty() || recent.isEmpty()) {
+            return earlier.recent.isEmpty() && horizon == earlier.horizon ? List.of() : null;
+        }
+        Receipt oldest = recent.get(0);
+        for (int i = 0; i < earlier.recent.size(); i++) {
+            Receipt receipt = earlier.recent.get(i);
+            if (receipt.id() == oldest.id() && receipt.stamp() == oldest.stamp()) {
+                return earlier.recent.subList(0, i);
+            }
+        }
+        return null;
+    }
+
     /** Adds one slot's receipts, all of which are kept until the next slot. */
     Receipts with(List<Receipt> added) {
         if (added.isEmpty()) {

@@ -33,6 +33,9 @@ final class Operation {
     /** Whether other drivers may propose it too, at any time. */
     private final boolean shared;
 
+    /** For a shared one: the newest state up to which it is known not to have been applied. */
+    private @Nullable CellState absentFrom;
+
     private long stamp;
     private long proposedFor = NEVER;
     private long freshFromSlot = NEVER;
@@ -47,6 +50,7 @@ final class Operation {
         this.shared = key != null;
         this.id = action instanceof Action.Reseat ? Command.ANONYMOUS : key != null ? key.id() : random.nextLong() | 1;
         this.stamp = key != null ? key.stamp() : 0;
+        this.absentFrom = key != null ? key.absentFrom() : null;
     }
 
     /** Whether some slot might yet decide it. Then only a slot can refuse it. */
@@ -63,7 +67,9 @@ final class Operation {
             stamp = before.receipts().nextStamp();
         }
         proposedFor = before.slot() + 1;
-        return new Command(id, stamp, action);
+        // A value stands for one slot, so a stamp that passes the horizon there cannot let it be applied twice.
+        boolean overtaken = before.receipts().mayHaveDropped(stamp) && isTrackedTo(before);
+        return new Command(id, overtaken ? before.receipts().nextStamp() : stamp, action);
     }
 
     @Nullable
@@ -75,13 +81,21 @@ final class Operation {
     }
 
     boolean forgottenBy(CellState state) {
-        return inPlay() && id != Command.ANONYMOUS && state.receipts().mayHaveDropped(stamp);
+        return inPlay() && id != Command.ANONYMOUS && state.receipts().mayHaveDropped(stamp) && !isTrackedTo(state);
+    }
+
+    /** Whether this state would have its receipt, however high the horizon. */
+    private boolean isTrackedTo(CellState state) {
+        return absentFrom != null && state.lacksOnlyReceiptsOf(absentFrom);
     }
 
     /** A value stands only for the slot it was proposed in, so once that is decided without it, it is out of play. */
     void missingFrom(CellState state) {
         if (state.slot() >= proposedFor) {
             proposedFor = NEVER;
+        }
+        if (shared && (absentFrom == null || absentFrom.cell() != state.cell() || absentFrom.slot() < state.slot())) {
+            absentFrom = state;
         }
     }
 

@@ -1,6 +1,7 @@
 package dev.tidepool.driver;
 
 import dev.tidepool.cell.Action;
+import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Command;
 import dev.tidepool.rpc.Priority;
 import org.jspecify.annotations.Nullable;
@@ -43,8 +44,13 @@ public record Request(
      *
      * @param stamp the time of the first try in microseconds since 1970. A wrong clock can only cause "unknown", but
      *     one that is far ahead causes it for others too, so whoever takes keys from outside must refuse those.
+     * @param absentFrom a decided state up to which the request is known not to have been applied
      */
-    public record Key(long id, long stamp) {
+    public record Key(long id, long stamp, @Nullable CellState absentFrom) {
+        public Key(long id, long stamp) {
+            this(id, stamp, null);
+        }
+
         public Key {
             if (id == Command.ANONYMOUS || stamp <= 0) {
                 throw new IllegalArgumentException("a request key needs an id other than 0, and a positive stamp");

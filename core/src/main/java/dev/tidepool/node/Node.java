@@ -21,6 +21,7 @@ import dev.tidepool.recovery.Turnstile;
 import dev.tidepool.repair.Parts;
 import dev.tidepool.repair.Repair;
 import dev.tidepool.repair.RepairSettings;
+import dev.tidepool.retry.DroppedReceipts;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.Roster;
 import dev.tidepool.rpc.Dispatcher;
@@ -93,6 +94,7 @@ public final class Node {
         new RemnantService(store, replicas, roster.view()).serve(dispatcher);
         new Upgrader(roster, rpc, dispatcher, refusal::refuse);
         new Turnstile().serve(dispatcher);
+        new DroppedReceipts(replicas, scheduler).serve(dispatcher);
         // Its cells may have been recovered without it, and must not answer beside their successors.
         replicas.abstainWhile(() -> roster.view().role(replicas.node()) == NodeRole.REMOVED);
         roster.start();

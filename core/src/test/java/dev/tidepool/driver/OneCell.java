@@ -14,6 +14,8 @@ import dev.tidepool.env.Scheduler;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.member.Seating;
 import dev.tidepool.member.Voter;
+import dev.tidepool.retry.DroppedReceipts;
+import dev.tidepool.retry.KeyedWrite;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.Priority;
@@ -30,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 
 /** A volume with primary "east" and secondary "west", on nodes 1 to 7, with spare nodes 8 to 14. */
@@ -64,6 +67,7 @@ final class OneCell {
         var replicas = new Replicas(node, disk);
         new Voter(disk, replicas).serve(dispatcher);
         new Seating(disk, replicas).serve(dispatcher);
+        new DroppedReceipts(replicas, host).serve(dispatcher);
         disks.put(node, disk);
         hosts.put(node, host);
     }
@@ -125,6 +129,11 @@ final class OneCell {
             driver.submit(route, Request.of(action, TIMEOUT_NS), done);
         }
 
+        void submitKeyed(Request request, Request.Key key, LongSupplier timeUs, Consumer<Outcome> done) {
+            var target = new KeyedWrite.Target((next, then) -> driver.submit(route, next, then), route::state);
+            new KeyedWrite(rpc, timeUs, target, request, key, done).start();
+        }
+
         Outcome run(Action action) {
             return run(Request.of(action, TIMEOUT_NS));
         }
@@ -141,7 +150,7 @@ final class OneCell {
             network.cut(from -> from == id, to -> !List.of(nodes).contains(to));
         }
 
-        private <T> T await(Consumer<Consumer<T>> start) {
+        <T> T await(Consumer<Consumer<T>> start) {
             var results = new ArrayList<T>();
             start.accept(results::add);
             clock.runUntil(() -> !results.isEmpty(), 2 * TIMEOUT_NS);

@@ -123,6 +123,11 @@ public final class NodeProcess implements AutoCloseable {
         }
     }
 
+    /** This machine's own time, in microseconds since 1970. It may be wrong: see {@code ClusterClock}. */
+    public static long wallClockUs() {
+        return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+    }
+
     /** Use it only on the {@link #loop}. */
     public Node node() {
         return node;
@@ -219,7 +224,7 @@ public final class NodeProcess implements AutoCloseable {
                 disk.store(),
                 new KernelRandom());
         assembled.roster().view().followNodes(peer -> socket.addresses().put(peer.id(), peer.address()));
-        assembled.tellTime(() -> ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()));
+        assembled.tellTime(NodeProcess::wallClockUs);
         // Until the log has noted that the folder is a copy, the old note must go on showing it.
         disk.store().whenDurable(origin::start);
         assembled.roster().view().followRemovals(socket.addresses()::ban);

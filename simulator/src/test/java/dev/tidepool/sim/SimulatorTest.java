@@ -25,6 +25,7 @@ class SimulatorTest {
                 "slot: decided again by another driver",
                 "outcome: DELETED",
                 "outcome: unknown, FORGOTTEN",
+                "a member ruled out a forgotten key",
                 "outcome: a retry got the first result",
                 "start: BEHIND_MARK",
                 "start: DAMAGED",

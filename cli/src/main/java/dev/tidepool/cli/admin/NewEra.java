@@ -9,6 +9,7 @@ import dev.tidepool.roster.RosterView;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.OptionalLong;
 
 /**
  * Where epochs start after a loss, above any that a lost cell can have granted: at the nodes' time, in microseconds since
@@ -21,13 +22,7 @@ public record NewEra(long nowUs, long firstEpoch) {
      * @param past a time that is known to have passed: that of the backup, if there is one
      */
     public static NewEra begin(Operator operator, Instant past) {
-        List<Long> clocksUs =
-                operator
-                        .askAll(operator.members().nodes(), TimeOfDay.METHOD, Operator.SURVEY_PATIENCE)
-                        .values()
-                        .stream()
-                        .map(TimeOfDay::sinceEpochUs)
-                        .toList();
+        List<Long> clocksUs = clocksUs(operator);
         long nowUs = AgreedTime.of(clocksUs)
                 .orElseThrow(() -> new CommandFailure(
                         Exit.NOT_APPLIED,
@@ -43,6 +38,18 @@ public record NewEra(long nowUs, long firstEpoch) {
         var era = new NewEra(nowUs, above(operator.setting(RosterView.FIRST_EPOCH, 1), nowUs));
         operator.change(new RosterChange().raiseFirstEpoch(era.firstEpoch));
         return era;
+    }
+
+    /** The nodes' time if they agree, and else this machine's. A backup dated ahead could not be restored until then. */
+    public static Instant timeForBackup(Operator operator) {
+        OptionalLong nowUs = AgreedTime.of(clocksUs(operator));
+        return nowUs.isPresent() ? Instant.EPOCH.plus(nowUs.getAsLong(), ChronoUnit.MICROS) : Instant.now();
+    }
+
+    private static List<Long> clocksUs(Operator operator) {
+        return operator.askAll(operator.members().nodes(), TimeOfDay.METHOD, Operator.SURVEY_PATIENCE).values().stream()
+                .map(TimeOfDay::sinceEpochUs)
+                .toList();
     }
 
     long epochAfter(long lastKnown) {

@@ -1,5 +1,6 @@
 package dev.tidepool.server.gateway;
 
+import dev.tidepool.clock.ClusterClock;
 import dev.tidepool.server.NodeProcess;
 import dev.tidepool.server.gateway.access.Authority;
 import dev.tidepool.server.gateway.access.Tokens;
@@ -14,6 +15,8 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -61,10 +64,17 @@ public final class Gateway implements AutoCloseable {
         if (tls == null && config.needsTls()) {
             tls = Authority.read(config.clusterFile()).serverFor(config.host());
         }
-        new VolumeApi(process).addTo(routes);
+        ClusterClock clock = process.loop()
+                .call(() -> new ClusterClock(
+                        process.node().rpc(), process.node().roster().view()::nodeIds, NodeProcess::wallClockUs));
+        new VolumeApi(process, clock).addTo(routes);
         new MonitorApi(process).addTo(routes);
         var tokens = new Tokens(process.cluster().clusterId(), process::keys);
-        server = new HttpServer(config.bind(), tls, new Doorman(tokens), routes);
+        server = new HttpServer(
+                config.bind(),
+                tls,
+                new Doorman(tokens, () -> Instant.EPOCH.plus(clock.nowUs(), ChronoUnit.MICROS)),
+                routes);
         url = (tls == null ? "http://" : "https://")
                 + NetUtil.toSocketAddressString(config.host(), server.address().getPort());
         LOG.info("Serving HTTP and gRPC at {}", url);

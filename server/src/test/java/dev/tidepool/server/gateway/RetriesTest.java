@@ -2,6 +2,7 @@ package dev.tidepool.server.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidepool.server.gateway.access.Caller;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -31,14 +32,36 @@ class RetriesTest extends ServedCluster {
     }
 
     @Test
-    void retryThatTheCellHasForgottenIsUnknownAndNotAppliedAgain() {
+    void retryAfterManyWritesGetsTheFirstAnswerAndIsNotAppliedAgain() {
         String key = Http.keyAt(Instant.now());
         first.key(key).post("put", PUT.formatted("old"));
         for (int i = 0; i < MANY; i++) {
             first.write("put", PUT.formatted("new"));
         }
-        assertThat(second.key(key).post("put", PUT.formatted("old")).summary()).isEqualTo("504 unknown forgotten");
+        assertThat(second.key(key).post("put", PUT.formatted("old")).summary()).isEqualTo("200 ok");
         assertThat(value()).isEqualTo("new");
+    }
+
+    @Test
+    void aServerWithNoCopyAndAFastClockSpoilsNothing() {
+        String key = Http.keyAt(Instant.now());
+        Http spare = first.token(mint(Caller.Role.SERVER, "spare"));
+        for (int i = 0; i < MANY; i++) {
+            Http fast = spare.key(Http.keyAt(Instant.now().plusSeconds(1)));
+            assertThat(fast.post("put", PUT.formatted("x").replace("east", "spare"))
+                            .summary())
+                    .isEqualTo("409 refused condition_failed");
+        }
+        String attach = "{'volume':'v','server':'east','epoch':1,'secondary':'spare'}";
+        assertThat(second.key(key).post("attach", attach).summary()).isEqualTo("200 ok");
+    }
+
+    @Test
+    void promoteWithAFastClockIsGrantedAndItsRetryFindsTheAnswer() {
+        Http fast = second.key(Http.keyAt(Instant.now().plusSeconds(3_600)));
+        assertThat(fast.post("promote", PROMOTE).summary()).isEqualTo("200 ok");
+        first.write("attach", "{'volume':'v','server':'west','epoch':2,'secondary':'spare'}");
+        assertThat(fast.post("promote", PROMOTE).summary()).isEqualTo("200 ok");
     }
 
     @Test
@@ -48,6 +71,8 @@ class RetriesTest extends ServedCluster {
         }
         Http slow = second.key(Http.keyAt(Instant.now().minusSeconds(3_600)));
         assertThat(slow.post("promote", PROMOTE).at("/record/primary")).isEqualTo("west");
+        assertThat(slow.post("promote", PROMOTE.replace("west", "east")).summary())
+                .isEqualTo("409 refused condition_failed");
 
         first.write("attach", "{'volume':'v','server':'west','epoch':2,'secondary':'spare'}");
         assertThat(slow.post("promote", PROMOTE).summary()).isEqualTo("504 unknown forgotten");

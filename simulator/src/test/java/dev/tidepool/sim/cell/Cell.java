@@ -11,6 +11,7 @@ import dev.tidepool.member.Replica;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.member.Seating;
 import dev.tidepool.member.Voter;
+import dev.tidepool.retry.DroppedReceipts;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.Priority;
@@ -56,6 +57,7 @@ final class Cell {
         var held = new Replicas(port.id, store);
         new Voter(store, held).serve(dispatcher);
         new Seating(store, held).serve(dispatcher);
+        new DroppedReceipts(held, port.loop).serve(dispatcher);
         chronicle.watch(held);
         replicas.put(port.id, held);
         return store;

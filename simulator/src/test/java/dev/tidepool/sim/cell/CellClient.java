@@ -6,6 +6,7 @@ import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
 import dev.tidepool.driver.Shortcuts;
+import dev.tidepool.retry.KeyedWrite;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.sim.check.Traffic;
 import dev.tidepool.sim.world.Wires;
@@ -61,6 +62,25 @@ final class CellClient implements Traffic.Client {
     }
 
     void submit(Request request, Consumer<Outcome> done) {
-        port.loop.after(0, () -> driver.submit(route, request, done));
+        port.loop.after(0, () -> {
+            Request.Key key = request.key();
+            if (key == null) {
+                driver.submit(route, request, done);
+            } else {
+                new KeyedWrite(rpc, () -> world.clock.nowNs() / 1_000, target(), request, key, done).start();
+            }
+        });
+    }
+
+    private KeyedWrite.Target target() {
+        return new KeyedWrite.Target(
+                (request, done) -> {
+                    Request.Key key = request.key();
+                    if (key != null && key.absentFrom() != null) {
+                        world.reach("a member ruled out a forgotten key");
+                    }
+                    driver.submit(route, request, done);
+                },
+                () -> route.state());
     }
 }

@@ -3,6 +3,7 @@ package dev.tidepool.cli.command.recovery;
 import dev.tidepool.catalog.Page;
 import dev.tidepool.cli.admin.BackupFile;
 import dev.tidepool.cli.admin.Harvester;
+import dev.tidepool.cli.admin.NewEra;
 import dev.tidepool.cli.admin.Operator;
 import dev.tidepool.cli.command.ClusterOption;
 import dev.tidepool.cli.console.Console;
@@ -12,7 +13,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -48,7 +48,8 @@ public final class BackupCommand implements Callable<Integer> {
         }
         try (Operator operator = cluster.operator()) {
             var harvester = new Harvester(operator, console);
-            var heading = new BackupFile.Heading(cluster.read().clusterId(), Instant.now(), harvester.servers());
+            var heading = new BackupFile.Heading(
+                    cluster.read().clusterId(), NewEra.timeForBackup(operator), harvester.servers());
             BackupFile.Summary summary = BackupFile.write(file, heading, images -> {
                 Harvester.Gaps gaps = harvester.readAll(Duration.ofSeconds(timeoutSeconds), images);
                 List<String> unread =

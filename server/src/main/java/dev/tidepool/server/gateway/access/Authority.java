@@ -19,7 +19,6 @@ import java.security.PublicKey;
 import java.security.SecureRandom;
 import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
 import javax.security.auth.x500.X500Principal;
@@ -49,10 +48,8 @@ import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
  * changing its address needs no ceremony, and callers trust one file for good.
  */
 public record Authority(PrivateKey key, X509Certificate certificate) {
-    private static final Duration LIFETIME = Duration.ofDays(3_653);
-
-    /** For callers whose clocks are behind. */
-    private static final Duration BACKDATED = Duration.ofDays(1);
+    /** RFC 5280's "no expiry". Dates from a clock would outlast its being wrong, so certificates have none. */
+    private static final Instant NO_EXPIRY = Instant.parse("9999-12-31T23:59:59Z");
 
     private static final int SERIAL_BITS = 127;
     private static final SecureRandom RANDOM = new SecureRandom();
@@ -73,7 +70,7 @@ public record Authority(PrivateKey key, X509Certificate certificate) {
             KeyPair pair = newKeyPair();
             var name = new X500Principal("CN=Tidepool cluster " + Long.toHexString(clusterId));
             X509Certificate own = sign(
-                    draft(name, name, pair.getPublic(), Instant.now().plus(LIFETIME))
+                    draft(name, name, pair.getPublic(), NO_EXPIRY)
                             .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
                             .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign)),
                     pair.getPrivate());
@@ -145,7 +142,7 @@ public record Authority(PrivateKey key, X509Certificate certificate) {
     private static X509v3CertificateBuilder draft(
             X500Principal issuer, X500Principal subject, PublicKey key, Instant until)
             throws GeneralSecurityException, IOException {
-        Date from = Date.from(Instant.now().minus(BACKDATED));
+        Date from = Date.from(Instant.EPOCH);
         return new JcaX509v3CertificateBuilder(
                         issuer, new BigInteger(SERIAL_BITS, RANDOM), from, Date.from(until), subject, key)
                 .addExtension(

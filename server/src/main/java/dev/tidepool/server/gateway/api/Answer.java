@@ -14,12 +14,13 @@ import dev.tidepool.v1.Reply;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** How a request ended, ready for either encoding. */
 record Answer(Code code, Reply reply) {
     private static final String FORGOTTEN =
-            "the volume no longer knows what became of a request this old, and never will: read it to find out";
+            "the volume no longer knows what became of a request this old: read it to find out, and check your clock";
 
     private static final String FULL =
             "a node of this volume is short of memory, disk space or file descriptors, and takes no write that needs more; `tidepool status` names it";
@@ -95,6 +96,14 @@ record Answer(Code code, Reply reply) {
         }
         result.values().forEach(value -> reply.addValues(ByteString.copyFrom(value.toArray())));
         return new Answer(code, reply.build());
+    }
+
+    static Answer keyAhead(long byUs) {
+        return plain(
+                Code.BAD_INPUT,
+                "bad_input",
+                "the key's time is " + TimeUnit.MICROSECONDS.toSeconds(byUs)
+                        + " s ahead of the cluster's; set your clock");
     }
 
     private static Answer plain(Code code, String reason, String message) {

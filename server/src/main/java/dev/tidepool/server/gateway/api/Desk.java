@@ -1,56 +1,108 @@
 package dev.tidepool.server.gateway.api;
 
 import dev.tidepool.cell.Action;
+import dev.tidepool.cell.Result;
 import dev.tidepool.cell.Verdict;
 import dev.tidepool.cell.VolumeRecord;
-import dev.tidepool.creation.Creation;
+import dev.tidepool.clock.ClusterClock;
 import dev.tidepool.creation.Creator;
 import dev.tidepool.creation.NewVolume;
+import dev.tidepool.driver.Effort;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
+import dev.tidepool.driver.Route;
 import dev.tidepool.node.Node;
-import java.util.function.BiConsumer;
+import dev.tidepool.retry.KeyedWrite;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Runs orders through a node's own driver. Only on the node's loop. */
 final class Desk {
+    private static final Outcome NO_MAJORITY = new Outcome.Unknown(Outcome.Reason.NO_MAJORITY, Effort.NONE);
+
     private final Node node;
+    private final ClusterClock clock;
     private final Creator creator;
 
-    Desk(Node node) {
+    Desk(Node node, ClusterClock clock) {
         this.node = node;
+        this.clock = clock;
         this.creator = new Creator(node.rpc(), node.roster().view());
     }
 
-    void create(NewVolume volume, Request.@Nullable Key key, BiConsumer<Creation, @Nullable VolumeRecord> done) {
+    void create(NewVolume volume, Request.@Nullable Key key, Consumer<Answer> done) {
         Runnable create = () -> creator.create(
                 volume,
                 key,
-                creation -> done.accept(
+                creation -> done.accept(Answer.of(
                         creation,
-                        creation.route() == null ? null : creation.route().record()));
-        node.roster().servers().learn(volume.servers(), create);
+                        creation.route() == null ? null : creation.route().record())));
+        unlessAhead(key, done, () -> node.roster().servers().learn(volume.servers(), create));
     }
 
-    void submit(String volume, Request request, Consumer<Outcome> done) {
+    void submit(String volume, Request request, Consumer<Answer> done) {
+        Request.Key key = request.key();
+        Consumer<Outcome> answer = outcome -> done.accept(Answer.of(outcome));
+        if (key == null) {
+            node.volumes().submit(volume, request, answer);
+        } else if (request.action() instanceof Action.Promote promote) {
+            promote(volume, promote, request, key, answer);
+        } else {
+            var target = new KeyedWrite.Target((next, then) -> node.volumes().submit(volume, next, then), () -> {
+                Route route = node.volumes().route(volume);
+                return route == null ? null : route.state();
+            });
+            unlessAhead(key, done, new KeyedWrite(node.rpc(), clock::nowUs, target, request, key, answer)::start);
+        }
+    }
+
+    /** A key is judged by the cluster's time, as this machine's clock may be just as wrong as its caller's. */
+    private void unlessAhead(Request.@Nullable Key key, Consumer<Answer> refuse, Runnable go) {
+        if (key == null || isDue(key)) {
+            go.run();
+            return;
+        }
+        clock.recheck(() -> {
+            if (isDue(key)) {
+                go.run();
+            } else if (clock.isKnown()) {
+                refuse.accept(Answer.keyAhead(key.stamp() - clock.nowUs()));
+            } else {
+                refuse.accept(Answer.of(NO_MAJORITY));
+            }
+        });
+    }
+
+    private boolean isDue(Request.Key key) {
+        return clock.isKnown() && key.stamp() <= clock.nowUs() + KeyedWrite.MAX_AHEAD_US;
+    }
+
+    /** An epoch ends only once, so a promote's stamp does not guard against a second effect, and any stamp will do. */
+    private void promote(
+            String volume, Action.Promote promote, Request request, Request.Key key, Consumer<Outcome> done) {
         long deadlineNs = nowNs() + request.timeoutNs();
-        node.volumes().submit(volume, request, outcome -> {
-            boolean forgotten =
-                    outcome instanceof Outcome.Unknown unknown && unknown.reason() == Outcome.Reason.FORGOTTEN;
-            if (forgotten && request.action() instanceof Action.Promote) {
-                // Else a busy primary, or one with a fast clock, would keep its peer's key too old for ever. An epoch
-                // ends only once, so asking afresh cannot promote twice. A refusal says nothing of the earlier tries.
-                Request afresh = Request.of(request.action(), Math.max(0, deadlineNs - nowNs()));
-                node.volumes().submit(volume, afresh, again -> done.accept(granted(again) ? again : outcome));
+        Request.Key due = isDue(key) ? key : new Request.Key(key.id(), clock.isKnown() ? clock.nowUs() : 1);
+        node.volumes().submit(volume, new Request(promote, request.priority(), request.timeoutNs(), due), outcome -> {
+            if (outcome instanceof Outcome.Unknown unknown && unknown.reason() == Outcome.Reason.FORGOTTEN) {
+                Request afresh = Request.of(promote, Math.max(0, deadlineNs - nowNs()));
+                node.volumes().submit(volume, afresh, again -> done.accept(ofAllTries(promote, again, outcome)));
             } else {
                 done.accept(outcome);
             }
         });
     }
 
-    private static boolean granted(Outcome outcome) {
-        return outcome instanceof Outcome.Answered answered && answered.result().verdict() == Verdict.OK;
+    /** A refusal of a try with no key holds for the earlier tries only while the record shows who ended the epoch. */
+    private static Outcome ofAllTries(Action.Promote promote, Outcome afresh, Outcome forgotten) {
+        if (afresh instanceof Outcome.Answered answered) {
+            Result result = answered.result();
+            VolumeRecord record = result.record();
+            boolean lost =
+                    record.epoch() == promote.epoch() + 1 && !record.primary().equals(promote.server());
+            return result.verdict() == Verdict.OK || lost ? afresh : forgotten;
+        }
+        boolean gone = afresh instanceof Outcome.NotApplied failed && failed.reason() == Outcome.Reason.GONE;
+        return gone ? forgotten : NO_MAJORITY;
     }
 
     private long nowNs() {

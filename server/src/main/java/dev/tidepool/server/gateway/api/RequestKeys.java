@@ -7,9 +7,6 @@ import dev.tidepool.wire.Writable;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
-import java.time.Duration;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -17,12 +14,6 @@ import org.jspecify.annotations.Nullable;
 /** Turns an {@code Idempotency-Key} into the id and stamp that make a write take effect once, whichever nodes it visits. */
 final class RequestKeys {
     static final String HEADER = "Idempotency-Key";
-
-    /**
-     * Once a cell forgets a receipt, it cannot vouch for any key of an earlier time. So a key from the future could leave
-     * others' writes to that volume unknown until that time has come, and this is the longest that it can do so.
-     */
-    static final Duration MAX_AHEAD = Duration.ofSeconds(2);
 
     private static final Pattern UUID_7 =
             Pattern.compile("(\\p{XDigit}{8})-(\\p{XDigit}{4})-7\\p{XDigit}{3}-\\p{XDigit}{4}-\\p{XDigit}{12}");
@@ -36,17 +27,12 @@ final class RequestKeys {
     private RequestKeys() {}
 
     /** The id covers the caller and all of the request, so a key that is used again for something else is another key. */
-    static Request.Key of(@Nullable String header, Caller caller, Order order, Instant now) {
+    static Request.Key of(@Nullable String header, Caller caller, Order order) {
         if (header == null) {
             throw malformed("a write needs an " + HEADER + " header, the same in each try");
         }
         String key = header.replaceFirst("^\"(.*)\"$", "$1");
         long stamp = stampOf(key);
-        Instant made = Instant.EPOCH.plus(stamp, ChronoUnit.MICROS);
-        if (made.isAfter(now.plus(MAX_AHEAD))) {
-            throw Problem.badInput(
-                    "the key's time, " + made + ", is ahead of this node's, " + now + "; set the clocks");
-        }
         Writable identity = out ->
                 out.text(caller.role().label()).text(caller.name()).text(key).value(order);
         return new Request.Key(ByteBuffer.wrap(sha256(identity.encode())).getLong() | 1, stamp);

@@ -5,6 +5,7 @@ import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Result;
 import dev.tidepool.cell.Verdict;
 import dev.tidepool.cell.VolumeRecord;
+import dev.tidepool.clock.ClusterClock;
 import dev.tidepool.driver.Request;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.server.NodeProcess;
@@ -19,12 +20,12 @@ import dev.tidepool.server.gateway.http.Routes;
 import dev.tidepool.wire.Bytes;
 import io.netty.handler.codec.http.FullHttpResponse;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -42,11 +43,13 @@ public final class VolumeApi {
 
     private final Executor loop;
     private final Desk desk;
+    private final ClusterClock clock;
     private final Quota quota = new Quota();
 
-    public VolumeApi(NodeProcess process) {
+    public VolumeApi(NodeProcess process, ClusterClock clock) {
+        this.clock = clock;
         loop = process.loop();
-        desk = process.loop().call(() -> new Desk(process.node()));
+        desk = process.loop().call(() -> new Desk(process.node(), clock));
         rehearse();
     }
 
@@ -54,7 +57,7 @@ public final class VolumeApi {
     private static void rehearse() {
         byte[] json = Json.write(Map.of("volume", "v", "server", "s", "epoch", 1));
         Order order = Endpoint.PROMOTE.order(request -> JsonForm.read(Json.parse(json), request));
-        RequestKeys.of("1000000000.000-id", Caller.ANYONE, order, Instant.now());
+        RequestKeys.of("1000000000.000-id", Caller.ANYONE, order);
         var refused = new Result(Verdict.REFUSED, new VolumeRecord(1, "s", null), List.of(Bytes.EMPTY));
         JsonForm.response(Answer.of(refused)).release();
         GrpcForm.response(Endpoint.PROMOTE, Answer.of(refused)).release();
@@ -75,7 +78,7 @@ public final class VolumeApi {
                     Caller.Role.SERVER,
                     handler(endpoint, JsonForm::readQuery, JsonForm::response));
         }
-        routes.getWithAnyToken("/v1/whoami", VolumeApi::whoami)
+        routes.getWithAnyToken("/v1/whoami", this::whoami)
                 .resource("/openapi.json", Json.TYPE, "/openapi.json")
                 .resource("/tidepool.proto", "text/plain; charset=utf-8", "/tidepool.proto");
     }
@@ -105,22 +108,22 @@ public final class VolumeApi {
                     () -> desk.submit(
                             act.volume(),
                             request,
-                            outcome -> exchange.resume(() -> {
+                            answer -> exchange.resume(() -> {
                                 leave.run();
-                                reply.accept(Answer.of(outcome));
+                                reply.accept(answer);
                             })));
         } else if (order instanceof Order.Create create) {
             String header = exchange.header(RequestKeys.HEADER);
-            Request.Key key = header == null ? null : RequestKeys.of(header, exchange.caller(), order, Instant.now());
+            Request.Key key = header == null ? null : RequestKeys.of(header, exchange.caller(), order);
             Runnable leave = quota.take(exchange.caller(), false, exchange.body().length);
             onLoop(
                     leave,
                     () -> desk.create(
                             create.volume(),
                             key,
-                            (creation, record) -> exchange.resume(() -> {
+                            answer -> exchange.resume(() -> {
                                 leave.run();
-                                reply.accept(Answer.of(creation, record));
+                                reply.accept(answer);
                             })));
         }
     }
@@ -142,11 +145,7 @@ public final class VolumeApi {
         if (action.readOnly() || (key == null && action instanceof Action.Promote)) {
             return plain;
         }
-        return new Request(
-                action,
-                plain.priority(),
-                plain.timeoutNs(),
-                RequestKeys.of(key, exchange.caller(), order, Instant.now()));
+        return new Request(action, plain.priority(), plain.timeoutNs(), RequestKeys.of(key, exchange.caller(), order));
     }
 
     private static Duration timeoutOf(Exchange exchange) {
@@ -164,12 +163,12 @@ public final class VolumeApi {
         return timeout.compareTo(MAX_TIMEOUT) < 0 ? timeout : MAX_TIMEOUT;
     }
 
-    private static void whoami(Exchange exchange) {
+    private void whoami(Exchange exchange) {
         Caller caller = exchange.caller();
         var answer = new TreeMap<String, Object>(Map.of("role", caller.role().label(), "name", caller.name()));
         Tokens.expiryIn(String.valueOf(exchange.header("authorization")))
                 .ifPresent(expiry -> answer.put(
-                        "expires_in_s", Duration.between(Instant.now(), expiry).toSeconds()));
+                        "expires_in_s", expiry.getEpochSecond() - TimeUnit.MICROSECONDS.toSeconds(clock.nowUs())));
         exchange.json(Code.OK, answer);
     }
 }

@@ -4,7 +4,7 @@ import dev.tidepool.server.gateway.access.Caller;
 import dev.tidepool.server.gateway.access.Tokens;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
-import java.time.Instant;
+import java.time.InstantSource;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -13,8 +13,10 @@ public final class Doorman {
     private static final String BEARER = "Bearer ";
 
     private final Tokens tokens;
+    private final InstantSource clock;
 
-    public Doorman(Tokens tokens) {
+    public Doorman(Tokens tokens, InstantSource clock) {
+        this.clock = clock;
         this.tokens = tokens;
     }
 
@@ -34,7 +36,7 @@ public final class Doorman {
             throw new Problem(Code.UNAUTHENTICATED, "send `Authorization: Bearer TOKEN`; `tidepool token` makes one");
         }
         try {
-            return tokens.verify(authorization.substring(BEARER.length()).strip(), Instant.now());
+            return tokens.verify(authorization.substring(BEARER.length()).strip(), clock.instant());
         } catch (IllegalArgumentException e) {
             throw new Problem(Code.UNAUTHENTICATED, String.valueOf(e.getMessage()));
         }

@@ -1,0 +1,156 @@
+package dev.tidepool.retry;
+
+import dev.tidepool.cell.Action;
+import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Result;
+import dev.tidepool.cell.Verdict;
+import dev.tidepool.driver.Outcome;
+import dev.tidepool.driver.Request;
+import dev.tidepool.env.Scheduler;
+import dev.tidepool.rpc.Rpc;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** One try of a write with a key. When the cell's state no longer knows the key, it asks what the members remember. */
+public final class KeyedWrite {
+    /** A key that is further ahead of the cluster's time must not reach a cell, where it would raise the horizon. */
+    public static final long MAX_AHEAD_US = 2_000_000;
+
+    /** A horizon that is this far ahead came from a wrong clock, and a key this young from a right one. */
+    private static final long PLAINLY_US = 60_000_000;
+
+    private static final long NS_PER_US = 1_000;
+    private static final long PATIENCE_NS = Scheduler.SECOND;
+
+    private final Rpc rpc;
+    private final LongSupplier clusterTimeUs;
+    private final Target target;
+    private final Request request;
+    private final Request.Key key;
+    private final Consumer<Outcome> done;
+    private final long deadlineNs;
+
+    /** How to run a request on the volume, and the newest state of it that this has brought. */
+    public record Target(BiConsumer<Request, Consumer<Outcome>> submit, Supplier<@Nullable CellState> state) {}
+
+    public KeyedWrite(
+            Rpc rpc,
+            LongSupplier clusterTimeUs,
+            Target target,
+            Request request,
+            Request.Key key,
+            Consumer<Outcome> done) {
+        this.rpc = rpc;
+        this.clusterTimeUs = clusterTimeUs;
+        this.target = target;
+        this.request = request;
+        this.key = key;
+        this.done = done;
+        this.deadlineNs = rpc.scheduler().nowNs() + request.timeoutNs();
+    }
+
+    public void start() {
+        submit(null);
+    }
+
+    private void submit(@Nullable CellState absentFrom) {
+        var timed = new Request(
+                request.action(), request.priority(), leftNs(), new Request.Key(key.id(), key.stamp(), absentFrom));
+        target.submit().accept(timed, outcome -> {
+            CellState known = target.state().get();
+            if (!(outcome instanceof Outcome.Unknown unknown)) {
+                done.accept(outcome);
+            } else if (unknown.reason() == Outcome.Reason.FORGOTTEN && known != null) {
+                new Inquiry(known, unknown).start();
+            } else {
+                // A hint would say that this try had no effect, but it may have asked for votes before the inquiry.
+                done.accept(absentFrom == null ? unknown : new Outcome.Unknown(unknown.reason(), unknown.effort()));
+            }
+        });
+    }
+
+    /** Whether the member would have the key's receipt, had it been applied. */
+    private boolean rulesOut(ReceiptReport report) {
+        if (key.stamp() > report.horizon()) {
+            return true;
+        }
+        // The stamps are spoiled, so go by the time: no key is applied before it is made.
+        long nowUs = clusterTimeUs.getAsLong();
+        long ageUs = nowUs - key.stamp();
+        return report.horizon() > nowUs + PLAINLY_US
+                && ageUs < PLAINLY_US
+                && ageUs + MAX_AHEAD_US < report.completeForNs() / NS_PER_US;
+    }
+
+    private long leftNs() {
+        return Math.max(0, deadlineNs - rpc.scheduler().nowNs());
+    }
+
+    /** Asks all members, and goes on with the first report that tells. */
+    private final class Inquiry {
+        private final CellState known;
+        private final Outcome.Unknown forgotten;
+        private int awaited;
+        private boolean heardAny;
+        private boolean ended;
+
+        Inquiry(CellState known, Outcome.Unknown forgotten) {
+            this.known = known;
+            this.forgotten = forgotten;
+        }
+
+        void start() {
+            List<Integer> members = known.membership().nodes();
+            awaited = members.size();
+            var question = new ReceiptReport.Question(known.cell(), key.id());
+            for (int node : members) {
+                rpc.askOrElse(
+                        node,
+                        ReceiptReport.METHOD,
+                        request.priority(),
+                        question,
+                        Math.min(leftNs(), PATIENCE_NS),
+                        this::heard,
+                        () -> heard(ReceiptReport.NO_SUCH_CELL));
+            }
+        }
+
+        private void heard(@Nullable ReceiptReport report) {
+            if (ended) {
+                return;
+            }
+            heardAny |= report != null;
+            ended = report != null && actOn(report);
+            if (!ended && --awaited == 0) {
+                done.accept(heardAny ? forgotten : new Outcome.Unknown(Outcome.Reason.NO_MAJORITY, forgotten.effort()));
+            }
+        }
+
+        private boolean actOn(ReceiptReport report) {
+            CellState state = report.state();
+            Result result = report.result();
+            if (state == null
+                    || state.cell() != known.cell()
+                    || state.membership().isSealed()) {
+                return false;
+            }
+            if (result != null) {
+                // What a deletion leads to is for the catalog to say.
+                boolean whole = result.verdict() != Verdict.DELETED && !(request.action() instanceof Action.Delete);
+                if (whole) {
+                    done.accept(new Outcome.Answered(result, state, forgotten.effort()));
+                }
+                return whole;
+            }
+            boolean absent = rulesOut(report) && known.lacksOnlyReceiptsOf(state);
+            if (absent) {
+                submit(state);
+            }
+            return absent;
+        }
+    }
+}

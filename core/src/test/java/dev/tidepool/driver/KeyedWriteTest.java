@@ -1,0 +1,201 @@
+package dev.tidepool.driver;
+
+import static dev.tidepool.env.Scheduler.MS;
+import static dev.tidepool.env.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidepool.cell.Action;
+import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Transaction;
+import dev.tidepool.cell.Verdict;
+import dev.tidepool.rpc.Priority;
+import dev.tidepool.store.Standing;
+import dev.tidepool.wire.Bytes;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Keys that the cell's state has forgotten. */
+class KeyedWriteTest {
+    private static final long HOUR_US = 3_600_000_000L;
+    private static final Bytes KEY = Bytes.utf8("k");
+
+    private final OneCell cell = new OneCell(1, Shortcuts.LIGHT_PROMISES);
+    private final OneCell.Client client = cell.client();
+    private long lastId;
+
+    @Test
+    void aFirstTryThatManyOvertookIsAppliedOnce() {
+        Request.Key key = newKey(0);
+        writeMany(200, 1_900_000);
+        assertOk(run(key, "late"));
+        assertThat(value()).isEqualTo("late");
+
+        writeMany(200, 0);
+        assertOk(run(key, "late"));
+        assertThat(value()).isEqualTo("other");
+    }
+
+    @Test
+    void oneMemberThatRemembersIsEnoughAndNoneMeansForgotten() {
+        Request.Key key = newKey(0);
+        assertOk(run(key, "old"));
+        writeMany(70, 0);
+        cell.reboot(Standing.CURRENT, 1, 2, 3, 4, 5, 6);
+        assertOk(run(key, "old"));
+        cell.reboot(Standing.CURRENT, 7);
+        assertForgotten(run(key, "old"));
+        assertThat(value()).isEqualTo("other");
+    }
+
+    @Test
+    void aMemberThatMissedTheWriteDoesNotRuleItOut() {
+        writeMany(70, 0);
+        client.reachOnly(1, 2, 3, 4, 5, 6);
+        Request.Key key = newKey(0);
+        assertOk(run(key, "old"));
+        writeMany(70, 0);
+        cell.reboot(Standing.CURRENT, 1, 2, 3, 4, 5, 6);
+        cell.kill(1, 2, 3);
+        OneCell.Client other = cell.client();
+        assertOk(other.run(put("other")));
+        assertForgotten(run(other, key, "old"));
+        assertThat(value()).isEqualTo("other");
+    }
+
+    @Test
+    void aDriverThatMissedTheWriteDoesNotRuleItOut() {
+        writeMany(3, 0);
+        Request.Key key = newKey(0);
+        var tracked = new Request.Key(key.id(), key.stamp(), ((Outcome.Answered) client.run(Transaction.READ)).state());
+        assertOk(run(key, "old"));
+        writeMany(70, 0);
+        assertForgotten(cell.client().run(new Request(put("old"), Priority.CLIENT, OneCell.TIMEOUT_NS, tracked)));
+        assertThat(value()).isEqualTo("other");
+    }
+
+    @Test
+    void whatNoLongerFitsInMemoryIsForgottenAndNotAppliedAgain() {
+        Request.Key key = newKey(0);
+        assertOk(run(key, "old"));
+        client.run(put("x".repeat(7_000)));
+        for (int i = 0; i < 100; i++) {
+            var big = new Transaction(List.of(), List.of(KEY), List.of(new Transaction.Write(Bytes.utf8("j"), KEY)));
+            assertOk(client.run(big));
+        }
+        assertForgotten(run(key, "old"));
+        assertThat(value()).startsWith("x");
+    }
+
+    @Test
+    void aVolumeWhoseHorizonIsHoursAheadTakesKeysThatAreYoungerThanItsMembersMemory() {
+        Request.Key before = newKey(0);
+        assertOk(run(before, "old"));
+        writeMany(70, 8 * HOUR_US);
+        cell.reboot(Standing.CURRENT, 1, 2, 3, 4, 5, 6, 7);
+        cell.clock.runFor(3 * SECOND);
+
+        Request.Key after = newKey(0);
+        assertOk(run(after, "new"));
+        assertThat(value()).isEqualTo("new");
+        writeMany(70, 0);
+        assertOk(run(after, "new"));
+        assertForgotten(run(before, "old"));
+
+        cell.reboot(Standing.CURRENT, 1, 2, 3, 4, 5, 6, 7);
+        cell.clock.runFor(3 * SECOND);
+        assertForgotten(run(after, "new"));
+        assertThat(value()).isEqualTo("other");
+    }
+
+    /** Each writer counts up by compare-and-set, so a write that was applied twice would be refused. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void busyWritersThatSendEachKeyTwiceAllGetTheFirstAnswer(int seed) {
+        var random = new SplittableRandom(seed);
+        var gateways = new ArrayList<OneCell.Client>();
+        var outcomes = new ArrayList<Outcome>();
+        for (int i = 0; i < 7; i++) {
+            gateways.add(cell.client());
+        }
+        int writers = 10;
+        int each = 60;
+        class Writer {
+            final Bytes own = Bytes.utf8("w" + ++lastId);
+
+            void write(int count) {
+                Action next = Transaction.cas(
+                        own, count == 0 ? Bytes.EMPTY : Bytes.utf8("" + count), Bytes.utf8("" + (count + 1)));
+                Request.Key key = newKey(random.nextLong(-1_000_000, 1_000_000));
+                cell.clock.after(
+                        random.nextLong(300 * MS),
+                        () -> submit(gateways.get(random.nextInt(7)), key, next, outcomes::add));
+                submit(gateways.get(random.nextInt(7)), key, next, outcome -> {
+                    outcomes.add(outcome);
+                    if (count + 1 < each) {
+                        write(count + 1);
+                    }
+                });
+            }
+        }
+        for (int i = 0; i < writers; i++) {
+            new Writer().write(0);
+        }
+        cell.clock.runFor(60 * SECOND);
+        assertThat(outcomes).hasSize(2 * writers * each).allSatisfy(KeyedWriteTest::assertOk);
+    }
+
+    private long nowUs() {
+        return 1_000 * HOUR_US + cell.clock.nowNs() / 1_000;
+    }
+
+    private Request.Key newKey(long errorUs) {
+        return new Request.Key(++lastId, nowUs() + errorUs);
+    }
+
+    private void writeMany(int count, long errorUs) {
+        for (int i = 0; i < count; i++) {
+            assertOk(run(newKey(errorUs), "other"));
+        }
+    }
+
+    private Outcome run(Request.Key key, String value) {
+        return run(client, key, value);
+    }
+
+    private Outcome run(OneCell.Client by, Request.Key key, String value) {
+        return by.await(done -> submit(by, key, put(value), done));
+    }
+
+    private void submit(OneCell.Client by, Request.Key key, Action action, Consumer<Outcome> done) {
+        by.submitKeyed(new Request(action, Priority.CLIENT, OneCell.TIMEOUT_NS), key, this::nowUs, done);
+    }
+
+    private static Action put(String value) {
+        return Transaction.put("east", 1, KEY, Bytes.utf8(value));
+    }
+
+    private String value() {
+        CellState state = ((Outcome.Answered) cell.client().run(Transaction.READ)).state();
+        return new String(state.keys().get(KEY).toArray(), StandardCharsets.UTF_8);
+    }
+
+    private static void assertOk(Outcome outcome) {
+        assertThat(outcome)
+                .isInstanceOfSatisfying(
+                        Outcome.Answered.class,
+                        answered -> assertThat(answered.result().verdict()).isEqualTo(Verdict.OK));
+    }
+
+    private static void assertForgotten(Outcome outcome) {
+        assertThat(outcome)
+                .isInstanceOfSatisfying(
+                        Outcome.Unknown.class,
+                        unknown -> assertThat(unknown.reason()).isEqualTo(Outcome.Reason.FORGOTTEN));
+    }
+}

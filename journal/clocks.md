@@ -1,0 +1,75 @@
+# Wrong clocks, and keys under the horizon
+
+## The problem
+
+An HTTP write's stamp is the time in its key, and a cell cannot vouch for a key under its horizon
+([consensus.md](consensus.md)). In 0.3.0 that failed in four ways.
+
+- A node judged keys by its own clock. A storage server and the node beside it share one, so 70 writes under a clock 8 hours
+  fast raised the horizon by 8 hours. Every later keyed write to the volume was `forgotten`.
+- Within the 2 s that were allowed, any server could do the same for 2 s at a time, even with writes that were refused.
+- No wrong clock is needed. Drivers on different nodes contend, and one that stands back for 64 writes finds its key under the
+  horizon. Ten writers over 7 nodes got 22 `forgotten` in 700.
+- A keyed promote from a fast clock was bad input, though a promote needs no key.
+
+## Options
+
+| option | why not, or why |
+| --- | --- |
+| More receipts, a horizon for each caller, or ranges of forgotten stamps | The first plan. But 0.3.0 Java clients compute each next state themselves, and carry it to members. Any change to the form or the rules of `Receipts` breaks them for good, whatever the protocol level. A horizon for each caller also keeps harming its owner after the clock is right |
+| A table of keys under a reserved key of the volume | It takes from the user's 8 KiB, and is written out in each slot |
+| A ticket from the cell in place of the time | It needs no clock, but costs a read before each write, and does nothing for the programs that exist |
+| Keep each receipt for a least time | It caps a volume at 64 writes in that time |
+| **Members remember dropped receipts, in memory** | Chosen. No stored form changes, so it needs no protocol level, and a member that forgets costs only an answer |
+| **Judge keys by the median of the nodes' clocks** | Chosen. The memory is bounded, so the horizon must still be kept out of the future |
+
+Only the chosen two were built.
+
+## How it works
+
+A member that learns overlapping states knows every receipt that was dropped between them. So it can say: up to this state,
+no command with this id and a stamp above this one was applied. That is a fact about decided slots, and one member's word is
+enough. The driver then follows the cell from that state, and for as long as the receipts overlap it knows that the key is
+still absent. It proposes the write with a stamp above the horizon. A value stands for one slot only, and the new receipt's
+stamp is above the key's, so a later try is held off as before. If the member has the receipt, that is the answer. A driver
+follows the cell in the same way from its own first look, so members are asked only after a gap. `once.pml` has both rules.
+
+What each part gains: the cluster's clock stops the lasting harm, and the members' memory stops that from busy writers and from
+clocks under 2 s fast.
+
+## Volumes that are spoiled already
+
+A horizon cannot fall, and after a restart no member remembers what lies under it. Nothing stored can then tell a new key from a
+retry of one that a fast clock made with the same time. So healing must assume something. When a member's horizon is over a
+minute ahead, it goes by time: a key was not applied before it was made, so one that is younger than the member's memory is ruled
+out by that memory. Only keys under a minute old are taken so. What is left is a key that was taken from the future, and is
+retried in the very minute after its own time comes; until then it is refused as ahead. Tombstones have no such memory, so a
+spoiled name that is deleted must be created without a key.
+
+## Measured
+
+Seven nodes on 6 shared cores of a very busy machine, with libfaketime on one node. The writers put to one volume in closed
+loops for 12 s, over all 7 nodes. The counts are of interest, and the rates are not.
+
+| | 0.3.0 | 0.4.0, on the same folders |
+| --- | --- | --- |
+| ten writers | 22 `forgotten` of 700 | 0 of 957 |
+| forty writers, for 6 s | | 0 of 1,282 |
+| a volume spoiled by 8 hours under 0.3.0 | `forgotten` | `ok` at all 7 nodes; ten writers got 0 `forgotten` of 884 |
+| a node 400 days fast: a right key with a 30-day token; a fast key; a fast keyed promote | | `ok`; bad input; `ok` |
+
+Contention between drivers is as it was: the slowest 1% of those writes waited 1.5 to 1.8 s in both.
+
+## Every use of the time of day
+
+| use | with a wrong clock |
+| --- | --- |
+| request keys | As above |
+| checking a token | By the cluster's time. A fast node used to answer 401 to everybody |
+| making a token | The command works offline, so the expiry is off by its machine's error. It prints the date |
+| a node's certificate | It began a day before the node's time at start, so a fast clock spoiled it until a restart. It now begins in 1970 |
+| the authority's certificate | Likewise, and a slow clock ended it early. It now has no expiry: ten years protected nothing, as nothing renews it |
+| a backup's date | `restore` refuses a backup from the future, so it is now the nodes' time, if they agree |
+| first epochs of `restore` and `recover` | The nodes' median, as before |
+| key rotation, timeouts | They read no wall clock |
+| a driver's check for a resumed snapshot | A jump costs one more round |

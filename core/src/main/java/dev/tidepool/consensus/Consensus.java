@@ -5,8 +5,10 @@ import dev.tidepool.rpc.Nothing;
 
 /** The requests that a member serves. */
 public final class Consensus {
-    public static final Method<Query, Status> QUERY = new Method<>(1, "query", Query::read, Status::read);
-    public static final Method<Accept, Status> ACCEPT = new Method<>(2, "accept", Accept::read, Status::read);
+    public static final Method<Prepare, AcceptorState> PREPARE =
+            new Method<>(1, "query", Prepare::read, AcceptorState::read);
+    public static final Method<Accept, AcceptorState> ACCEPT =
+            new Method<>(2, "accept", Accept::read, AcceptorState::read);
     public static final Method<Decision, Nothing> DECIDE = new Method<>(3, "decide", Decision::read, Nothing::read);
     public static final Method<Offer, Offer.Granted> OFFER = new Method<>(4, "offer", Offer::read, Offer.Granted::read);
     public static final Method<Install, Install.Report> INSTALL =

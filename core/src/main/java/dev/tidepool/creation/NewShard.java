@@ -10,7 +10,7 @@ import dev.tidepool.cell.Seat;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.consensus.Ballot;
 import dev.tidepool.consensus.Consensus;
-import dev.tidepool.consensus.Query;
+import dev.tidepool.consensus.Prepare;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
@@ -77,8 +77,8 @@ final class NewShard implements Courier.Recipient<Optional<Seat>> {
             return;
         }
         if (!holders.isEmpty()) {
-            var query = new Query(plan.cell(), -1, Ballot.NONE, 0, null, null);
-            rpc.ask(holders, Consensus.QUERY, Priority.CLIENT, query, QUERY_TIMEOUT_NS, status -> {
+            var query = new Prepare(plan.cell(), -1, Ballot.NONE, 0, null, null);
+            rpc.ask(holders, Consensus.PREPARE, Priority.CLIENT, query, QUERY_TIMEOUT_NS, status -> {
                 install(status == null ? null : status.state());
             });
         } else if (seats.size() == nodes.size() && !seats.equals(seatsOfLastRound) && rounds < MAX_ROUNDS) {

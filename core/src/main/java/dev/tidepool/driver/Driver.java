@@ -1,6 +1,7 @@
 package dev.tidepool.driver;
 
 import dev.tidepool.cell.Location;
+import dev.tidepool.limiter.ClientLimiter;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import java.util.HashMap;
@@ -10,11 +11,11 @@ import java.util.function.Consumer;
 /** Runs requests against cells. Outcomes are delivered on the loop, never from within {@link #submit}. */
 public final class Driver {
     final Rpc rpc;
-    final Announcer announcer;
+    final DecisionBroadcaster announcer;
     final Locator locator;
-    final Shortcuts shortcuts;
-    private final Brake brake;
-    private final Map<Long, Session> sessions = new HashMap<>();
+    final ProtocolMode mode;
+    private final ClientLimiter limiter;
+    private final Map<Long, Proposer> sessions = new HashMap<>();
 
     /** Asked when a cell's members are not where its route says. */
     public interface Locator {
@@ -23,15 +24,15 @@ public final class Driver {
     }
 
     public Driver(Rpc rpc, Locator locator) {
-        this(rpc, locator, Shortcuts.DEFAULT);
+        this(rpc, locator, ProtocolMode.DEFAULT);
     }
 
-    public Driver(Rpc rpc, Locator locator, Shortcuts shortcuts) {
+    public Driver(Rpc rpc, Locator locator, ProtocolMode mode) {
         this.rpc = rpc;
-        this.announcer = new Announcer(rpc);
+        this.announcer = new DecisionBroadcaster(rpc);
         this.locator = locator;
-        this.shortcuts = shortcuts;
-        this.brake = new Brake(rpc);
+        this.mode = mode;
+        this.limiter = new ClientLimiter(rpc);
     }
 
     /**
@@ -41,9 +42,9 @@ public final class Driver {
      */
     public void submit(Route route, Request request, Consumer<Outcome> done) {
         var operation = new Operation(request, rpc.random(), done);
-        Session session = sessions.get(route.cell());
+        Proposer session = sessions.get(route.cell());
         if (session == null) {
-            session = new Session(this, route);
+            session = new Proposer(this, route);
             sessions.put(route.cell(), session);
         } else {
             session.redirect(route.location());
@@ -52,13 +53,13 @@ public final class Driver {
     }
 
     /** For the party's other client work, which shares the window with its rounds. */
-    public Brake brake() {
-        return brake;
+    public ClientLimiter limiter() {
+        return limiter;
     }
 
     /** Tells the requests under way where their cell is now. An older location is ignored. */
     public void redirect(Location location) {
-        Session session = sessions.get(location.cell());
+        Proposer session = sessions.get(location.cell());
         if (session != null) {
             session.redirect(location);
         }
@@ -70,7 +71,7 @@ public final class Driver {
 
     /** Ends the requests under way for a cell that the catalog no longer names. */
     public void abandon(long cell) {
-        Session session = sessions.get(cell);
+        Proposer session = sessions.get(cell);
         if (session != null) {
             session.abandon();
         }

@@ -3,7 +3,7 @@ package dev.tidepool.driver;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Location;
 import dev.tidepool.cell.VolumeRecord;
-import dev.tidepool.consensus.Status;
+import dev.tidepool.consensus.AcceptorState;
 import dev.tidepool.env.Invariant;
 import org.jspecify.annotations.Nullable;
 
@@ -62,7 +62,7 @@ public final class Route {
     }
 
     /** Whether a reply can be counted: one that is ahead must bring a state that can follow the known one. */
-    boolean admits(Status status) {
+    boolean admits(AcceptorState status) {
         CellState news = status.state();
         return status.slot() <= slot()
                 || (news != null && news.cell() == cell() && (state == null || news.canFollow(state)));

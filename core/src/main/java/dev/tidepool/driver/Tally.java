@@ -2,9 +2,9 @@ package dev.tidepool.driver;
 
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
+import dev.tidepool.consensus.AcceptorState;
 import dev.tidepool.consensus.Ballot;
 import dev.tidepool.consensus.Quorum;
-import dev.tidepool.consensus.Status;
 import dev.tidepool.consensus.Vote;
 import dev.tidepool.env.Invariant;
 import java.util.ArrayList;
@@ -16,13 +16,13 @@ import org.jspecify.annotations.Nullable;
 /** What the replies of one poll say about the slot after a decided state. Only that state's seats count, once each. */
 final class Tally {
     private final long slot;
-    private final List<Status> voters = new ArrayList<>(Seat.PER_CELL);
+    private final List<AcceptorState> voters = new ArrayList<>(Seat.PER_CELL);
     private int heard;
 
-    Tally(CellState state, Map<Integer, Status> replies) {
+    Tally(CellState state, Map<Integer, AcceptorState> replies) {
         this.slot = state.slot();
         for (Seat seat : state.membership().seats()) {
-            Status status = replies.get(seat.node());
+            AcceptorState status = replies.get(seat.node());
             if (status != null) {
                 Invariant.check(status.slot() <= slot, "a reply is counted against a state that it is ahead of");
                 heard++;
@@ -62,7 +62,7 @@ final class Tally {
     /** The vote that a quorum cast, which is the slot's decision. */
     @Nullable
     Vote chosen() {
-        for (Status status : voters) {
+        for (AcceptorState status : voters) {
             Vote vote = voteOf(status);
             if (vote != null && votedIn(vote.ballot())) {
                 return vote;
@@ -73,9 +73,9 @@ final class Tally {
 
     /** The highest vote among the members that pass the test. */
     @Nullable
-    Vote highestVote(Predicate<Status> among) {
+    Vote highestVote(Predicate<AcceptorState> among) {
         Vote highest = null;
-        for (Status status : voters) {
+        for (AcceptorState status : voters) {
             Vote vote = knownTo(status);
             if (vote != null
                     && among.test(status)
@@ -88,7 +88,7 @@ final class Tally {
 
     Ballot highestPromise() {
         Ballot highest = Ballot.NONE;
-        for (Status status : voters) {
+        for (AcceptorState status : voters) {
             if (status.slot() == slot && status.promised().outranks(highest)) {
                 highest = status.promised();
             }
@@ -96,19 +96,19 @@ final class Tally {
         return highest;
     }
 
-    private @Nullable Vote voteOf(Status status) {
+    private @Nullable Vote voteOf(AcceptorState status) {
         return status.slot() == slot ? status.vote() : null;
     }
 
-    private @Nullable Vote knownTo(Status status) {
+    private @Nullable Vote knownTo(AcceptorState status) {
         return status.slot() == slot ? status.highestKnown() : null;
     }
 
-    private boolean quorum(Predicate<Status> yes) {
+    private boolean quorum(Predicate<AcceptorState> yes) {
         int answers = 0;
         int suspects = 0;
         int unwitnessed = 0;
-        for (Status status : voters) {
+        for (AcceptorState status : voters) {
             if (yes.test(status)) {
                 answers++;
                 suspects += status.suspect() && !status.unwitnessed() ? 1 : 0;

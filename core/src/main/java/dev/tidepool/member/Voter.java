@@ -5,11 +5,11 @@ import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.consensus.Accept;
+import dev.tidepool.consensus.AcceptorState;
 import dev.tidepool.consensus.Ballot;
 import dev.tidepool.consensus.Consensus;
 import dev.tidepool.consensus.Decision;
-import dev.tidepool.consensus.Query;
-import dev.tidepool.consensus.Status;
+import dev.tidepool.consensus.Prepare;
 import dev.tidepool.consensus.Vote;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Priority;
@@ -42,12 +42,12 @@ public final class Voter {
     }
 
     public void serve(Dispatcher dispatcher) {
-        dispatcher.serveAbout(Query::cell, Consensus.QUERY, replicas.unlessFaulty(this::onQuery));
+        dispatcher.serveAbout(Prepare::cell, Consensus.PREPARE, replicas.unlessFaulty(this::onQuery));
         dispatcher.serveSequels(Consensus.ACCEPT, replicas.unlessFaulty(this::onAccept));
         dispatcher.serveSequels(Consensus.DECIDE, replicas.unlessFaulty((decision, responder) -> onDecision(decision)));
     }
 
-    private void onQuery(Query query, Responder<Status> responder) {
+    private void onQuery(Prepare query, Responder<AcceptorState> responder) {
         Post post = post(query.cell(), query.carried(), query.knownSlot(), responder);
         if (post == null) {
             return;
@@ -69,21 +69,21 @@ public final class Voter {
         } else if (ballot.isLight()) {
             var promise = pledge.promising(ballot);
             replicas.put(query.cell(), pledge, promise);
-            Status status = post.status(promise);
+            AcceptorState status = post.status(promise);
             store.whenWritten(() -> show(status, query.cell(), responder));
         } else {
             syncThenAnswer(post, pledge.promising(ballot), responder, true);
         }
     }
 
-    private static boolean mayTakeOver(Query query, Post post) {
+    private static boolean mayTakeOver(Prepare query, Post post) {
         String claimant = query.claimant();
         return claimant != null
                 && post.state().record().isSecondary(claimant, query.lastEpoch())
                 && !post.forbids(Ballot.TAKEOVER);
     }
 
-    private void onAccept(Accept accept, Responder<Status> responder) {
+    private void onAccept(Accept accept, Responder<AcceptorState> responder) {
         Post post = post(accept.cell(), accept.carried(), accept.slot() - 1, responder);
         if (post == null) {
             return;
@@ -112,31 +112,32 @@ public final class Voter {
     }
 
     /** The node's post in the cell. If it has none it answers so, with a state that points to the members. */
-    private @Nullable Post post(long cell, @Nullable CellState carried, long knownSlot, Responder<Status> responder) {
+    private @Nullable Post post(
+            long cell, @Nullable CellState carried, long knownSlot, Responder<AcceptorState> responder) {
         Replica replica = replicas.catchUp(cell, carried, isFailover(responder));
         CellState state = replica == null ? null : replica.state();
         if (replica == null || state == null) {
-            responder.answer(Status.NO_SUCH_CELL);
+            responder.answer(AcceptorState.NO_SUCH_CELL);
             return null;
         }
         CellState news = state.slot() > knownSlot ? state : null;
         Seat seat = replica.seat(replicas.node());
         Standing standing = seat == null ? Standing.VOID : replicas.trust().standing(seat.incarnation(), seat.serial());
         if (seat == null || !standing.votes()) {
-            responder.answer(new Status(state.slot(), news, null, false, Ballot.NONE, null));
+            responder.answer(new AcceptorState(state.slot(), news, null, false, Ballot.NONE, null));
             return null;
         }
         return new Post(state, news, seat, standing, replicas.pledge(state));
     }
 
-    private void syncThenAnswer(Post post, Pledge pledge, Responder<Status> responder, boolean withValue) {
+    private void syncThenAnswer(Post post, Pledge pledge, Responder<AcceptorState> responder, boolean withValue) {
         if (refusedForSlowDisk(responder)) {
             return;
         }
         long cell = post.state().cell();
         replicas.put(cell, post.pledge(), pledge);
         unsynced.merge(cell, 1, Integer::sum);
-        Status status = post.status(withValue ? pledge : withoutValue(pledge));
+        AcceptorState status = post.status(withValue ? pledge : withoutValue(pledge));
         awaitingSync++;
         store.whenDurable(() -> {
             awaitingSync--;
@@ -146,7 +147,7 @@ public final class Voter {
     }
 
     /** Four answers that show one vote make it a decision, so a vote that a crash could erase is never shown. */
-    private void show(Status status, long cell, Responder<Status> responder) {
+    private void show(AcceptorState status, long cell, Responder<AcceptorState> responder) {
         if (status.vote() == null || !unsynced.containsKey(cell)) {
             answer(responder, status);
         } else if (!refusedForSlowDisk(responder)) {
@@ -159,14 +160,14 @@ public final class Voter {
     }
 
     /** A client of 0.3.0 cannot read that a seat is unwitnessed, so it is first told that the seat is suspect. */
-    private static void answer(Responder<Status> responder, Status status) {
+    private static void answer(Responder<AcceptorState> responder, AcceptorState status) {
         if (status.unwitnessed() && status.hearsay() == null) {
             responder.answer(status.asSuspect());
         }
         responder.answer(status);
     }
 
-    private boolean refusedForSlowDisk(Responder<Status> responder) {
+    private boolean refusedForSlowDisk(Responder<AcceptorState> responder) {
         boolean full = awaitingSync >= (isFailover(responder) ? MAX_AWAITING_SYNC_FOR_FAILOVER : MAX_AWAITING_SYNC);
         if (full) {
             responder.busy(SLOW_DISK_HINT_MS);
@@ -174,7 +175,7 @@ public final class Voter {
         return full;
     }
 
-    private static boolean isFailover(Responder<Status> responder) {
+    private static boolean isFailover(Responder<AcceptorState> responder) {
         return responder.priority() == Priority.FAILOVER;
     }
 
@@ -191,8 +192,8 @@ public final class Voter {
             return promised(pledge).outranks(ballot);
         }
 
-        Status status(Pledge shown) {
-            return new Status(
+        AcceptorState status(Pledge shown) {
+            return new AcceptorState(
                     state.slot(),
                     news,
                     seat,

@@ -3,7 +3,7 @@ package dev.tidepool.node;
 import dev.tidepool.catalog.Catalog;
 import dev.tidepool.catalog.ShardMap;
 import dev.tidepool.driver.Driver;
-import dev.tidepool.driver.Shortcuts;
+import dev.tidepool.driver.ProtocolMode;
 import dev.tidepool.env.Network;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.health.Health;
@@ -80,7 +80,8 @@ public final class Node {
         roster.own().guardWith(health.nameGuard(), refusal::refuse);
         diskCheck = new DiskCheck(store, replicas, trust, roster, health, rpc, dispatcher);
         // A takeover names no request, so only a server's own driver, which sees all its tries, can account for one.
-        Shortcuts shortcuts = Shortcuts.DEFAULT == Shortcuts.TAKEOVERS ? Shortcuts.LIGHT_PROMISES : Shortcuts.DEFAULT;
+        ProtocolMode shortcuts =
+                ProtocolMode.DEFAULT == ProtocolMode.TAKEOVERS ? ProtocolMode.LIGHT_PROMISES : ProtocolMode.DEFAULT;
         volumes = new Volumes(
                 rpc, new ShardMap(roster.view(), config.self().site()), shortcuts, Volumes.DEFAULT_CACHED_ROUTES);
         catalog = new Catalog(roster, replicas, volumes.driver(), rpc, dispatcher, config.discoveryFrozen());

@@ -15,14 +15,14 @@ final class Refresher {
     private static final long TIMEOUT_NS = 2 * Scheduler.SECOND;
 
     private final Rpc rpc;
-    private final Finder finder;
+    private final RouteResolver resolver;
     private final long periodNs;
     private List<String> names = List.of();
     private int position;
 
-    Refresher(Rpc rpc, Finder finder, long periodNs) {
+    Refresher(Rpc rpc, RouteResolver resolver, long periodNs) {
         this.rpc = rpc;
-        this.finder = finder;
+        this.resolver = resolver;
         this.periodNs = periodNs;
     }
 
@@ -33,7 +33,7 @@ final class Refresher {
 
     private void refreshBatch() {
         if (position == names.size()) {
-            names = finder.routes.heldNames();
+            names = resolver.routes.heldNames();
             position = 0;
         }
         List<String> batch =
@@ -43,7 +43,7 @@ final class Refresher {
             pause(periodNs);
             return;
         }
-        finder.catalog.refresh(batch, TIMEOUT_NS, found -> {
+        resolver.catalog.refresh(batch, TIMEOUT_NS, found -> {
             found.forEach(this::take);
             pause(periodNs / names.size() * batch.size());
         });
@@ -51,16 +51,16 @@ final class Refresher {
 
     /** A stale answer may name a cell from before a deletion, so only a fresh one replaces a route. */
     private void take(Page.Volume volume) {
-        Route route = finder.routes.get(volume.name());
+        Route route = resolver.routes.get(volume.name());
         if (route == null || route.cell() == volume.location().cell()) {
-            finder.adopt(volume.name(), volume.location());
+            resolver.adopt(volume.name(), volume.location());
             return;
         }
-        finder.lookUp(volume.name(), true, Priority.BACKGROUND, TIMEOUT_NS, reply -> {
+        resolver.lookUp(volume.name(), true, Priority.BACKGROUND, TIMEOUT_NS, reply -> {
             Entries entries = reply.answer();
             Location location = entries == null ? null : entries.first().location();
             if (location != null) {
-                finder.adopt(volume.name(), location);
+                resolver.adopt(volume.name(), location);
             }
         });
     }

@@ -8,9 +8,9 @@ import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Location;
 import dev.tidepool.driver.Driver;
 import dev.tidepool.driver.Outcome;
+import dev.tidepool.driver.ProtocolMode;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
-import dev.tidepool.driver.Shortcuts;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
@@ -46,7 +46,7 @@ public final class Volumes implements Driver.Locator {
     private final Rpc rpc;
     private final Driver driver;
     private final RouteCache routes;
-    private final Finder finder;
+    private final RouteResolver resolver;
     private final AttachGuard attaches;
     private FailoverListener failovers = (waitNs, answered) -> {};
     private boolean refreshing;
@@ -57,14 +57,14 @@ public final class Volumes implements Driver.Locator {
     }
 
     public Volumes(Rpc rpc, Contacts contacts) {
-        this(rpc, contacts, Shortcuts.DEFAULT, DEFAULT_CACHED_ROUTES);
+        this(rpc, contacts, ProtocolMode.DEFAULT, DEFAULT_CACHED_ROUTES);
     }
 
-    public Volumes(Rpc rpc, Contacts contacts, Shortcuts shortcuts, int cachedRoutes) {
+    public Volumes(Rpc rpc, Contacts contacts, ProtocolMode mode, int cachedRoutes) {
         this.rpc = rpc;
         this.routes = new RouteCache(cachedRoutes);
-        this.driver = new Driver(rpc, this, shortcuts);
-        this.finder = new Finder(rpc, contacts, routes, driver.brake());
+        this.driver = new Driver(rpc, this, mode);
+        this.resolver = new RouteResolver(rpc, contacts, routes, driver.limiter());
         this.attaches = new AttachGuard(rpc, contacts, routes, this::run);
     }
 
@@ -87,15 +87,15 @@ public final class Volumes implements Driver.Locator {
     }
 
     private void run(String name, Request request, Consumer<Outcome> done) {
-        var errand = new Errand(rpc.scheduler(), driver, finder, name, request, timed(request, done));
+        var volumeRequest = new VolumeRequest(rpc.scheduler(), driver, resolver, name, request, timed(request, done));
         Route route = routes.get(name);
         if (route != null) {
-            errand.send(route);
+            volumeRequest.send(route);
             return;
         }
         Names.check("volume", name);
         request.checkedSizeBytes();
-        errand.lookUp(false);
+        volumeRequest.lookUp(false);
     }
 
     public void onFailover(FailoverListener listener) {
@@ -121,7 +121,7 @@ public final class Volumes implements Driver.Locator {
     }
 
     public CatalogClient catalog() {
-        return finder.catalog;
+        return resolver.catalog;
     }
 
     /** The cached route, or null. It asks nobody. */
@@ -138,7 +138,7 @@ public final class Volumes implements Driver.Locator {
     public void hold(Route route) {
         hold(route.name());
         routes.put(route);
-        finder.meet(route.location());
+        resolver.meet(route.location());
     }
 
     /** Holds every volume that the function gives a route for, from the first time that the route is needed. */
@@ -164,14 +164,14 @@ public final class Volumes implements Driver.Locator {
     public void keepFresh(long periodNs) {
         if (!refreshing) {
             refreshing = true;
-            new Refresher(rpc, finder, periodNs).start();
+            new Refresher(rpc, resolver, periodNs).start();
         }
     }
 
     @Override
     public void locate(Route route, Priority priority) {
-        finder.meet(route.location());
-        finder.doubtAddresses();
+        resolver.meet(route.location());
+        resolver.doubtAddresses();
         if (!route.name().startsWith(CellState.SYSTEM_PREFIX)) {
             locate(route, priority, false);
         }
@@ -179,7 +179,7 @@ public final class Volumes implements Driver.Locator {
 
     /** Any member's word will do for a later location. If it has none, or names another cell, it may be behind. */
     private void locate(Route route, Priority priority, boolean fresh) {
-        finder.catalog.relocate(route.name(), fresh, priority, LOCATE_TIMEOUT_NS, reply -> {
+        resolver.catalog.relocate(route.name(), fresh, priority, LOCATE_TIMEOUT_NS, reply -> {
             Entries entries = reply.answer();
             if (entries == null) {
                 return;
@@ -189,7 +189,7 @@ public final class Volumes implements Driver.Locator {
             if (named
                     && location != null
                     && location.generation() > route.location().generation()) {
-                finder.meet(location);
+                resolver.meet(location);
                 driver.redirect(location);
                 route.moveTo(location);
             } else if (!entries.fresh()) {

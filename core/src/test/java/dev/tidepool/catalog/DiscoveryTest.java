@@ -11,9 +11,9 @@ import dev.tidepool.cell.Verdict;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.creation.Creation;
 import dev.tidepool.driver.Outcome;
+import dev.tidepool.driver.ProtocolMode;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
-import dev.tidepool.driver.Shortcuts;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.volumes.Volumes;
@@ -177,7 +177,7 @@ class DiscoveryTest {
         var volumes = new Volumes(
                 world.client().rpc(),
                 Contacts.among(() -> world.ids, world.roster()::node, null),
-                Shortcuts.DEFAULT,
+                ProtocolMode.DEFAULT,
                 2);
         World.some(90).forEach(volume -> volumes.hold(volume.name()));
         Route held = Objects.requireNonNull(creations.get(80).route());

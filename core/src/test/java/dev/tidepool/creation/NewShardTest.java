@@ -6,11 +6,11 @@ import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Keys;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.cell.VolumeRecord;
+import dev.tidepool.consensus.AcceptorState;
 import dev.tidepool.consensus.Ballot;
 import dev.tidepool.consensus.Consensus;
 import dev.tidepool.consensus.Install;
 import dev.tidepool.consensus.Offer;
-import dev.tidepool.consensus.Status;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Priority;
@@ -47,8 +47,9 @@ class NewShardTest {
                 responder.answer(new Offer.Granted(List.of(Optional.ofNullable(seat))));
             });
             dispatcher.serve(
-                    Consensus.QUERY,
-                    (query, responder) -> responder.answer(new Status(0, rivals, null, false, Ballot.NONE, null)));
+                    Consensus.PREPARE,
+                    (query, responder) ->
+                            responder.answer(new AcceptorState(0, rivals, null, false, Ballot.NONE, null)));
             dispatcher.serve(Consensus.INSTALL, (install, responder) -> {
                 installed.addAll(install.states());
                 responder.answer(new Install.Report(List.of(Install.Holding.SEATED)));

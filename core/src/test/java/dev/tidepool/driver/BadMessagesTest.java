@@ -14,13 +14,13 @@ import dev.tidepool.cell.Seat;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.consensus.Accept;
+import dev.tidepool.consensus.AcceptorState;
 import dev.tidepool.consensus.Ballot;
 import dev.tidepool.consensus.Consensus;
 import dev.tidepool.consensus.Decision;
 import dev.tidepool.consensus.Install;
 import dev.tidepool.consensus.Offer;
-import dev.tidepool.consensus.Query;
-import dev.tidepool.consensus.Status;
+import dev.tidepool.consensus.Prepare;
 import dev.tidepool.consensus.Vote;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.Dispatcher;
@@ -44,13 +44,13 @@ class BadMessagesTest {
             List.of(PUT, Transaction.READ, new Action.Promote("west", 1), new Action.Takeover(), new Action.Delete());
 
     private final SplittableRandom random = new SplittableRandom(1);
-    private OneCell cell = new OneCell(1, Shortcuts.DEFAULT);
+    private OneCell cell = new OneCell(1, ProtocolMode.DEFAULT);
     private final CellState first = ((Outcome.Answered) cell.client().run(Transaction.READ)).state();
 
     @Test
     void aMemberGoesOnAnsweringWhateverItIsSent() {
         for (int run = 0; run < 300; run++) {
-            cell = new OneCell(1, Shortcuts.DEFAULT);
+            cell = new OneCell(1, ProtocolMode.DEFAULT);
             SimHost host = cell.network.start(99);
             var rpc = new Rpc(host, host, random.split());
             List<Integer> node = List.of(1);
@@ -75,9 +75,9 @@ class BadMessagesTest {
                     default ->
                         rpc.tell(
                                 node,
-                                Consensus.QUERY,
+                                Consensus.PREPARE,
                                 Priority.FAILOVER,
-                                new Query(OneCell.CELL, any(NUMBERS), anyBallot(), any(NUMBERS), "west", null));
+                                new Prepare(OneCell.CELL, any(NUMBERS), anyBallot(), any(NUMBERS), "west", null));
                 }
                 cell.clock.runFor(10 * Scheduler.MS);
             }
@@ -89,12 +89,12 @@ class BadMessagesTest {
     @Test
     void aDriverEndsEachRequestOnceWhateverItHears() {
         for (int run = 0; run < 200; run++) {
-            cell = new OneCell(run, any(List.of(Shortcuts.values())));
+            cell = new OneCell(run, any(List.of(ProtocolMode.values())));
             for (Seat seat : first.membership().seats()) {
-                Supplier<Status> reply = () -> {
+                Supplier<AcceptorState> reply = () -> {
                     CellState state = anyState();
                     Vote vote = random.nextBoolean() ? null : anyVote();
-                    return new Status(
+                    return new AcceptorState(
                             state.slot(), random.nextBoolean() ? null : state, seat, false, anyBallot(), vote);
                 };
                 if (random.nextBoolean()) {
@@ -115,7 +115,7 @@ class BadMessagesTest {
         client.run(new Action.Promote("west", 1));
         CellState fork = state(9, 1, 0, false);
         for (Seat seat : first.membership().seats()) {
-            answerWith(seat.node(), () -> new Status(9, fork, seat, false, Ballot.NONE, null));
+            answerWith(seat.node(), () -> new AcceptorState(9, fork, seat, false, Ballot.NONE, null));
         }
         assertThat(client.run(Transaction.READ)).isInstanceOf(Outcome.NotApplied.class);
     }
@@ -156,10 +156,10 @@ class BadMessagesTest {
         assertThatThrownBy(() -> route.learn(state(6, 2, 0, false))).isInstanceOf(AssertionError.class);
     }
 
-    private void answerWith(int node, Supplier<Status> reply) {
+    private void answerWith(int node, Supplier<AcceptorState> reply) {
         SimHost host = cell.network.start(node);
         var dispatcher = new Dispatcher(host, host, random.split());
-        dispatcher.serve(Consensus.QUERY, (query, responder) -> responder.answer(reply.get()));
+        dispatcher.serve(Consensus.PREPARE, (query, responder) -> responder.answer(reply.get()));
         dispatcher.serve(Consensus.ACCEPT, (accept, responder) -> responder.answer(reply.get()));
     }
 

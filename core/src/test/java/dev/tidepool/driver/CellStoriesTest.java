@@ -31,7 +31,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** One story for each rule that safety or progress rests on. */
 @ParameterizedClass
-@EnumSource(Shortcuts.class)
+@EnumSource(ProtocolMode.class)
 class CellStoriesTest {
     private static final Bytes KEY = Bytes.utf8("key");
     private static final Bytes ONE = Bytes.utf8("one");
@@ -39,10 +39,10 @@ class CellStoriesTest {
     private static final Action WEST_PROMOTES = new Action.Promote("west", 1);
     private static final Action EAST_PROMOTES = new Action.Promote("east", 1);
 
-    private final Shortcuts shortcuts;
+    private final ProtocolMode shortcuts;
     private final OneCell cell;
 
-    CellStoriesTest(Shortcuts shortcuts) {
+    CellStoriesTest(ProtocolMode shortcuts) {
         this.shortcuts = shortcuts;
         this.cell = new OneCell(1, shortcuts);
     }
@@ -267,7 +267,7 @@ class CellStoriesTest {
                 result(cell.client().run(new Action.Attach("west", 2, "north"))).verdict() == Verdict.OK;
         cell.network.heal();
         cell.clock.runFor(Scheduler.SECOND);
-        assertThat(tookEffect).isEqualTo(shortcuts == Shortcuts.TAKEOVERS);
+        assertThat(tookEffect).isEqualTo(shortcuts == ProtocolMode.TAKEOVERS);
         assertThat(outcomes.get(0)).isInstanceOf(tookEffect ? Outcome.Unknown.class : Outcome.Answered.class);
     }
 

@@ -83,7 +83,7 @@ final class Crowd {
             disks.add(disk);
         }
         for (int client = 0; client < clients; client++) {
-            drivers.add(new Driver(rpc(100 + client), (lost, priority) -> {}, Shortcuts.TAKEOVERS));
+            drivers.add(new Driver(rpc(100 + client), (lost, priority) -> {}, ProtocolMode.TAKEOVERS));
         }
         createCells(rpc(99));
         loops.forEach(loop -> loop.received = 0);

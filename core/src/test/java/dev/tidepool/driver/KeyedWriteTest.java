@@ -25,7 +25,7 @@ class KeyedWriteTest {
     private static final long HOUR_US = 3_600_000_000L;
     private static final Bytes KEY = Bytes.utf8("k");
 
-    private final OneCell cell = new OneCell(1, Shortcuts.LIGHT_PROMISES);
+    private final OneCell cell = new OneCell(1, ProtocolMode.LIGHT_PROMISES);
     private final OneCell.Client client = cell.client();
     private long lastId;
 

@@ -46,12 +46,12 @@ final class OneCell {
     final Map<Integer, MemoryStore> disks = new HashMap<>();
     private final Map<Integer, SimHost> hosts = new HashMap<>();
     private final SplittableRandom random;
-    private final Shortcuts shortcuts;
+    private final ProtocolMode shortcuts;
     private final Client operator;
     private final Location firstLocation;
     private int lastClient = 100;
 
-    OneCell(long seed, Shortcuts shortcuts) {
+    OneCell(long seed, ProtocolMode shortcuts) {
         this.shortcuts = shortcuts;
         random = new SplittableRandom(seed);
         network = new SimNetwork(clock, random.split());

@@ -7,7 +7,7 @@ import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.Verdict;
 import dev.tidepool.consensus.Ballot;
 import dev.tidepool.consensus.Consensus;
-import dev.tidepool.consensus.Query;
+import dev.tidepool.consensus.Prepare;
 import dev.tidepool.driver.Crowd.Ended;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.Priority;
@@ -211,10 +211,10 @@ class OverloadTest {
         var crowd = new Crowd(3, 100);
         Rpc deaf = crowd.rpc(50);
         for (int i = 0; i < FLOOD_SECONDS * 3 * Crowd.CAPACITY_PER_SECOND / 2; i++) {
-            var query = new Query(crowd.anyCell(), 0, Ballot.NONE, 0, null, null);
+            var query = new Prepare(crowd.anyCell(), 0, Ballot.NONE, 0, null, null);
             crowd.clock.after(
                     crowd.random.nextLong(FLOOD_MS * Scheduler.MS),
-                    () -> deaf.open(Consensus.QUERY, Priority.CLIENT, (node, status) -> {})
+                    () -> deaf.open(Consensus.PREPARE, Priority.CLIENT, (node, status) -> {})
                             .send(Crowd.NODES, query));
         }
         List<Ended> others = reads(crowd, 0, FLOOD_MS, crowd::anyClient);
@@ -228,11 +228,11 @@ class OverloadTest {
     void aHotMinorityHoldsNobodyBack() {
         var crowd = new Crowd(4, 10);
         Rpc deaf = crowd.rpc(50);
-        var query = new Query(0, 0, Ballot.NONE, 0, null, null);
+        var query = new Prepare(0, 0, Ballot.NONE, 0, null, null);
         for (int i = 0; i < FLOOD_SECONDS * 2 * Crowd.CAPACITY_PER_SECOND; i++) {
             crowd.clock.after(
                     crowd.random.nextLong(FLOOD_MS * Scheduler.MS),
-                    () -> deaf.open(Consensus.QUERY, Priority.CLIENT, (node, status) -> {})
+                    () -> deaf.open(Consensus.PREPARE, Priority.CLIENT, (node, status) -> {})
                             .send(List.of(1, 2, 3), query));
         }
         List<Ended> others = reads(crowd, 0, FLOOD_MS, crowd::anyClient);

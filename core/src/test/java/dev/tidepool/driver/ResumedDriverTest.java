@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 class ResumedDriverTest {
     private static final Bytes KEY = Bytes.utf8("k");
 
-    private final OneCell cell = new OneCell(1, Shortcuts.DEFAULT);
+    private final OneCell cell = new OneCell(1, ProtocolMode.DEFAULT);
 
     @Test
     void aBallotFromBeforeAJumpOfTheClockIsGivenNoValue() {

@@ -13,8 +13,8 @@ import dev.tidepool.cli.local.Folders;
 import dev.tidepool.client.Reply;
 import dev.tidepool.client.TidepoolClient;
 import dev.tidepool.consensus.Accept;
+import dev.tidepool.consensus.AcceptorState;
 import dev.tidepool.consensus.Consensus;
-import dev.tidepool.consensus.Status;
 import dev.tidepool.consensus.Vote;
 import dev.tidepool.creation.NewVolume;
 import dev.tidepool.driver.Request;
@@ -127,7 +127,7 @@ public final class WriteSample {
         var accept = new Accept(route.cell(), 1, Vote.TAKEOVER, null);
         NodeProcess asker = shelf.processes.get(0);
         for (int node : route.location().nodes()) {
-            var status = new CompletableFuture<@Nullable Status>();
+            var status = new CompletableFuture<@Nullable AcceptorState>();
             asker.loop()
                     .execute(() -> asker.node()
                             .rpc()

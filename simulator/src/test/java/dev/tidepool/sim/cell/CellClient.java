@@ -3,9 +3,9 @@ package dev.tidepool.sim.cell;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.driver.Driver;
 import dev.tidepool.driver.Outcome;
+import dev.tidepool.driver.ProtocolMode;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
-import dev.tidepool.driver.Shortcuts;
 import dev.tidepool.retry.KeyedWrite;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.sim.check.Traffic;
@@ -19,13 +19,13 @@ final class CellClient implements Traffic.Client {
     final int id;
     private final World world;
     private final Supplier<CellState> discovery;
-    private final Shortcuts shortcuts;
+    private final ProtocolMode shortcuts;
     private Wires.Port port;
     private Rpc rpc;
     private Driver driver;
     private Route route;
 
-    CellClient(World world, int id, Shortcuts shortcuts, Supplier<CellState> discovery) {
+    CellClient(World world, int id, ProtocolMode shortcuts, Supplier<CellState> discovery) {
         this.id = id;
         this.world = world;
         this.shortcuts = shortcuts;

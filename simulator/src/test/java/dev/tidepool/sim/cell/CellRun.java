@@ -2,7 +2,7 @@ package dev.tidepool.sim.cell;
 
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.VolumeRecord;
-import dev.tidepool.driver.Shortcuts;
+import dev.tidepool.driver.ProtocolMode;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.sim.check.Chronicle;
 import dev.tidepool.sim.check.Question;
@@ -19,8 +19,12 @@ import java.util.Set;
 /** One seed at cell level: a storm of requests, moves and faults, then the test of progress, then the verdict. */
 public final class CellRun implements Nemesis.Targets {
     private static final List<String> SERVERS = List.of("east", "west", "north", "south");
-    private static final List<Shortcuts> SHORTCUTS = List.of(
-            Shortcuts.NONE, Shortcuts.LIGHT_PROMISES, Shortcuts.TAKEOVERS, Shortcuts.TAKEOVERS, Shortcuts.TAKEOVERS);
+    private static final List<ProtocolMode> SHORTCUTS = List.of(
+            ProtocolMode.NONE,
+            ProtocolMode.LIGHT_PROMISES,
+            ProtocolMode.TAKEOVERS,
+            ProtocolMode.TAKEOVERS,
+            ProtocolMode.TAKEOVERS);
     private static final int FIRST_CLIENT = 100;
     private static final int MAX_DISKS_LOST = 3;
 
@@ -31,7 +35,7 @@ public final class CellRun implements Nemesis.Targets {
     private final Traffic traffic;
     private final List<CellClient> clients = new ArrayList<>();
     private final Set<Integer> disksLost = new HashSet<>();
-    private final Shortcuts usualShortcuts;
+    private final ProtocolMode usualShortcuts;
     private final boolean mixedShortcuts;
     private final long stormNs;
 
@@ -75,7 +79,7 @@ public final class CellRun implements Nemesis.Targets {
     }
 
     private CellClient newClient() {
-        Shortcuts shortcuts = mixedShortcuts ? world.pick(SHORTCUTS) : usualShortcuts;
+        ProtocolMode shortcuts = mixedShortcuts ? world.pick(SHORTCUTS) : usualShortcuts;
         clients.add(new CellClient(world, FIRST_CLIENT + clients.size(), shortcuts, this::discover));
         return clients.get(clients.size() - 1);
     }

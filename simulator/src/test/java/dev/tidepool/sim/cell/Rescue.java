@@ -3,8 +3,8 @@ package dev.tidepool.sim.cell;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.driver.Outcome;
+import dev.tidepool.driver.ProtocolMode;
 import dev.tidepool.driver.Request;
-import dev.tidepool.driver.Shortcuts;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.member.Replica;
 import dev.tidepool.sim.check.Chronicle;
@@ -45,7 +45,7 @@ final class Rescue {
         this.testimony = testimony;
     }
 
-    void run(Shortcuts shortcuts) {
+    void run(ProtocolMode shortcuts) {
         world.trace.note("RESCUE");
         world.wires.isolate(party -> party == CLIENT);
         if (!linkQuorums()) {

@@ -3,10 +3,10 @@ package dev.tidepool.sim.check;
 import dev.tidepool.cell.Batch;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Accept;
+import dev.tidepool.consensus.AcceptorState;
 import dev.tidepool.consensus.Ballot;
 import dev.tidepool.consensus.Consensus;
 import dev.tidepool.consensus.Decision;
-import dev.tidepool.consensus.Status;
 import dev.tidepool.sim.world.Wires;
 import java.util.Collections;
 import java.util.Comparator;
@@ -42,7 +42,7 @@ final class Scrutineer implements Consumer<Wires.Packet> {
 
     @Override
     public void accept(Wires.Packet packet) {
-        if (packet.asks(Consensus.QUERY)) {
+        if (packet.asks(Consensus.PREPARE)) {
             cellByExchange.put(packet.exchange(), packet.requestBody().int64());
         } else if (packet.asks(Consensus.ACCEPT)) {
             Accept accept = Accept.read(packet.requestBody());
@@ -51,11 +51,11 @@ final class Scrutineer implements Consumer<Wires.Packet> {
                     new Election(accept.cell(), accept.slot(), accept.vote().ballot()),
                     accept.vote().value());
         } else if (!packet.isRequest() && cellByExchange.containsKey(packet.exchange())) {
-            packet.answerBody().map(Status::read).ifPresent(status -> count(packet, status));
+            packet.answerBody().map(AcceptorState::read).ifPresent(status -> count(packet, status));
         }
     }
 
-    private void count(Wires.Packet packet, Status status) {
+    private void count(Wires.Packet packet, AcceptorState status) {
         if (status.vote() == null) {
             return;
         }

@@ -3,8 +3,8 @@ package dev.tidepool.sim.fleet;
 import dev.tidepool.catalog.Contacts;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.driver.Outcome;
+import dev.tidepool.driver.ProtocolMode;
 import dev.tidepool.driver.Request;
-import dev.tidepool.driver.Shortcuts;
 import dev.tidepool.health.HealthSettings;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.node.Node;
@@ -118,7 +118,7 @@ final class Cluster {
     }
 
     /** A storage server's client library, which knows no route yet. */
-    Volumes newLibrary(Shortcuts shortcuts) {
+    Volumes newLibrary(ProtocolMode shortcuts) {
         Site site = world.pick(infos).site();
         List<Integer> ids = List.copyOf(members.keySet());
         Contacts contacts = Contacts.among(() -> ids, this::info, site);

@@ -26,7 +26,7 @@ final class Disasters {
     private static final int MAX_LOST = 3;
 
     private static final List<Method<?, ?>> SWAP_STEPS =
-            List.of(Consensus.OFFER, Consensus.QUERY, Consensus.ACCEPT, Consensus.DECIDE, Consensus.INSTALL);
+            List.of(Consensus.OFFER, Consensus.PREPARE, Consensus.ACCEPT, Consensus.DECIDE, Consensus.INSTALL);
 
     final Set<Integer> lost = new HashSet<>();
     final Set<Integer> draining = new HashSet<>();

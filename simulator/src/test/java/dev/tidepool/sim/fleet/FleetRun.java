@@ -3,8 +3,8 @@ package dev.tidepool.sim.fleet;
 import static dev.tidepool.env.Scheduler.SECOND;
 
 import dev.tidepool.driver.Outcome;
+import dev.tidepool.driver.ProtocolMode;
 import dev.tidepool.driver.Request;
-import dev.tidepool.driver.Shortcuts;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.health.HealthSettings;
 import dev.tidepool.repair.RepairSettings;
@@ -23,8 +23,8 @@ import java.util.function.BooleanSupplier;
 
 /** One seed on whole nodes: founding, disasters under load, and then the cluster must put everything right itself. */
 public final class FleetRun implements Nemesis.Targets {
-    private static final List<Shortcuts> SHORTCUTS =
-            List.of(Shortcuts.NONE, Shortcuts.LIGHT_PROMISES, Shortcuts.TAKEOVERS, Shortcuts.TAKEOVERS);
+    private static final List<ProtocolMode> SHORTCUTS =
+            List.of(ProtocolMode.NONE, ProtocolMode.LIGHT_PROMISES, ProtocolMode.TAKEOVERS, ProtocolMode.TAKEOVERS);
     private static final List<String> CONTESTED_NAMES = List.of("red", "green");
     private static final long RECOVERY_NS = 300 * SECOND;
     private static final long TIMEOUT_NS = 10 * SECOND;

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** What happened, as a fingerprint of every delivery and, for a reader, as text. */
 public final class Trace {
     private static final List<Method<?, ?>> DECODED =
-            List.of(Consensus.QUERY, Consensus.ACCEPT, Consensus.DECIDE, Consensus.OFFER, Consensus.INSTALL);
+            List.of(Consensus.PREPARE, Consensus.ACCEPT, Consensus.DECIDE, Consensus.OFFER, Consensus.INSTALL);
     private static final int MAX_LINE_CHARS = 600;
 
     private final Scheduler clock;

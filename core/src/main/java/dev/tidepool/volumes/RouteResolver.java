@@ -5,17 +5,17 @@ import dev.tidepool.catalog.CatalogReply;
 import dev.tidepool.catalog.Contacts;
 import dev.tidepool.catalog.Entries;
 import dev.tidepool.cell.Location;
-import dev.tidepool.driver.Brake;
 import dev.tidepool.driver.Effort;
 import dev.tidepool.driver.Route;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.limiter.ClientLimiter;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import java.util.List;
 import java.util.function.Consumer;
 
 /** Asks the catalog for routes, and keeps the cache in step with what it says. */
-final class Finder {
+final class RouteResolver {
     /** Past this, a look-up is refused at once. A promote's has as much room again. */
     private static final int MAX_LOOK_UPS = 8_192;
 
@@ -25,11 +25,11 @@ final class Finder {
     final RouteCache routes;
     private final Scheduler scheduler;
     private final Contacts contacts;
-    private final Brake brake;
+    private final ClientLimiter limiter;
     private int lookUps;
 
-    Finder(Rpc rpc, Contacts contacts, RouteCache routes, Brake brake) {
-        this.brake = brake;
+    RouteResolver(Rpc rpc, Contacts contacts, RouteCache routes, ClientLimiter limiter) {
+        this.limiter = limiter;
         this.catalog = new CatalogClient(rpc, contacts);
         this.scheduler = rpc.scheduler();
         this.contacts = contacts;
@@ -46,9 +46,10 @@ final class Finder {
             lookUps--;
             done.accept(reply);
         };
-        BrakedLookUp.Question question = (leftNs, then) -> catalog.lookUp(List.of(name), fresh, priority, leftNs, then);
+        LimitedLookUp.Question question =
+                (leftNs, then) -> catalog.lookUp(List.of(name), fresh, priority, leftNs, then);
         if (priority == Priority.CLIENT) {
-            new BrakedLookUp(scheduler, brake, question, timeoutNs, counted).start();
+            new LimitedLookUp(scheduler, limiter, question, timeoutNs, counted).start();
         } else {
             question.ask(timeoutNs, counted);
         }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param claimant a server that asks to take over, as the secondary of {@code lastEpoch}
  * @param carried a decided state, for a member that is behind
  */
-public record Query(
+public record Prepare(
         long cell,
         long knownSlot,
         Ballot ballot,
@@ -23,8 +23,8 @@ public record Query(
         @Nullable CellState carried)
         implements Writable {
 
-    public static Query read(WireReader in) {
-        return new Query(
+    public static Prepare read(WireReader in) {
+        return new Prepare(
                 in.int64(),
                 in.varint() - 1,
                 Ballot.read(in),

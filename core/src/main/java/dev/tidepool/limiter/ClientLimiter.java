@@ -1,4 +1,4 @@
-package dev.tidepool.driver;
+package dev.tidepool.limiter;
 
 import dev.tidepool.cell.Seat;
 import dev.tidepool.env.Scheduler;
@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * waits, and is refused, where that costs no packet. The newest round goes first, so a backlog delays nobody once the
  * flood is over. Failovers never come here, and a hot or slow minority of a cell holds nothing back.
  */
-public final class Brake {
+public final class ClientLimiter {
     /** This many held rounds wait in order, or a hot volume's, which is always the newest, would starve the others. */
     private static final int FEW = 4;
 
@@ -30,7 +30,7 @@ public final class Brake {
 
     private static final long REVIEW_EVERY_NS = 100 * Scheduler.MS;
 
-    /** Work that sends requests, as the brake sees it. */
+    /** Work that sends requests, as the limiter sees it. */
     public interface Round {
         /** The members of its cell. A look-up has none, and is taken to meet the queue of the node heard last. */
         List<Integer> members();
@@ -50,9 +50,9 @@ public final class Brake {
     private final Scheduler scheduler;
     private final Congestion congestion;
     private final Window window;
-    private final Flood flood;
-    private final Silence ofCells = new Silence();
-    private final Silence ofCatalog = new Silence();
+    private final RetryAfter flood;
+    private final StallDetector ofCells = new StallDetector();
+    private final StallDetector ofCatalog = new StallDetector();
     private final ArrayDeque<Place> held = new ArrayDeque<>(0);
 
     /** Held too, but out of the line: behind a cell that is cut off, they would keep rounds from cells that answer. */
@@ -62,11 +62,11 @@ public final class Brake {
     private Scheduler.@Nullable Timer review;
     private long reviewAtNs;
 
-    Brake(Rpc rpc) {
+    public ClientLimiter(Rpc rpc) {
         this.scheduler = rpc.scheduler();
         this.congestion = rpc.congestion();
         this.window = new Window(scheduler.nowNs(), rpc.random());
-        this.flood = new Flood(scheduler.nowNs(), rpc.random());
+        this.flood = new RetryAfter(scheduler.nowNs(), rpc.random());
     }
 
     /** The round may start at once, unless the place is held. Either way it must leave the place. */
@@ -202,7 +202,7 @@ public final class Brake {
     public final class Place {
         private final Round round;
         private final List<Integer> members;
-        private final Silence silence;
+        private final StallDetector silence;
         /** When it was held, or later when it was let go. */
         private long sinceNs;
 
@@ -231,12 +231,12 @@ public final class Brake {
         }
 
         /** Whether the round needs a new place to go on to these members, where its cell has turned out to be. */
-        boolean endsAt(List<Integer> moved) {
+        public boolean endsAt(List<Integer> moved) {
             return congestion.isCrowded(moved, Seat.MAJORITY) || silence.covers(moved, 0, scheduler.nowNs());
         }
 
         /** A cell that is cut off must not keep the place from others. Those that share its silence still wait. */
-        void stall() {
+        public void stall() {
             if (stage == Stage.UNDER_WAY) {
                 leaveWindow();
                 stage = Stage.STALLED;

@@ -2,14 +2,14 @@ package dev.tidepool.volumes;
 
 import dev.tidepool.catalog.CatalogReply;
 import dev.tidepool.catalog.Entries;
-import dev.tidepool.driver.Brake;
 import dev.tidepool.driver.Effort;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.limiter.ClientLimiter;
 import java.util.List;
 import java.util.function.Consumer;
 
 /** An ordinary client's look-up, which waits its turn with that client's rounds, so that a flood of them is held too. */
-final class BrakedLookUp implements Brake.Round {
+final class LimitedLookUp implements ClientLimiter.Round {
     /** A shard that is down must not hold up other work for long. */
     private static final long STALL_NS = Scheduler.SECOND;
 
@@ -17,7 +17,7 @@ final class BrakedLookUp implements Brake.Round {
     private final Question question;
     private final Consumer<CatalogReply<Entries>> done;
     private final long deadlineNs;
-    private final Brake.Place place;
+    private final ClientLimiter.Place place;
     private Scheduler.Timer timer = () -> {};
 
     /** The look-up itself. */
@@ -25,13 +25,17 @@ final class BrakedLookUp implements Brake.Round {
         void ask(long timeoutNs, Consumer<CatalogReply<Entries>> done);
     }
 
-    BrakedLookUp(
-            Scheduler scheduler, Brake brake, Question question, long timeoutNs, Consumer<CatalogReply<Entries>> done) {
+    LimitedLookUp(
+            Scheduler scheduler,
+            ClientLimiter limiter,
+            Question question,
+            long timeoutNs,
+            Consumer<CatalogReply<Entries>> done) {
         this.scheduler = scheduler;
         this.question = question;
         this.done = done;
         this.deadlineNs = scheduler.nowNs() + timeoutNs;
-        this.place = brake.enter(this);
+        this.place = limiter.enter(this);
     }
 
     void start() {

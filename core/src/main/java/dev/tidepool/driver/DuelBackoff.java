@@ -5,7 +5,7 @@ import dev.tidepool.env.Scheduler;
 import java.util.random.RandomGenerator;
 
 /** Picks a session's ballots, and how long it stands back when it is outbid. */
-final class Contention {
+final class DuelBackoff {
     /** A promote's ballot jumps this far, to outrank ordinary ones at the first try. */
     private static final long URGENT_LEAD = 1024;
 
@@ -24,9 +24,9 @@ final class Contention {
     private long highestRound;
     private int collisions;
 
-    Contention(RandomGenerator random, Shortcuts shortcuts) {
+    DuelBackoff(RandomGenerator random, ProtocolMode mode) {
         this.random = random;
-        this.highestRound = shortcuts == Shortcuts.NONE ? Ballot.FIRST_DURABLE_ROUND : 0;
+        this.highestRound = mode == ProtocolMode.NONE ? Ballot.FIRST_DURABLE_ROUND : 0;
     }
 
     Ballot nextBallot(boolean urgent) {

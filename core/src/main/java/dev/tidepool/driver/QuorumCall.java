@@ -2,7 +2,7 @@ package dev.tidepool.driver;
 
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
-import dev.tidepool.consensus.Status;
+import dev.tidepool.consensus.AcceptorState;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.Pacing;
@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One phase's exchange with a cell's members: asks them all, asks again, and carries state to those behind. */
-final class Poll<Q extends Writable> implements Rpc.Listener<Status> {
+final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState> {
     /** After this many sends, silence may mean that the cell has moved, and a reply heard long ago is asked again. */
     private static final int PATIENCE = 3;
 
@@ -37,7 +37,7 @@ final class Poll<Q extends Writable> implements Rpc.Listener<Status> {
 
     /** What a poll reports. */
     interface Owner {
-        void heard(Status status);
+        void heard(AcceptorState status);
 
         void hinted(long retryAfterNs);
 
@@ -52,8 +52,8 @@ final class Poll<Q extends Writable> implements Rpc.Listener<Status> {
     private final Priority priority;
     private final Owner owner;
     private final Function<@Nullable CellState, Q> question;
-    private final Rpc.Exchange<Q, Status> exchange;
-    private final Map<Integer, Status> replies = new HashMap<>();
+    private final Rpc.Exchange<Q, AcceptorState> exchange;
+    private final Map<Integer, AcceptorState> replies = new HashMap<>();
     private final Map<Integer, Long> carriedSlot = new HashMap<>();
     private final Map<Integer, Long> quietUntilNs = new HashMap<>();
     private final long startNs;
@@ -66,10 +66,10 @@ final class Poll<Q extends Writable> implements Rpc.Listener<Status> {
     private boolean probing;
 
     /** The question is built from the state to carry, if any. */
-    Poll(
+    QuorumCall(
             Rpc rpc,
             Route route,
-            Method<Q, Status> method,
+            Method<Q, AcceptorState> method,
             Priority priority,
             Function<@Nullable CellState, Q> question,
             Owner owner) {
@@ -142,11 +142,11 @@ final class Poll<Q extends Writable> implements Rpc.Listener<Status> {
     }
 
     @Override
-    public void answered(int node, Status status) {
+    public void answered(int node, AcceptorState status) {
         if (!route.admits(status)) {
             return;
         }
-        Status earlier = replies.get(node);
+        AcceptorState earlier = replies.get(node);
         if (earlier != null && earlier.unwitnessed() && earlier.asSuspect().equals(status)) {
             return;
         }
@@ -247,7 +247,7 @@ final class Poll<Q extends Writable> implements Rpc.Listener<Status> {
 
     /** A new cell's member that missed the install has no state at all, and may still hold its seat. */
     private boolean isBehind(int node) {
-        Status status = replies.get(node);
+        AcceptorState status = replies.get(node);
         return status != null && status.slot() < route.slot();
     }
 }

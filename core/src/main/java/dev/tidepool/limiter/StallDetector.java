@@ -1,4 +1,4 @@
-package dev.tidepool.driver;
+package dev.tidepool.limiter;
 
 import dev.tidepool.env.Scheduler;
 import java.util.List;
@@ -8,17 +8,17 @@ import org.jspecify.annotations.Nullable;
  * Tells a driver of a queue before any reply has. When thousands of drivers flood at once, a node needs most of a second
  * to answer each of them once, and all that they send meanwhile only makes that longer. It watches one round at a time.
  */
-final class Silence {
+final class StallDetector {
     /** On top of what the last watched round took, so that a long way is not mistaken for a queue. */
     private static final long PATIENCE_NS = 10 * Scheduler.MS;
 
     private static final long MAX_USUAL_NS = 100 * Scheduler.MS;
 
-    private Brake.@Nullable Round watched;
+    private ClientLimiter.@Nullable Round watched;
     private long sinceNs;
     private long usualNs;
 
-    void began(Brake.Round round, long nowNs) {
+    void began(ClientLimiter.Round round, long nowNs) {
         if (watched == null) {
             watched = round;
             sinceNs = nowNs;
@@ -27,7 +27,7 @@ final class Silence {
 
     /** How long the round was watched for, or 0 if it was not the one. */
     @SuppressWarnings("ReferenceEquality") // The very same round.
-    long ended(Brake.Round round, boolean crowded, long nowNs) {
+    long ended(ClientLimiter.Round round, boolean crowded, long nowNs) {
         if (round != watched) {
             return 0;
         }

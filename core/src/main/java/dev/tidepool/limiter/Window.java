@@ -1,4 +1,4 @@
-package dev.tidepool.driver;
+package dev.tidepool.limiter;
 
 import dev.tidepool.env.Scheduler;
 import java.util.random.RandomGenerator;

@@ -5,13 +5,14 @@ import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Location;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Accept;
+import dev.tidepool.consensus.AcceptorState;
 import dev.tidepool.consensus.Ballot;
 import dev.tidepool.consensus.Consensus;
-import dev.tidepool.consensus.Query;
-import dev.tidepool.consensus.Status;
+import dev.tidepool.consensus.Prepare;
 import dev.tidepool.consensus.Vote;
 import dev.tidepool.env.Invariant;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.limiter.ClientLimiter;
 import dev.tidepool.limits.Pressure;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.Priority;
@@ -22,7 +23,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The rounds that one driver runs for one cell, for as long as operations wait. */
-final class Session implements Poll.Owner, Backlog.Owner, Brake.Round {
+final class Proposer implements QuorumCall.Owner, Backlog.Owner, ClientLimiter.Round {
     /** How long a reader lets an open slot finish by itself, before it repeats the writer's accept. */
     private static final long READER_GRACE_NS = 2 * Scheduler.MS;
 
@@ -38,9 +39,9 @@ final class Session implements Poll.Owner, Backlog.Owner, Brake.Round {
     private final Rpc rpc;
     private final Route route;
     private final Backlog backlog;
-    private final Contention contention;
+    private final DuelBackoff contention;
 
-    private @Nullable Poll<?> poll;
+    private @Nullable QuorumCall<?> poll;
     private Priority priority = Priority.BACKGROUND;
     private Phase phase = new Survey(Ballot.NONE, 0);
 
@@ -48,7 +49,7 @@ final class Session implements Poll.Owner, Backlog.Owner, Brake.Round {
     private Scheduler.@Nullable Timer fallback;
 
     /** Of an ordinary client's round. While it is held there is no poll. */
-    private Brake.@Nullable Place place;
+    private ClientLimiter.@Nullable Place place;
 
     private long wallOffsetAtBallotNs;
     private int failedHelps;
@@ -62,12 +63,12 @@ final class Session implements Poll.Owner, Backlog.Owner, Brake.Round {
     /** The second phase, for the slot after a state. */
     private record Voting(CellState before, Vote vote) implements Phase {}
 
-    Session(Driver driver, Route route) {
+    Proposer(Driver driver, Route route) {
         this.driver = driver;
         this.rpc = driver.rpc;
         this.route = route;
         this.backlog = new Backlog(rpc.scheduler(), route, this);
-        this.contention = new Contention(rpc.random(), driver.shortcuts);
+        this.contention = new DuelBackoff(rpc.random(), driver.mode);
         this.nextLocateNs = rpc.scheduler().nowNs();
     }
 
@@ -98,7 +99,7 @@ final class Session implements Poll.Owner, Backlog.Owner, Brake.Round {
         // Work that is proposed is never held, as it could then end only in doubt.
         if (priority == Priority.CLIENT && !backlog.any(Operation::isProposed)) {
             closePoll();
-            place = driver.brake().enter(this);
+            place = driver.limiter().enter(this);
         }
         if (place == null || !place.isHeld()) {
             go();
@@ -145,14 +146,14 @@ final class Session implements Poll.Owner, Backlog.Owner, Brake.Round {
         long lastEpoch = failedHelps >= MAX_FAILED_HELPS ? Action.ANY_EPOCH : backlog.lastEpochToWrite();
         wallOffsetAtBallotNs = rpc.scheduler().wallOffsetNs();
         Ballot ballot = lastEpoch == 0 ? Ballot.NONE : contention.nextBallot(priority == Priority.FAILOVER);
-        String claimant = driver.shortcuts == Shortcuts.TAKEOVERS && failedHelps == 0 ? backlog.claim() : null;
+        String claimant = driver.mode == ProtocolMode.TAKEOVERS && failedHelps == 0 ? backlog.claim() : null;
         backlog.beginSurvey();
         driver.announcer.release(route.cell(), priority);
         begin(
                 new Survey(ballot, lastEpoch),
-                Consensus.QUERY,
+                Consensus.PREPARE,
                 priority,
-                carried -> new Query(route.cell(), route.slot(), ballot, lastEpoch, claimant, carried));
+                carried -> new Prepare(route.cell(), route.slot(), ballot, lastEpoch, claimant, carried));
     }
 
     /** After a jump of the clock this may be a resumed copy of a process that gave the ballot another value. */
@@ -182,15 +183,15 @@ final class Session implements Poll.Owner, Backlog.Owner, Brake.Round {
     }
 
     private <Q extends Writable> void begin(
-            Phase next, Method<Q, Status> method, Priority urgency, Function<@Nullable CellState, Q> question) {
+            Phase next, Method<Q, AcceptorState> method, Priority urgency, Function<@Nullable CellState, Q> question) {
         closePoll();
         phase = next;
-        poll = new Poll<>(rpc, route, method, urgency, question, this);
+        poll = new QuorumCall<>(rpc, route, method, urgency, question, this);
         poll.start(place != null && next instanceof Survey);
     }
 
     @Override
-    public void heard(Status status) {
+    public void heard(AcceptorState status) {
         CellState news = status.state();
         if (news != null && news.slot() > route.slot()) {
             learn(news, true);
@@ -206,7 +207,7 @@ final class Session implements Poll.Owner, Backlog.Owner, Brake.Round {
         }
     }
 
-    private void countSurvey(Poll<?> replies, Survey survey, CellState state) {
+    private void countSurvey(QuorumCall<?> replies, Survey survey, CellState state) {
         Tally tally = replies.tally(state);
         if (!tally.heardMajority()) {
             return;
@@ -243,7 +244,7 @@ final class Session implements Poll.Owner, Backlog.Owner, Brake.Round {
         }
     }
 
-    private void countVotes(Poll<?> replies, Voting voting, CellState state) {
+    private void countVotes(QuorumCall<?> replies, Voting voting, CellState state) {
         if (state.slot() > voting.before().slot()) {
             survey();
             return;
@@ -270,7 +271,7 @@ final class Session implements Poll.Owner, Backlog.Owner, Brake.Round {
         }
     }
 
-    private void standBackIfOutbid(Poll<?> replies, Tally tally, Ballot own) {
+    private void standBackIfOutbid(QuorumCall<?> replies, Tally tally, Ballot own) {
         Ballot rival = tally.highestPromise();
         if (rival.outranks(own) && fallback == null) {
             long pauseNs = contention.outbidBy(

@@ -17,7 +17,7 @@ import java.util.Map;
  * storm's promotes are held back until it has passed: they would be two fifths of its requests. So are
  * those of the deposed primaries that read the votes afterwards, which would be half of theirs.
  */
-final class Announcer {
+final class DecisionBroadcaster {
     /** Longer than a storm. A decision is held for one to two times this, and at most one for each cell. */
     private static final long HOLD_NS = 12 * Scheduler.SECOND;
 
@@ -26,7 +26,7 @@ final class Announcer {
 
     private record Held(List<Integer> members, Decision decision, Scheduler.Timer timer) {}
 
-    Announcer(Rpc rpc) {
+    DecisionBroadcaster(Rpc rpc) {
         this.rpc = rpc;
     }
 

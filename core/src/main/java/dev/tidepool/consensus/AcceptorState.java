@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param unwitnessed of a suspect seat: its witnesses know of no loss, so a quorum need allow for only one such disk
  * @param hearsay another member's higher vote, which this seat may have cast and lost. It is no vote toward a decision
  */
-public record Status(
+public record AcceptorState(
         long slot,
         @Nullable CellState state,
         @Nullable Seat seat,
@@ -30,12 +30,12 @@ public record Status(
         @Nullable Vote hearsay)
         implements Writable {
 
-    public static final Status NO_SUCH_CELL = new Status(-1, null, null, false, Ballot.NONE, null);
+    public static final AcceptorState NO_SUCH_CELL = new AcceptorState(-1, null, null, false, Ballot.NONE, null);
 
     /** Far enough from the end of the range that a driver can count on from it. */
     private static final long MAX_SLOT = 1L << 62;
 
-    public Status(
+    public AcceptorState(
             long slot,
             @Nullable CellState state,
             @Nullable Seat seat,
@@ -46,8 +46,8 @@ public record Status(
     }
 
     /** An unwitnessed seat's answer as a client of 0.3.0 can read it, which members send as well. */
-    public Status asSuspect() {
-        return new Status(slot, state, seat, true, promised, vote);
+    public AcceptorState asSuspect() {
+        return new AcceptorState(slot, state, seat, true, promised, vote);
     }
 
     /** The most that the seat may have voted for. */
@@ -56,8 +56,8 @@ public record Status(
     }
 
     /** The last two fields are sent only if they say something, since a client of 0.3.0 drops a reply that has them. */
-    public static Status read(WireReader in) {
-        var status = new Status(
+    public static AcceptorState read(WireReader in) {
+        var status = new AcceptorState(
                 in.varint() - 1,
                 in.optional(CellState::read),
                 in.optional(Seat::read),

@@ -17,10 +17,10 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One request for a volume by name. It takes effect at most once, however many cells the name goes through. */
-final class Errand {
+final class VolumeRequest {
     private final Scheduler scheduler;
     private final Driver driver;
-    private final Finder finder;
+    private final RouteResolver resolver;
     private final String name;
     private final Request request;
     private final Consumer<Outcome> done;
@@ -35,10 +35,16 @@ final class Errand {
     /** Whether an earlier cell of this name may have applied this very try. */
     private boolean leftInDoubt;
 
-    Errand(Scheduler scheduler, Driver driver, Finder finder, String name, Request request, Consumer<Outcome> done) {
+    VolumeRequest(
+            Scheduler scheduler,
+            Driver driver,
+            RouteResolver resolver,
+            String name,
+            Request request,
+            Consumer<Outcome> done) {
         this.scheduler = scheduler;
         this.driver = driver;
-        this.finder = finder;
+        this.resolver = resolver;
         this.name = name;
         this.request = request;
         this.done = done;
@@ -51,14 +57,14 @@ final class Errand {
     }
 
     void lookUp(boolean fresh) {
-        finder.lookUp(name, fresh, request.priority(), leftNs(), this::found);
+        resolver.lookUp(name, fresh, request.priority(), leftNs(), this::found);
     }
 
     private void heard(Route route, Outcome outcome) {
         Effort effort = outcome.effort();
         spent = spent.plus(new Effort(effort.attempts() - 1, effort.redirects(), effort.hints()));
         if (effort.redirects() > 0) {
-            finder.meet(route.location());
+            resolver.meet(route.location());
         }
         if (outcome instanceof Outcome.Answered answered) {
             answered(answered);
@@ -97,7 +103,7 @@ final class Errand {
 
     /** The name may have a new cell by now, so the end of this one does not show that there is no such volume. */
     private void follow(long endedCell) {
-        finder.routes.drop(name, endedCell);
+        resolver.routes.drop(name, endedCell);
         spent = spent.plus(new Effort(0, 1, 0));
         lookUp(true);
     }
@@ -114,7 +120,7 @@ final class Errand {
         if (location == null) {
             giveUp(Outcome.Reason.GONE, 0, entries.first().horizon());
         } else if (deleted == null || deleted.cell() != location.cell()) {
-            send(finder.adopt(name, location));
+            send(resolver.adopt(name, location));
         } else {
             bury(deleted, this::reportNoSuchVolume);
         }
@@ -125,8 +131,8 @@ final class Errand {
      * deleted cell finishes the deletion before telling anyone of it.
      */
     private void bury(CellState state, Consumer<Boolean> then) {
-        finder.routes.drop(name, state.cell());
-        finder.catalog.settle(
+        resolver.routes.drop(name, state.cell());
+        resolver.catalog.settle(
                 state, request.priority(), leftNs(), fate -> then.accept(fate == CatalogClient.Fate.DISOWNED));
     }
 

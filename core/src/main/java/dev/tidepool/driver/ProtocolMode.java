@@ -1,7 +1,7 @@
 package dev.tidepool.driver;
 
 /** The ways that a driver may save on plain Paxos. Members serve all of them at once. */
-public enum Shortcuts {
+public enum ProtocolMode {
     /** Two round trips, each with a sync. */
     NONE,
     /** Two round trips, and one sync. */
@@ -9,5 +9,5 @@ public enum Shortcuts {
     /** The same, but one round trip for a secondary's promote. */
     TAKEOVERS;
 
-    public static final Shortcuts DEFAULT = TAKEOVERS;
+    public static final ProtocolMode DEFAULT = TAKEOVERS;
 }

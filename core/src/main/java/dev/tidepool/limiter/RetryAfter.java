@@ -1,4 +1,4 @@
-package dev.tidepool.driver;
+package dev.tidepool.limiter;
 
 import dev.tidepool.env.Scheduler;
 import java.util.random.RandomGenerator;
@@ -7,7 +7,7 @@ import java.util.random.RandomGenerator;
  * Tells a flood from a burst, and books a time for the retry of each round that is refused. Retries that all came back
  * within a second or two would keep a flood going long after its cause had ended.
  */
-final class Flood {
+final class RetryAfter {
     /** A backlog that clears within this is a burst, and all of it is served. One that lasts is a flood. */
     private static final long LONGEST_BURST_NS = 3 * Scheduler.SECOND;
 
@@ -34,7 +34,7 @@ final class Flood {
     private long served;
     private long bookedUntilNs;
 
-    Flood(long nowNs, RandomGenerator random) {
+    RetryAfter(long nowNs, RandomGenerator random) {
         this.random = random;
         sinceNs = bookedUntilNs = nowNs;
         untilNs = nowNs - RECENT_NS;

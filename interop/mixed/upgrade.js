@@ -71,9 +71,12 @@ export async function start(work, old, manner) {
     const folder = `${cluster.data}/${readdirSync(cluster.data).find((name) => name.startsWith(`${node}.`))}`;
     await assert.rejects(tidepool('upgrade', 'hold'), { code: 1 });
     await stop(node);
+    const before = contentsOf(`${folder}/data`);
     await assert.rejects(up(old), ({ stdout, stderr }) => /only a newer Tidepool can read/.test(stdout + stderr));
+    assert.deepEqual(contentsOf(`${folder}/data`), before);
     await up();
-    assert((await statusOf(node)).seats > 0);
+    const verdicts = readFileSync(`${folder}/node.log`, 'utf8').match(/Node \S+ read .*/g);
+    assert.match(verdicts.at(-1), /the log is whole/);
 
     await stop(node);
     rmSync(folder, { recursive: true });
@@ -109,6 +112,8 @@ export async function start(work, old, manner) {
     finish: readIdleVolumes,
   };
 }
+
+const contentsOf = (folder) => readdirSync(folder).map((name) => [name, readFileSync(`${folder}/${name}`)]);
 
 function assertAllRun(checkout, cluster) {
   for (const folder of readdirSync(cluster.data).filter((name) => name !== 'nodes.csv')) {

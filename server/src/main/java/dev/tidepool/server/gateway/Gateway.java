@@ -5,9 +5,9 @@ import dev.tidepool.server.NodeProcess;
 import dev.tidepool.server.gateway.access.Authority;
 import dev.tidepool.server.gateway.access.Tokens;
 import dev.tidepool.server.gateway.api.VolumeApi;
-import dev.tidepool.server.gateway.http.Doorman;
 import dev.tidepool.server.gateway.http.HttpServer;
 import dev.tidepool.server.gateway.http.Routes;
+import dev.tidepool.server.gateway.http.TokenDoorman;
 import dev.tidepool.server.monitor.MonitorApi;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.util.NetUtil;
@@ -64,16 +64,15 @@ public final class Gateway implements AutoCloseable {
         if (tls == null && config.needsTls()) {
             tls = Authority.read(config.clusterFile()).serverFor(config.host());
         }
-        ClusterClock clock = process.loop()
-                .call(() -> new ClusterClock(
-                        process.node().rpc(), process.node().roster().view()::nodeIds, NodeProcess::wallClockUs));
-        new VolumeApi(process, clock).addTo(routes);
+        NodeBackend backend = process.loop().call(() -> new NodeBackend(process));
+        ClusterClock clock = backend.clock();
+        new VolumeApi(backend).addTo(routes);
         new MonitorApi(process).addTo(routes);
         var tokens = new Tokens(process.cluster().clusterId(), process::keys);
         server = new HttpServer(
                 config.bind(),
                 tls,
-                new Doorman(tokens, () -> Instant.EPOCH.plus(clock.nowUs(), ChronoUnit.MICROS)),
+                new TokenDoorman(tokens, () -> Instant.EPOCH.plus(clock.nowUs(), ChronoUnit.MICROS)),
                 routes);
         url = (tls == null ? "http://" : "https://")
                 + NetUtil.toSocketAddressString(config.host(), server.address().getPort());

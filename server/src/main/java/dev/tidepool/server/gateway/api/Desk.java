@@ -5,54 +5,50 @@ import dev.tidepool.cell.Result;
 import dev.tidepool.cell.Verdict;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.clock.ClusterClock;
-import dev.tidepool.creation.Creator;
 import dev.tidepool.creation.NewVolume;
 import dev.tidepool.driver.Effort;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
-import dev.tidepool.node.Node;
 import dev.tidepool.retry.KeyedWrite;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Runs orders through a node's own driver. Only on the node's loop. */
+/** Runs orders through the backend's driver. Only on its loop. */
 final class Desk {
     private static final Outcome NO_MAJORITY = new Outcome.Unknown(Outcome.Reason.NO_MAJORITY, Effort.NONE);
 
-    private final Node node;
+    private final Backend backend;
     private final ClusterClock clock;
-    private final Creator creator;
 
-    Desk(Node node, ClusterClock clock) {
-        this.node = node;
-        this.clock = clock;
-        this.creator = new Creator(node.rpc(), node.roster().view());
+    Desk(Backend backend) {
+        this.backend = backend;
+        this.clock = backend.clock();
     }
 
     void create(NewVolume volume, Request.@Nullable Key key, Consumer<Answer> done) {
-        Runnable create = () -> creator.create(
+        Runnable create = () -> backend.create(
                 volume,
                 key,
                 creation -> done.accept(Answer.of(
                         creation,
                         creation.route() == null ? null : creation.route().record())));
-        unlessAhead(key, done, () -> node.roster().servers().learn(volume.servers(), create));
+        unlessAhead(key, done, create);
     }
 
     void submit(String volume, Request request, Consumer<Answer> done) {
         Request.Key key = request.key();
         Consumer<Outcome> answer = outcome -> done.accept(Answer.of(outcome));
         if (key == null) {
-            node.volumes().submit(volume, request, answer);
+            backend.submit(volume, request, answer);
         } else if (request.action() instanceof Action.Promote promote) {
             promote(volume, promote, request, key, answer);
         } else {
-            var target = new KeyedWrite.Target((next, then) -> node.volumes().submit(volume, next, then), () -> {
-                Route route = node.volumes().route(volume);
+            var target = new KeyedWrite.Target((next, then) -> backend.submit(volume, next, then), () -> {
+                Route route = backend.volumes().route(volume);
                 return route == null ? null : route.state();
             });
-            unlessAhead(key, done, new KeyedWrite(node.rpc(), clock::nowUs, target, request, key, answer)::start);
+            unlessAhead(key, done, new KeyedWrite(backend.rpc(), clock::nowUs, target, request, key, answer)::start);
         }
     }
 
@@ -82,10 +78,10 @@ final class Desk {
             String volume, Action.Promote promote, Request request, Request.Key key, Consumer<Outcome> done) {
         long deadlineNs = nowNs() + request.timeoutNs();
         Request.Key due = isDue(key) ? key : new Request.Key(key.id(), clock.isKnown() ? clock.nowUs() : 1);
-        node.volumes().submit(volume, new Request(promote, request.priority(), request.timeoutNs(), due), outcome -> {
+        backend.submit(volume, new Request(promote, request.priority(), request.timeoutNs(), due), outcome -> {
             if (outcome instanceof Outcome.Unknown unknown && unknown.reason() == Outcome.Reason.FORGOTTEN) {
                 Request afresh = Request.of(promote, Math.max(0, deadlineNs - nowNs()));
-                node.volumes().submit(volume, afresh, again -> done.accept(ofAllTries(promote, again, outcome)));
+                backend.submit(volume, afresh, again -> done.accept(ofAllTries(promote, again, outcome)));
             } else {
                 done.accept(outcome);
             }
@@ -106,6 +102,6 @@ final class Desk {
     }
 
     private long nowNs() {
-        return node.rpc().scheduler().nowNs();
+        return backend.rpc().scheduler().nowNs();
     }
 }

@@ -8,7 +8,6 @@ import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.clock.ClusterClock;
 import dev.tidepool.driver.Request;
 import dev.tidepool.rpc.Priority;
-import dev.tidepool.server.NodeProcess;
 import dev.tidepool.server.gateway.access.Caller;
 import dev.tidepool.server.gateway.access.Tokens;
 import dev.tidepool.server.gateway.http.Code;
@@ -46,10 +45,10 @@ public final class VolumeApi {
     private final ClusterClock clock;
     private final Quota quota = new Quota();
 
-    public VolumeApi(NodeProcess process, ClusterClock clock) {
-        this.clock = clock;
-        loop = process.loop();
-        desk = process.loop().call(() -> new Desk(process.node(), clock));
+    public VolumeApi(Backend backend) {
+        clock = backend.clock();
+        loop = backend.loop();
+        desk = new Desk(backend);
         rehearse();
     }
 

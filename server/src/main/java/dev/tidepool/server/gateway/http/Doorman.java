@@ -1,44 +1,10 @@
 package dev.tidepool.server.gateway.http;
 
 import dev.tidepool.server.gateway.access.Caller;
-import dev.tidepool.server.gateway.access.Tokens;
-import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
-import java.time.InstantSource;
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
-/** Finds out who is calling, from a request's token. Loopback is no exception: other users and web pages reach it too. */
-public final class Doorman {
-    private static final String BEARER = "Bearer ";
-
-    private final Tokens tokens;
-    private final InstantSource clock;
-
-    public Doorman(Tokens tokens, InstantSource clock) {
-        this.clock = clock;
-        this.tokens = tokens;
-    }
-
-    Caller admit(HttpHeaders headers, Set<Caller.Role> roles) {
-        if (roles.contains(Caller.Role.NONE)) {
-            return Caller.ANYONE;
-        }
-        Caller caller = identify(headers.get(HttpHeaderNames.AUTHORIZATION));
-        if (!roles.contains(caller.role())) {
-            throw new Problem(Code.FORBIDDEN, "a " + caller.role().label() + "'s token does not allow this");
-        }
-        return caller;
-    }
-
-    private Caller identify(@Nullable String authorization) {
-        if (authorization == null || !authorization.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
-            throw new Problem(Code.UNAUTHENTICATED, "send `Authorization: Bearer TOKEN`; `tidepool token` makes one");
-        }
-        try {
-            return tokens.verify(authorization.substring(BEARER.length()).strip(), clock.instant());
-        } catch (IllegalArgumentException e) {
-            throw new Problem(Code.UNAUTHENTICATED, String.valueOf(e.getMessage()));
-        }
-    }
+/** Finds out whom a request speaks for. It runs on the server's thread, and must not block. */
+public interface Doorman {
+    /** Throws a {@link Problem} if it speaks for nobody. */
+    Caller identify(HttpHeaders headers);
 }

@@ -122,11 +122,16 @@ final class Intake extends SimpleChannelInboundHandler<HttpObject> {
     private void admit(Visit current) {
         Routes.Route route = routes.find(current.head.method(), current.path);
         current.handler = route.handler();
-        current.caller = doorman.admit(current.head.headers(), route.roles());
-        if (current.caller.role() != Caller.Role.NONE) {
-            current.lease.enter(current.caller);
-            current.inRoom = true;
+        if (route.roles().contains(Caller.Role.NONE)) {
+            return;
         }
+        Caller caller = doorman.identify(current.head.headers());
+        if (!route.roles().contains(caller.role())) {
+            throw new Problem(Code.FORBIDDEN, "a " + caller.role().label() + "'s token does not allow this");
+        }
+        current.caller = caller;
+        current.lease.enter(caller);
+        current.inRoom = true;
     }
 
     private void append(Visit current, ByteBuf bytes) {

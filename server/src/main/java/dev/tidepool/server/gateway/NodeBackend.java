@@ -1,0 +1,61 @@
+package dev.tidepool.server.gateway;
+
+import dev.tidepool.clock.ClusterClock;
+import dev.tidepool.creation.Creation;
+import dev.tidepool.creation.Creator;
+import dev.tidepool.creation.NewVolume;
+import dev.tidepool.driver.Outcome;
+import dev.tidepool.driver.Request;
+import dev.tidepool.node.Node;
+import dev.tidepool.rpc.Rpc;
+import dev.tidepool.server.NodeProcess;
+import dev.tidepool.server.gateway.api.Backend;
+import dev.tidepool.volumes.Volumes;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Serves the API with a node's own driver. It is built on the node's loop. */
+final class NodeBackend implements Backend {
+    private final Executor loop;
+    private final Node node;
+    private final ClusterClock clock;
+    private final Creator creator;
+
+    NodeBackend(NodeProcess process) {
+        loop = process.loop();
+        node = process.node();
+        clock = new ClusterClock(node.rpc(), node.roster().view()::nodeIds, NodeProcess::wallClockUs);
+        creator = new Creator(node.rpc(), node.roster().view());
+    }
+
+    @Override
+    public Executor loop() {
+        return loop;
+    }
+
+    @Override
+    public ClusterClock clock() {
+        return clock;
+    }
+
+    @Override
+    public Rpc rpc() {
+        return node.rpc();
+    }
+
+    @Override
+    public Volumes volumes() {
+        return node.volumes();
+    }
+
+    @Override
+    public void submit(String volume, Request request, Consumer<Outcome> done) {
+        node.volumes().submit(volume, request, done);
+    }
+
+    @Override
+    public void create(NewVolume volume, Request.@Nullable Key key, Consumer<Creation> done) {
+        node.roster().servers().learn(volume.servers(), () -> creator.create(volume, key, done));
+    }
+}

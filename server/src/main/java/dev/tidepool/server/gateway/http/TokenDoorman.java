@@ -1,0 +1,33 @@
+package dev.tidepool.server.gateway.http;
+
+import dev.tidepool.server.gateway.access.Caller;
+import dev.tidepool.server.gateway.access.Tokens;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import java.time.InstantSource;
+
+/** Finds out who is calling, from a request's token. Loopback is no exception: other users and web pages reach it too. */
+public final class TokenDoorman implements Doorman {
+    private static final String BEARER = "Bearer ";
+
+    private final Tokens tokens;
+    private final InstantSource clock;
+
+    public TokenDoorman(Tokens tokens, InstantSource clock) {
+        this.clock = clock;
+        this.tokens = tokens;
+    }
+
+    @Override
+    public Caller identify(HttpHeaders headers) {
+        String authorization = headers.get(HttpHeaderNames.AUTHORIZATION);
+        if (authorization == null || !authorization.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
+            throw new Problem(Code.UNAUTHENTICATED, "send `Authorization: Bearer TOKEN`; `tidepool token` makes one");
+        }
+        try {
+            return tokens.verify(authorization.substring(BEARER.length()).strip(), clock.instant());
+        } catch (IllegalArgumentException e) {
+            throw new Problem(Code.UNAUTHENTICATED, String.valueOf(e.getMessage()));
+        }
+    }
+}

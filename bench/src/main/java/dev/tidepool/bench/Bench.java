@@ -149,15 +149,18 @@ public final class Bench implements Callable<Integer> {
         for (Case measured : options.cases) {
             String name = measured.workloadName();
             if (!name.isEmpty() && !folders.containsKey(name)) {
-                folders.put(name, options.workload != null ? options.workload : generate(name, scratch.resolve(name)));
+                folders.put(
+                        name, options.workload != null ? options.workload : generate(measured, scratch.resolve(name)));
             }
         }
         var staircase = new Staircase(options.rates.stream().distinct().sorted().toList(), options.holdSeconds);
         return Plan.read(options.cases.stream().distinct().toList(), folders, staircase, options.replicas);
     }
 
-    private Path generate(String name, Path folder) throws IOException, InterruptedException {
-        var command = new ArrayList<Object>(List.of(home.resolve("tidepool"), "workload", name, folder));
+    private Path generate(Case measured, Path folder) throws IOException, InterruptedException {
+        var command =
+                new ArrayList<Object>(List.of(home.resolve("tidepool"), "workload", measured.workloadName(), folder));
+        command.addAll(measured.workloadOptions());
         if (!options.small) {
             command.add("--full");
         }

@@ -6,6 +6,7 @@ import dev.tidepool.workload.format.BadInputException;
 import dev.tidepool.workload.format.Words;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -39,7 +40,7 @@ final class Options {
             split = ",",
             paramLabel = "NAME",
             description = "Any of ${COMPLETION-CANDIDATES}. Default: ${DEFAULT-VALUE}.")
-    List<Case> cases = List.of(Case.STORM, Case.FROZEN, Case.AT_ONCE, Case.RATE);
+    List<Case> cases = List.of(Case.WAVES, Case.AT_ONCE, Case.STORM, Case.RATE);
 
     @Option(
             names = "--runs",
@@ -143,6 +144,11 @@ final class Options {
         }
         if (systems.contains(SystemName.BASELINE) && baseline == null) {
             throw new BadInputException("the system baseline needs --baseline DIR");
+        }
+        if (sizes.contains("--trim")
+                && !Set.of(SystemName.FLOOR, SystemName.BASELINE, SystemName.TIDEPOOL)
+                        .containsAll(systems)) {
+            throw new BadInputException("a peer keeps its volumes from case to case, so it cannot play with --trim");
         }
         if (workload != null
                 && !cases.stream().allMatch(measured -> measured.workloadName().equals(Case.STORM.workloadName()))) {

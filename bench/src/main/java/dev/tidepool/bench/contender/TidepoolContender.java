@@ -15,10 +15,13 @@ import dev.tidepool.workload.format.Volumes;
 import dev.tidepool.workload.format.Workload;
 import dev.tidepool.workload.verify.Verifier;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Runs {@code tidepool replay} of some checkout: a new cluster for each case, and the whole workload with its faults. */
@@ -30,6 +33,8 @@ public final class TidepoolContender implements Contender {
     private static final List<Integer> WARM_UP_PER_SECOND = List.of(2000, 5000, 9000);
 
     private static final int WARM_UP_SECONDS_EACH = 5;
+
+    private static final int POLL_MS = 20;
 
     private final Path launcher;
     private final boolean ownCheckout;
@@ -52,10 +57,28 @@ public final class TidepoolContender implements Contender {
             switch (measured) {
                 case FOOTPRINT ->
                     new Footprint(launcher, scratch.resolve("footprint"), card).measure(plan.footprintReplicas());
+                case AT_ONCE -> saturate(plan, scratch, card);
                 case RATE -> climb(plan, scratch, card);
                 default -> card.storm(measured, replay(plan.folder(measured), plan.workload(measured), scratch, card));
             }
         }
+    }
+
+    /** With all promotes due at once every core is busy, so this is where their cost in CPU is taken. */
+    private void saturate(Plan plan, Path scratch, Scorecard card) throws IOException, InterruptedException {
+        var cpu = new CpuLog();
+        List<HistoryRow> rows = replay(plan.folder(Case.AT_ONCE), plan.workload(Case.AT_ONCE), scratch, card, cpu);
+        card.storm(Case.AT_ONCE, rows);
+        List<HistoryRow> promotes =
+                rows.stream().filter(row -> row.op() == Op.PROMOTE).toList();
+        long dueUs = promotes.get(0).dueUs();
+        long endUs = promotes.stream().mapToLong(HistoryRow::endUs).max().orElseThrow();
+        CpuLog.Usage used = cpu.busiest(endUs - dueUs);
+        // A request and its answer are two datagrams.
+        card.headline("cpu", "node_us/request", 2.0 * used.nodesUs() / used.datagrams());
+        card.headline("cpu", "nodes_us/promote", (double) used.nodesUs() / promotes.size());
+        card.headline("cpu", "client_us/promote", (double) used.clientsUs() / promotes.size());
+        card.headline("cpu", "datagrams/promote", (double) used.datagrams() / promotes.size());
     }
 
     /** The whole staircase is one replay, since creating the volumes takes longer than a step. */
@@ -99,8 +122,29 @@ public final class TidepoolContender implements Contender {
 
     private List<HistoryRow> replay(Path folder, Workload workload, Path scratch, Scorecard card)
             throws IOException, InterruptedException {
+        return replay(folder, workload, scratch, card, null);
+    }
+
+    private List<HistoryRow> replay(Path folder, Workload workload, Path scratch, Scorecard card, @Nullable CpuLog cpu)
+            throws IOException, InterruptedException {
         Path history = scratch.resolve("history.csv");
-        String report = Processes.run(launcher, "replay", folder, "--history", history, "--scratch", scratch, "--json");
+        Path notes = scratch.resolve("replay.log");
+        Process replay = Processes.child(
+                        List.of(launcher, "replay", folder, "--history", history, "--scratch", scratch, "--json"))
+                .redirectError(notes.toFile())
+                .start();
+        if (cpu != null) {
+            while (replay.isAlive() && !Files.readString(notes).contains("playing ")) {
+                Thread.sleep(POLL_MS);
+            }
+            cpu.follow(replay.toHandle());
+        }
+        String report = new String(replay.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+        int exitCode = replay.waitFor();
+        System.err.print(Files.readString(notes));
+        if (exitCode != 0) {
+            throw new IOException("exit code " + exitCode + " from the replay of " + folder.getFileName());
+        }
         card.created(
                 JsonMapper.shared().readTree(report).required("create_seconds").asDouble());
         List<HistoryRow> rows = History.read(history);

@@ -8,6 +8,9 @@ import dev.tidepool.workload.format.Outcome;
 import dev.tidepool.workload.report.Waits;
 import dev.tidepool.workload.verify.Finding;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** Takes down one run of one system. */
 public final class Scorecard {
@@ -51,7 +54,7 @@ public final class Scorecard {
         } else {
             headline(measured, "p50_ms", millis(waits, 50));
             headline(measured, "p99_ms", millis(waits, 99));
-            headline(measured, "p99.9_ms", millis(waits, 99.9));
+            detail(measured, "p99.9_ms", millis(waits, 99.9));
             headline(measured, "max_ms", millis(waits, 100));
         }
         headline(measured, "ungranted", (double) (waits.count() - waits.count(Outcome.OK)));
@@ -60,17 +63,49 @@ public final class Scorecard {
         detail(measured, "sent_over_1ms_late", (double) promotes.stream()
                 .filter(row -> row.startUs() - row.dueUs() > 1000)
                 .count());
-        if (measured == Case.HOT) {
+        if (promotes.size() < history.size()) {
+            otherWork(measured, history);
+        }
+        if (measured == Case.HOT || measured == Case.STALE) {
             var reads = new Waits(history.stream()
                     .filter(row -> row.op() == Op.READ || row.op() == Op.GET)
                     .toList());
             headline(measured, "read_p99_ms", millis(reads, 99));
             headline(measured, "reads_unanswered", (double) (reads.count() - reads.count(Outcome.OK)));
         }
-        if (measured == Case.STORM || measured == Case.FROZEN) {
-            results.addTimeline(
-                    Timeline.of(measured == Case.FROZEN ? system + " with its leader frozen" : system, promotes));
+        if (measured == Case.WAVES) {
+            results.addTimeline(Timeline.of(system, promotes));
         }
+    }
+
+    /** What Tidepool serves beside the promotes. The peers and the floor are asked nothing else. */
+    private void otherWork(Case measured, List<HistoryRow> history) {
+        if (measured != Case.WAVES && measured != Case.ZONE) {
+            return;
+        }
+        String topic = measured + "-others";
+        if (measured == Case.WAVES) {
+            headline(topic, "attach_p99_ms", millis(waitsOf(history, row -> row.op() == Op.ATTACH), 99));
+        }
+        Set<String> promoted = history.stream()
+                .filter(row -> row.op() == Op.PROMOTE)
+                .map(HistoryRow::volume)
+                .collect(Collectors.toSet());
+        Set<String> survivors = history.stream()
+                .filter(row -> row.op() != Op.CHECK)
+                .map(HistoryRow::server)
+                .collect(Collectors.toSet());
+        Predicate<HistoryRow> isReturn = row -> promoted.contains(row.volume()) && !survivors.contains(row.server());
+        headline(topic, "return_max_ms", millis(waitsOf(history, isReturn), 100));
+        headline(
+                topic,
+                "rest_max_ms",
+                millis(waitsOf(history, isReturn.negate().and(row -> row.op() != Op.PROMOTE)), 100));
+        headline(topic, "unanswered", unanswered(new Waits(history)));
+    }
+
+    private static Waits waitsOf(List<HistoryRow> history, Predicate<HistoryRow> wanted) {
+        return new Waits(history.stream().filter(wanted).toList());
     }
 
     /** Returns whether the rate was held. */

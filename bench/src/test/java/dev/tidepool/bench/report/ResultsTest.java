@@ -79,7 +79,7 @@ class ResultsTest {
         for (int run = 1; run <= waitsMs.size(); run++) {
             results.scorecard("etcd", run)
                     .storm(
-                            Case.STORM,
+                            Case.WAVES,
                             List.of(promote(7000, 1, Outcome.OK), promote(7600, waitsMs.get(run - 1), Outcome.OK)));
         }
         results.write(folder);

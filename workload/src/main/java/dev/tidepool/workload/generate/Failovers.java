@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.DoubleSupplier;
 import java.util.stream.IntStream;
 
 /** Promotes, the attaches that follow them, and the return of the copies that they deposed. */
@@ -46,12 +47,12 @@ final class Failovers {
      *
      * @param inBursts whether all the peers of one lost server ask at the same moment
      */
-    void ofSurvivors(List<Integer> volumes, Span span, boolean inBursts) {
+    void ofSurvivors(List<Integer> volumes, DoubleSupplier timesMs, boolean inBursts) {
         Map<String, Double> noticedMs = new HashMap<>();
         for (int volume : volumes) {
             String survivor = script.liveCopyAt(0, volume);
             String lost = peerOf(survivor, script.copiesAt(0, volume));
-            double drawnMs = span.at(script.random.nextDouble());
+            double drawnMs = timesMs.getAsDouble();
             promote(
                     new Failover(
                             inBursts ? noticedMs.computeIfAbsent(lost, first -> drawnMs) : drawnMs,
@@ -102,11 +103,25 @@ final class Failovers {
         failovers.forEach(failover -> attach(failover, ATTACH_AFTER_MS, 2, newPeer(failover)));
     }
 
+    /** Each survivor so far attaches a new secondary, at some moment of this span after its promote. */
+    void thenAttach(Span after) {
+        failovers.forEach(failover -> attach(failover, after.at(script.random.nextDouble()), 2, newPeer(failover)));
+    }
+
+    /** Each copy that was lost, primary or not, asks whether it is primary. */
+    void lostCopiesReturn(Span span) {
+        failovers.forEach(failover -> check(span, failover));
+    }
+
+    private void check(Span span, Failover failover) {
+        script.operation(span.at(script.random.nextDouble()), Op.CHECK, failover.volume, failover.lost, 1, "");
+    }
+
     /** Each first primary that was deposed asks whether it still is one. */
     void deposedPrimariesReturn(Span span) {
         for (Failover failover : failovers) {
             if (failover.lost.equals(script.volumes.primary(failover.volume))) {
-                script.operation(span.at(script.random.nextDouble()), Op.CHECK, failover.volume, failover.lost, 1, "");
+                check(span, failover);
             }
         }
     }

@@ -11,7 +11,11 @@ import java.util.stream.Collectors;
 /** A named workload. */
 record Scenario(String name, String summary, Consumer<Script> author) {
     static final List<Scenario> ALL = List.of(
-            storm("storm", "a rack's switch dies, the surviving copies promote, the rack returns"),
+            storm(
+                    "waves",
+                    "a rack's switch dies, survivors promote in waves and attach, the rack returns",
+                    Twist.WAVES),
+            storm("storm", "a rack's switch dies, survivors promote evenly over time, the rack returns"),
             storm("storm-at-once", "the storm with every promote at the same moment", Twist.AT_ONCE),
             storm("storm-bursts", "the storm with all peers of a dead server asking together", Twist.BURSTS),
             storm("storm-attach", "the storm with an attach after each promote", Twist.ATTACHES),

@@ -118,6 +118,19 @@ final class Script {
 
     Workload toWorkload() {
         events.sort(Comparator.comparingDouble(Event::atMs));
-        return new Workload(fleet, volumes, List.copyOf(events));
+        return new Workload(fleet, settings.trim ? touchedVolumes() : volumes, List.copyOf(events));
+    }
+
+    private Volumes touchedVolumes() {
+        var touched = new BitSet();
+        for (Event event : events) {
+            if (event instanceof Operation operation) {
+                touched.set(volumes.indexOf(operation.volume()));
+            }
+        }
+        var kept = new Volumes(fleet.servers());
+        touched.stream()
+                .forEach(volume -> kept.add(volumes.name(volume), volumes.primary(volume), volumes.secondary(volume)));
+        return kept;
     }
 }

@@ -19,6 +19,9 @@ final class Settings {
     @Option(names = "--full", description = "Start from the full fleet's sizes, the second of each pair below.")
     boolean full;
 
+    @Option(names = "--trim", description = "Leave out the volumes that no event touches, for a quicker try.")
+    boolean trim;
+
     @Option(names = "--volumes", paramLabel = "N", description = "Volumes (20000, 2000000).")
     private @Nullable Integer volumes;
 

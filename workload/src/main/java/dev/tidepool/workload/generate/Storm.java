@@ -20,10 +20,17 @@ final class Storm {
 
     private static final int SETTLE_MS = 1000;
 
+    /** After waves, how long it takes a survivor to get a new copy going. */
+    private static final Span ATTACH_AFTER = new Span(2000, 4000);
+
+    /** After waves, the time in which all of the rack's copies ask. */
+    private static final int RETURN_MS = 2000;
+
     /** All of the load rate would be a flood, which other workloads test. */
     private static final int HOT_SHARE_OF_LOAD = 10;
 
     enum Twist {
+        WAVES,
         AT_ONCE,
         BURSTS,
         ATTACHES,
@@ -48,8 +55,12 @@ final class Storm {
 
     void write(double cutMs, Traffic traffic) {
         Span promotes = Span.of(cutMs + NOTICE_MS, twists.contains(Twist.AT_ONCE) ? 0 : script.settings.spreadMs());
-        var outage = new Span(cutMs, cutMs + NOTICE_MS + script.settings.spreadMs() + RETURN_AFTER_MS);
-        Span aftermath = Span.of(outage.toMs() + SETTLE_MS, script.settings.spreadMs() / 2.0);
+        boolean inWaves = twists.contains(Twist.WAVES);
+        var outage = Span.of(
+                cutMs, NOTICE_MS + script.settings.spreadMs() + (inWaves ? ATTACH_AFTER.toMs() : 0) + RETURN_AFTER_MS);
+        Span aftermath = inWaves
+                ? Span.of(outage.toMs() + NOTICE_MS, RETURN_MS)
+                : Span.of(outage.toMs() + SETTLE_MS, script.settings.spreadMs() / 2.0);
         Map<String, List<Integer>> halved = halvedByEachPlace();
         int count = script.settings.failovers(
                 twists.contains(Twist.WHOLE_ZONE) ? Failovers.ZONE_PERCENT : Failovers.RACK_PERCENT,
@@ -71,11 +82,18 @@ final class Storm {
         }
         var failovers = new Failovers(script);
         List<Integer> failing = script.someOf(victim.getValue(), count);
-        failovers.ofSurvivors(failing, promotes, twists.contains(Twist.BURSTS));
-        if (twists.contains(Twist.ATTACHES)) {
-            failovers.thenAttach();
+        if (inWaves) {
+            failovers.ofSurvivors(failing, new Waves(promotes, script.random)::drawMs, false);
+            failovers.thenAttach(ATTACH_AFTER);
+            failovers.lostCopiesReturn(aftermath);
+        } else {
+            failovers.ofSurvivors(
+                    failing, () -> promotes.at(script.random.nextDouble()), twists.contains(Twist.BURSTS));
+            if (twists.contains(Twist.ATTACHES)) {
+                failovers.thenAttach();
+            }
+            failovers.deposedPrimariesReturn(aftermath);
         }
-        failovers.deposedPrimariesReturn(aftermath);
         traffic.background(new Span(twists.contains(Twist.COLD) ? promotes.fromMs() : 0, aftermath.toMs()));
         if (twists.contains(Twist.HOT_READERS)) {
             traffic.hotReaders(

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every named workload is written, read back, played on the model and verified. */
 class NamedWorkloadsTest {
@@ -84,6 +85,47 @@ class NamedWorkloadsTest {
                 .filteredOn(row -> isCutOff.test(row.server()))
                 .hasSizeBetween(250, 350)
                 .allMatch(row -> row.dueUs() > healMs * 1000 && row.outcome() == Outcome.REFUSED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"1", "2", "3", "4"})
+    void wavesPackTheFailoversAndAttachWhileTheRackIsAway(String seed) {
+        Workload waves = WorkloadCommand.generate("waves", "--seed", seed, "--failovers", "2000");
+        long healUs = waves.faults().get(2).atUs();
+        List<HistoryRow> rows = play(waves);
+        List<Long> dueUs = rows.stream()
+                .filter(row -> row.op() == Op.PROMOTE)
+                .map(HistoryRow::dueUs)
+                .toList();
+        long mostIn200Ms = dueUs.stream()
+                .mapToLong(from -> dueUs.stream()
+                        .filter(at -> at >= from && at <= from + 200_000)
+                        .count())
+                .max()
+                .orElseThrow();
+
+        assertThat(mostIn200Ms).isBetween(740L, 920L);
+        assertThat(rows)
+                .filteredOn(row -> row.op().raisesEpoch())
+                .hasSize(4000)
+                .allMatch(row -> row.outcome() == Outcome.OK && row.dueUs() < healUs);
+        assertThat(rows)
+                .filteredOn(row -> row.op() == Op.CHECK && row.epoch() == 1 && row.gotEpoch() == 3)
+                .hasSize(2000)
+                .allMatch(row -> row.dueUs() > healUs && row.outcome() == Outcome.REFUSED);
+    }
+
+    @Test
+    void trimmingKeepsTheEventsAndOnlyTheirVolumes() {
+        Workload whole = WorkloadCommand.generate("waves");
+        Workload trimmed = WorkloadCommand.generate("waves", "--trim");
+
+        assertThat(play(trimmed)).isEqualTo(play(whole));
+        assertThat((long) trimmed.volumes().size())
+                .isEqualTo(whole.operations().stream()
+                        .map(Operation::volume)
+                        .distinct()
+                        .count());
     }
 
     @Test

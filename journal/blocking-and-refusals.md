@@ -38,7 +38,7 @@ when a storm makes its turns long. Instead the sync thread does the queued write
 sync, pays for a hand-over, to a thread that can pass a sync under way. Since two threads now report in any order, a failed write fails
 everything after it until the log is mended.
 
-`experiments/host/WriteWait.java` times 3,000 single puts. These are the ranges of four runs, old and new side by side, on 32 cores at a
+A small program (`experiments/host/WriteWait.java` at 7d49e2c) timed 3,000 single puts. These are the ranges of four runs, old and new side by side, on 32 cores at a
 load average near 75. Times are in ms.
 
 | wait until | before, p50 | after, p50 | before, p99 | after, p99 |

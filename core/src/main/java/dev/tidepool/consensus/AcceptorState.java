@@ -75,7 +75,12 @@ public record AcceptorState(
 
     @Override
     public void write(WireWriter out) {
-        out.varint(slot + 1).optional(state, WireWriter::value).optional(seat, WireWriter::value);
+        write(out, state);
+    }
+
+    /** With the state given apart, so that a member can copy its stored encoding. */
+    public void write(WireWriter out, @Nullable Writable encodedState) {
+        out.varint(slot + 1).optional(encodedState, WireWriter::value).optional(seat, WireWriter::value);
         out.bool(suspect).value(promised).optional(vote, WireWriter::value);
         if (unwitnessed || hearsay != null) {
             out.bool(unwitnessed).optional(hearsay, WireWriter::value);

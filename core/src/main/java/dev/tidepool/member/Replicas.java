@@ -117,6 +117,17 @@ public final class Replicas {
                 : learn(replica, decided);
     }
 
+    /** As {@link #catchUp}, without decoding a state that stays as it is. Null if the node has no state. */
+    @Nullable
+    ReplicaRow row(long cell, @Nullable CellState decided, boolean forFailover) {
+        ReplicaRow row = ReplicaRow.of(store.get(Table.REPLICAS, cell), node);
+        if (decided == null || (row != null && row.slot() >= decided.slot())) {
+            return row;
+        }
+        catchUp(cell, decided, forFailover);
+        return ReplicaRow.of(store.get(Table.REPLICAS, cell), node);
+    }
+
     void refuseForRoom(Responder<?> responder) {
         responder.tellOf(limits.notice());
         responder.busy(FAULTY_RETRY_MS);
@@ -172,7 +183,7 @@ public final class Replicas {
     private void closeSlot(CellState old, CellState decided) {
         Ballot promised = pledge(old).promised();
         if (promised.isUrgent() && decided.record().epoch() == old.record().epoch()) {
-            put(decided.cell(), blankAfter(decided), new Pledge(decided.slot() + 1, promised, null));
+            put(decided.cell(), blank(decided.slot() + 1), new Pledge(decided.slot() + 1, promised, null));
         } else if (store.get(Table.PLEDGES, decided.cell()) != null) {
             store.remove(Table.PLEDGES, decided.cell());
         }
@@ -180,9 +191,13 @@ public final class Replicas {
 
     /** The pledge for the slot after this state. */
     public Pledge pledge(CellState state) {
-        byte[] row = store.get(Table.PLEDGES, state.cell());
+        return pledge(state.cell(), state.slot() + 1);
+    }
+
+    Pledge pledge(long cell, long slot) {
+        byte[] row = store.get(Table.PLEDGES, cell);
         Pledge pledge = row == null ? null : Pledge.decode(row);
-        return pledge != null && pledge.slot() == state.slot() + 1 ? pledge : blankAfter(state);
+        return pledge != null && pledge.slot() == slot ? pledge : blank(slot);
     }
 
     /** Takes a partner's pledge for the slot after this state. Returns whether it held a vote that was news. */
@@ -195,8 +210,8 @@ public final class Replicas {
         return !Objects.equals(merged.hearsay(), own.hearsay());
     }
 
-    private static Pledge blankAfter(CellState state) {
-        return new Pledge(state.slot() + 1, Ballot.NONE, null);
+    private static Pledge blank(long slot) {
+        return new Pledge(slot, Ballot.NONE, null);
     }
 
     /** False if the row is too large for the log, which no batch of a sound driver makes it. */

@@ -34,6 +34,11 @@ public final class Responder<R extends Writable> {
         send(Envelope.ANSWER, reply);
     }
 
+    /** Answers with what writes the encoding of a reply, which spares making the reply itself. */
+    public void answerEncoded(Writable reply) {
+        send(Envelope.ANSWER, reply);
+    }
+
     /** Tells the asker of the node's shortage, if it has one. The reply is still to be sent. */
     public void tellOf(@Nullable Shortage shortage) {
         if (shortage != null) {

@@ -16,15 +16,12 @@ public interface Disk {
     byte[] read(String name, int mostBytes);
 
     /**
-     * Queues a write, which creates the file if need be. The next flush or sync does the queued writes in order. Once
-     * one has failed, no more are done, and every flush and sync fails, until {@link #abandonWrites}.
+     * Queues a write, which creates the file if need be. The next sync does the queued writes in order. Once
+     * one has failed, no more are done, and every sync fails, until {@link #abandonWrites}.
      */
     void write(String name, int offset, byte[] bytes);
 
-    /** Makes the writes so far outlive the process, though not a reboot. It does not wait for a sync under way. */
-    void flush(Done done);
-
-    /** Forgets the queued writes, and a failed one. No flush or sync may be under way. */
+    /** Forgets the queued writes, and a failed one. No sync may be under way. */
     void abandonWrites();
 
     /**

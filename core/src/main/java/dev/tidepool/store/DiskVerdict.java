@@ -3,7 +3,7 @@ package dev.tidepool.store;
 /** What a node found when it compared its disk with its mark at start-up. */
 public enum DiskVerdict {
     WHOLE("the log is whole up to the mark, so the node carries on as before"),
-    SYNCED_ONLY("all synced data is here but some unsynced data is not, so the node's seats are intact"),
+    SYNCED_ONLY("all synced data is here but some unsynced promises may not be, so the node's seats are intact"),
     NO_MARK("there is no mark, as after a reboot, so the node asks its witnesses about the disk"),
     EMPTY("the data folder is empty, so the node holds no seats"),
     DAMAGED("the log is damaged, so its files were set aside and the node's seats are void"),

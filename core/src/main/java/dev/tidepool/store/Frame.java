@@ -1,5 +1,6 @@
 package dev.tidepool.store;
 
+import dev.tidepool.wire.WireWriter;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -15,12 +16,13 @@ record Frame(LogPoint start, LogPoint end, long syncedPosition, byte[] bytes) {
     static final int HEADER_BYTES = 48;
     private static final int LOG_ID_OFFSET = 8;
 
-    static Frame of(long logId, LogPoint start, long stamp, long syncedPosition, byte[] changes) {
-        int length = HEADER_BYTES + changes.length;
+    static Frame of(long logId, LogPoint start, long stamp, long syncedPosition, WireWriter changes) {
+        int length = HEADER_BYTES + changes.size();
         ByteBuffer out = Checksums.allocate(length).putInt(length).putLong(logId);
         out.putLong(start.position()).putLong(start.stamp()).putLong(stamp).putLong(syncedPosition);
         var end = new LogPoint(start.position() + length, stamp);
-        return new Frame(start, end, syncedPosition, Checksums.seal(out.put(changes)));
+        changes.copyTo(out);
+        return new Frame(start, end, syncedPosition, Checksums.seal(out));
     }
 
     /** The frame of this log that begins at the offset, if there is a whole one. */

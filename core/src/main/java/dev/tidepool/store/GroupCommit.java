@@ -4,10 +4,10 @@ import dev.tidepool.env.Scheduler;
 import dev.tidepool.metrics.Histogram;
 import org.jspecify.annotations.Nullable;
 
-/** Decides when the log is written and synced, and runs the tasks that wait for either. */
+/** Decides when the log is synced, and runs the tasks that wait for that. */
 final class GroupCommit {
-    /** A change that nobody waits for is written after this long. */
-    private static final long LAZY_WRITE_NS = 100 * Scheduler.MS;
+    /** A change that nobody waits for is synced after this long. */
+    private static final long LAZY_SYNC_NS = 100 * Scheduler.MS;
 
     private static final long MEND_EVERY_NS = 500 * Scheduler.MS;
 
@@ -22,20 +22,19 @@ final class GroupCommit {
     private final Scheduler scheduler;
     private final LogWriter log;
     private final int segmentBytes;
-    private final Waiters forWrite = new Waiters();
     private final Waiters forSync = new Waiters();
     final Histogram syncTimes = new Histogram();
+    private final Runnable commit = this::commit;
     private Runnable afterCommit = () -> {};
 
-    /** Once the log is written or synced up to here, so are all changes by callers. Copied rows do not count. */
+    /** Once the log is synced up to here, so are all changes by callers. Copied rows do not count. */
     private long changedPosition;
 
     private long changedBytes;
     private long changedAtNs;
     private long syncWantedPosition;
-    private boolean writeWanted;
     private boolean commitScheduled;
-    private boolean lazyWriteScheduled;
+    private boolean lazySyncScheduled;
     private boolean mendScheduled;
 
     GroupCommit(Scheduler scheduler, LogWriter log, int segmentBytes) {
@@ -69,25 +68,29 @@ final class GroupCommit {
         log.append(table, key, value);
         if (log.unsealedBytes() >= segmentBytes / FULL_FRAMES_IN_SEGMENT) {
             log.queue();
-            writeWanted = true;
             commitSoon();
-        } else if (!lazyWriteScheduled) {
-            lazyWriteScheduled = true;
-            scheduler.after(LAZY_WRITE_NS, () -> {
-                lazyWriteScheduled = false;
-                writeWanted = true;
-                commit();
+        }
+        if (!lazySyncScheduled) {
+            lazySyncScheduled = true;
+            scheduler.after(LAZY_SYNC_NS, () -> {
+                lazySyncScheduled = false;
+                if (log.unsealedBytes() > 0 || log.unsyncedBytes() > 0) {
+                    syncUpTo(log.sealed().position() + Math.min(1, log.unsealedBytes()));
+                }
             });
         }
     }
 
-    void whenWritten(Runnable task) {
-        if (log.writtenPosition() >= changedPosition) {
-            task.run();
-        } else {
-            forWrite.add(changedPosition, scheduler.nowNs(), task);
-            commitSoon();
-        }
+    void expose() {
+        log.expose(changedPosition);
+    }
+
+    long changedPosition() {
+        return changedPosition;
+    }
+
+    boolean isSynced(long position) {
+        return log.syncedPosition() >= position;
     }
 
     void whenDurable(Runnable task) {
@@ -107,29 +110,20 @@ final class GroupCommit {
     private void commitSoon() {
         if (!commitScheduled) {
             commitScheduled = true;
-            scheduler.soon(() -> {
-                commitScheduled = false;
-                commit();
-            });
+            scheduler.soon(commit);
         }
     }
 
     private void commit() {
+        commitScheduled = false;
         // Syncing each segment's worth unasked bounds the frames in memory and the kernel's dirty pages.
         boolean syncNow =
                 !log.syncing() && (syncWantedPosition > log.syncedPosition() || log.unsyncedBytes() >= segmentBytes);
-        boolean flushNow = !log.flushing() && (writeWanted || !forWrite.isEmpty());
-        if (syncNow || flushNow) {
-            log.queue();
-        }
-        if (flushNow) {
-            writeWanted = false;
-            log.flush(this::progressed);
-        }
         if (log.failure() != null) {
             mendLater();
         } else if (syncNow) {
             long startNs = scheduler.nowNs();
+            log.queue();
             log.sync(() -> {
                 syncTimes.record(scheduler.nowNs() - startNs);
                 progressed();
@@ -140,25 +134,23 @@ final class GroupCommit {
 
     private void progressed() {
         commitSoon();
-        forWrite.runUpTo(log.writtenPosition());
         forSync.runUpTo(log.syncedPosition());
     }
 
     private void mendLater() {
-        if (!mendScheduled && !log.syncing() && !log.flushing()) {
+        if (!mendScheduled && !log.syncing()) {
             mendScheduled = true;
             scheduler.after(
                     MEND_EVERY_NS,
                     () -> log.mend(() -> {
                         mendScheduled = false;
-                        writeWanted = true;
                         progressed();
                     }));
         }
     }
 
     long syncLagNs() {
-        return Math.max(forSync.longestWaitNs(scheduler.nowNs()), forWrite.longestWaitNs(scheduler.nowNs()));
+        return forSync.longestWaitNs(scheduler.nowNs());
     }
 
     @Nullable

@@ -19,7 +19,7 @@ record Inspection(DiskVerdict verdict, LogReader log, List<String> earlierFiles)
             identity.requireOwner(cluster, node);
         }
         if (identity != null && !segments.isEmpty()) {
-            List<LogPoint> sought = mark == null ? List.of() : List.of(mark.synced(), mark.written());
+            List<LogPoint> sought = mark == null ? List.of() : List.of(mark.synced(), mark.exposed());
             var log = new LogReader(identity.logId(), new Tables(random), sought);
             log.read(disk, segments);
             verdict = judge(log, mark);
@@ -53,7 +53,7 @@ record Inspection(DiskVerdict verdict, LogReader log, List<String> earlierFiles)
         if (incarnation != mark.incarnation() && incarnation != mark.predecessor()) {
             return DiskVerdict.OTHER_INCARNATION;
         }
-        return incarnation == mark.incarnation() && log.passed(mark.written())
+        return incarnation == mark.incarnation() && log.passed(mark.exposed())
                 ? DiskVerdict.WHOLE
                 : DiskVerdict.SYNCED_ONLY;
     }

@@ -140,8 +140,18 @@ public final class LogStore implements Store {
     }
 
     @Override
-    public void whenWritten(Runnable task) {
-        commits.whenWritten(task);
+    public void expose() {
+        commits.expose();
+    }
+
+    @Override
+    public long position() {
+        return commits.changedPosition();
+    }
+
+    @Override
+    public boolean isDurable(long position) {
+        return commits.isSynced(position);
     }
 
     @Override

@@ -7,15 +7,13 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Turns changes into frames, writes and syncs them, and keeps the mark level with both.
+ * Turns changes into frames, writes and syncs them, and keeps the mark level with that.
  *
  * <p>A frame stays in memory until it is synced. After a failed write or sync, the kernel may show bytes that it will
  * never save, so those frames are written again to another file. Every start does the same with the frames that it
  * recovered, as the process before may have died in that state.
  */
 final class LogWriter {
-    private static final int USUAL_FRAME_BYTES = 256;
-
     private final Disk disk;
     private final Mark mark;
     private final Segments segments;
@@ -24,14 +22,13 @@ final class LogWriter {
     private final int incarnation;
     private final ArrayDeque<Frame> unsynced = new ArrayDeque<>();
     private final ArrayDeque<Frame> unqueued = new ArrayDeque<>();
-    private WireWriter changes = new WireWriter(USUAL_FRAME_BYTES);
+    private final WireWriter changes = new WireWriter();
     private LogPoint base;
     private LogPoint sealed;
     private LogPoint queued;
-    private LogPoint written;
     private LogPoint synced;
     private long retiredPosition = -1;
-    private boolean flushing;
+    private long exposedPosition;
     private boolean syncing;
     private @Nullable DiskException failure;
 
@@ -47,7 +44,6 @@ final class LogWriter {
         unsynced.addAll(recovered.unsynced());
         synced = unsynced.isEmpty() ? sealed : unsynced.peek().start();
         queued = synced;
-        written = synced;
     }
 
     void append(int table, long key, byte @Nullable [] value) {
@@ -60,8 +56,8 @@ final class LogWriter {
 
     /** Ends the frame under way, even if it is empty. */
     LogPoint seal() {
-        Frame frame = Frame.of(logId, sealed, random.nextLong(), synced.position(), changes.toArray());
-        changes = new WireWriter(USUAL_FRAME_BYTES);
+        Frame frame = Frame.of(logId, sealed, random.nextLong(), synced.position(), changes);
+        changes.clear();
         sealed = frame.end();
         unsynced.add(frame);
         unqueued.add(frame);
@@ -81,23 +77,13 @@ final class LogWriter {
         }
     }
 
-    /** Begins to write what is queued, unless that is needless or must wait. {@code then} runs if it began and ends. */
-    void flush(Runnable then) {
-        if (flushing || failure != null || written.position() >= queued.position()) {
-            return;
+    /** Until the log is synced up to here, the mark names a point that no log passes. */
+    void expose(long position) {
+        boolean wasCovered = exposedPosition <= synced.position();
+        exposedPosition = position;
+        if (wasCovered && position > synced.position()) {
+            raiseMark();
         }
-        LogPoint target = queued;
-        flushing = true;
-        disk.flush(failed -> {
-            flushing = false;
-            if (failed != null) {
-                failure = failed;
-            } else if (failure == null && target.position() > written.position()) {
-                written = target;
-                raiseMark();
-            }
-            then.run();
-        });
     }
 
     /** Writes and syncs what is queued. {@code then} runs whether or not that works. */
@@ -119,7 +105,7 @@ final class LogWriter {
 
     /** Tries once to get over a failure. {@code then} runs whether or not that works. */
     void mend(Runnable then) {
-        Invariant.check(!syncing && !flushing, "mending must not overlap a sync or a flush");
+        Invariant.check(!syncing, "mending must not overlap a sync");
         LogPoint target = sealed;
         rewriteUnsynced();
         long basePosition = segments.writtenBasePosition();
@@ -162,9 +148,6 @@ final class LogWriter {
 
     private void reachSynced(LogPoint target, long basePosition) {
         synced = target;
-        if (target.position() > written.position()) {
-            written = target;
-        }
         raiseMark();
         while (!unsynced.isEmpty() && unsynced.peek().end().position() <= target.position()) {
             unsynced.remove();
@@ -176,7 +159,8 @@ final class LogWriter {
     }
 
     private void raiseMark() {
-        mark.set(new Mark.Level(incarnation, incarnation, synced, written));
+        LogPoint exposed = exposedPosition > synced.position() ? new LogPoint(exposedPosition, 0) : synced;
+        mark.set(new Mark.Level(incarnation, incarnation, synced, exposed));
     }
 
     /** Lets replay begin at a point that a synced copy of every row follows. The next sync frees the files before. */
@@ -189,20 +173,12 @@ final class LogWriter {
         return sealed;
     }
 
-    long writtenPosition() {
-        return written.position();
-    }
-
     long syncedPosition() {
         return synced.position();
     }
 
     long unsyncedBytes() {
         return sealed.position() - synced.position();
-    }
-
-    boolean flushing() {
-        return flushing;
     }
 
     boolean syncing() {

@@ -19,6 +19,7 @@ public interface Mark {
      *
      * @param predecessor the incarnation that the log may still name, because the start that drew {@code incarnation}
      *     has yet to save it; otherwise equal to {@code incarnation}
+     * @param exposed a log that lacks this point has lost changes that others were shown
      */
-    record Level(int incarnation, int predecessor, LogPoint synced, LogPoint written) {}
+    record Level(int incarnation, int predecessor, LogPoint synced, LogPoint exposed) {}
 }

@@ -22,13 +22,21 @@ public interface Store extends Trust {
      */
     long scan(Table table, long cursor, int count, Visitor visitor);
 
-    /** Runs the task once all changes so far would outlive this process, though not a reboot. It needs no sync. */
-    void whenWritten(Runnable task);
+    /**
+     * Notes in the mark that the changes so far have been shown to others. If they are lost before their sync, the next
+     * start knows, and no longer calls the seats {@link Standing#CURRENT}. It takes no system call.
+     */
+    void expose();
+
+    /** Names all changes so far, for {@link #isDurable}. */
+    long position();
+
+    boolean isDurable(long position);
 
     /** Runs the task once all changes so far are synced and the mark covers them; at once if they already are. */
     void whenDurable(Runnable task);
 
-    /** How long the oldest task of {@link #whenDurable} or {@link #whenWritten} has waited, or 0 if none waits. */
+    /** How long the oldest task of {@link #whenDurable} has waited, or 0 if none waits. */
     long syncLagNs();
 
     /** Why no change can be saved just now, such as a full disk, or null. Callers refuse work meanwhile. */

@@ -80,6 +80,11 @@ public final class WireReader {
         return new String(buffer, skip(length), length, StandardCharsets.UTF_8);
     }
 
+    /** Steps over what {@link #bytes} or {@link #text} would read. */
+    public void skipBytes() {
+        skip(upTo(buffer.length));
+    }
+
     /** The choice whose index was written as a varint. */
     public <T> T oneOf(List<T> choices) {
         return choices.get(upTo(choices.size() - 1));

@@ -1,5 +1,6 @@
 package dev.tidepool.wire;
 
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.function.BiConsumer;
@@ -7,6 +8,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Builds an encoding that {@link WireReader} reads. Fixed-width numbers are big-endian. */
 public final class WireWriter {
+    private static final int MOST_VARINT_BYTES = 10;
+
+    /** A writer that is used again does not keep the room that one large value took. */
+    private static final int MOST_KEPT_BYTES = 128 * 1024;
+
     private byte[] buffer;
     private int size;
 
@@ -30,9 +36,13 @@ public final class WireWriter {
 
     public WireWriter int32(int value) {
         reserve(Integer.BYTES);
-        for (int shift = 24; shift >= 0; shift -= 8) {
-            buffer[size++] = (byte) (value >>> shift);
-        }
+        byte[] out = buffer;
+        int at = size;
+        out[at] = (byte) (value >>> 24);
+        out[at + 1] = (byte) (value >>> 16);
+        out[at + 2] = (byte) (value >>> 8);
+        out[at + 3] = (byte) value;
+        size = at + Integer.BYTES;
         return this;
     }
 
@@ -42,11 +52,13 @@ public final class WireWriter {
 
     /** Seven bits to a byte, so small non-negative numbers are short. */
     public WireWriter varint(long value) {
+        reserve(MOST_VARINT_BYTES);
         long rest = value;
         for (; (rest & ~0x7FL) != 0; rest >>>= 7) {
-            int8((int) rest | 0x80);
+            buffer[size++] = (byte) (rest | 0x80);
         }
-        return int8((int) rest);
+        buffer[size++] = (byte) rest;
+        return this;
     }
 
     public WireWriter bytes(Bytes value) {
@@ -94,13 +106,29 @@ public final class WireWriter {
         return size;
     }
 
+    public WireWriter clear() {
+        size = 0;
+        if (buffer.length > MOST_KEPT_BYTES) {
+            buffer = new byte[MOST_KEPT_BYTES];
+        }
+        return this;
+    }
+
+    public void copyTo(ByteBuffer out) {
+        out.put(buffer, 0, size);
+    }
+
     public byte[] toArray() {
         return Arrays.copyOf(buffer, size);
     }
 
     private void reserve(int more) {
         if (size + more > buffer.length) {
-            buffer = Arrays.copyOf(buffer, Math.max(size + more, 2 * buffer.length));
+            grow(more);
         }
+    }
+
+    private void grow(int more) {
+        buffer = Arrays.copyOf(buffer, Math.max(size + more, 2 * buffer.length));
     }
 }

@@ -27,10 +27,14 @@ final class CrashRun {
     LogStore store;
     long steps;
 
+    /** Whether all that was exposed had been synced when the latest turn began, and nothing was exposed since. */
+    boolean exposureSynced = true;
+
     private final List<Change> history = new ArrayList<>();
     private final Map<Integer, Standing> standings = new LinkedHashMap<>();
     private SimScheduler.Party process = time.party();
-    private int written;
+    private int exposed;
+    private long exposedPosition;
     private int durable;
     private long crashAtStep = -1;
 
@@ -47,8 +51,6 @@ final class CrashRun {
         random = new SplittableRandom(seed);
         storage = new SimStorage(1, 1, random);
         storage.disk().setSyncNs(() -> random.nextLong(8 * Scheduler.MS));
-        // So that a flush can end before or after a sync that began later.
-        storage.disk().setWriteNs(() -> random.nextLong(3 * Scheduler.MS));
         store = storage.open(process);
         standings.put(store.incarnation(), Standing.CURRENT);
         Runnable step = () -> {
@@ -72,6 +74,7 @@ final class CrashRun {
     boolean work(int turns) {
         try {
             for (int turn = 0; turn < turns; turn++) {
+                exposureSynced = store.isDurable(exposedPosition);
                 if (store.fault() == null) {
                     changeAndWait();
                 }
@@ -98,7 +101,12 @@ final class CrashRun {
         }
         int count = history.size();
         switch (random.nextInt(3)) {
-            case 0 -> store.whenWritten(() -> written = Math.max(written, count));
+            case 0 -> {
+                exposedPosition = store.position();
+                exposureSynced = false;
+                store.expose();
+                exposed = count;
+            }
             case 1 -> store.whenDurable(() -> durable = Math.max(durable, count));
             default -> {}
         }
@@ -155,9 +163,9 @@ final class CrashRun {
         int recovered = recoveredPrefix();
         assertThat(recovered)
                 .as("changes recovered")
-                .isGreaterThanOrEqualTo(carriesOn ? Math.max(written, durable) : durable);
+                .isGreaterThanOrEqualTo(carriesOn ? Math.max(exposed, durable) : durable);
         history.subList(recovered, history.size()).clear();
-        written = recovered;
+        exposed = recovered;
         durable = recovered;
     }
 

@@ -37,7 +37,11 @@ class CrashTest {
                 run.storage.losePower();
             }
             assertThat(run.start()).isTrue();
-            assertThat(run.store.verdict()).isEqualTo(powerLoss ? DiskVerdict.NO_MARK : DiskVerdict.WHOLE);
+            if (powerLoss || run.exposureSynced) {
+                assertThat(run.store.verdict()).isEqualTo(powerLoss ? DiskVerdict.NO_MARK : DiskVerdict.WHOLE);
+            } else {
+                assertThat(run.store.verdict()).isIn(DiskVerdict.WHOLE, DiskVerdict.SYNCED_ONLY);
+            }
             run.checkRecovery(powerLoss);
         }
     }

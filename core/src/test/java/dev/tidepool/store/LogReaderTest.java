@@ -40,12 +40,8 @@ class LogReaderTest {
 
     @Test
     void changeToAnUnknownTableIsRefusedNotSkipped() {
-        Frame frame = Frame.of(
-                LOG_ID,
-                START,
-                1,
-                0,
-                new WireWriter().int8(99).int64(1).varint(0).toArray());
+        Frame frame =
+                Frame.of(LOG_ID, START, 1, 0, new WireWriter().int8(99).int64(1).varint(0));
         assertThatThrownBy(() -> read(segment(frame)))
                 .isInstanceOf(DiskException.class)
                 .hasMessageContaining("newer");
@@ -54,7 +50,7 @@ class LogReaderTest {
     private static Frame put(LogPoint start, long key) {
         var changes = new WireWriter();
         Tables.encode(changes, 1, key, new byte[20]);
-        return Frame.of(LOG_ID, start, key, 0, changes.toArray());
+        return Frame.of(LOG_ID, start, key, 0, changes);
     }
 
     private static byte[] segment(Frame... frames) {

@@ -35,44 +35,38 @@ class LogStoreTest {
     }
 
     @Test
-    void writtenTaskNeitherWaitsForASyncNorCausesOne() {
-        disk.setSyncNs(() -> 50 * MS);
+    void exposingAChangeMarksItAtOnceAndCausesNoSync() {
+        long before = disk.syncs();
+        store.put(REPLICAS, 1, new byte[20]);
+        store.expose();
+        Mark.Level level = storage.mark().read();
+        assertThat(level.exposed().position()).isGreaterThan(level.synced().position());
+        time.runFor(50 * MS);
+        assertThat(disk.syncs()).isEqualTo(before);
+    }
+
+    @Test
+    void hungSyncConfirmsNothingAndShowsAsLag() {
+        disk.setSyncNs(() -> 10 * SECOND);
+        Mark.Level before = storage.mark().read();
         store.put(REPLICAS, 1, new byte[20]);
         store.whenDurable(() -> ran.add("durable"));
-        time.runFor(MS);
-        long before = disk.syncs();
-        store.put(REPLICAS, 2, new byte[20]);
-        store.whenWritten(() -> ran.add("written"));
-        time.runFor(0);
-        assertThat(ran).containsExactly("written");
-        assertThat(store.syncLagNs()).isEqualTo(MS);
-        time.runFor(SECOND);
-        assertThat(ran).containsExactly("written", "durable");
-        assertThat(disk.syncs()).isEqualTo(before);
+        time.runFor(5 * SECOND);
+        assertThat(ran).isEmpty();
+        assertThat(store.isDurable(store.position())).isFalse();
+        assertThat(storage.mark().read()).isEqualTo(before);
+        assertThat(store.syncLagNs()).isEqualTo(5 * SECOND);
+        time.runFor(20 * SECOND);
+        assertThat(ran).containsExactly("durable");
         assertThat(store.syncLagNs()).isZero();
     }
 
     @Test
-    void hungWriteConfirmsNothingAndShowsAsLag() {
-        disk.setWriteNs(() -> 10 * SECOND);
+    void changeThatNobodyWaitsForIsSyncedSoonAndThenAllIsStill() {
         Mark.Level before = storage.mark().read();
         store.put(REPLICAS, 1, new byte[20]);
-        store.whenWritten(() -> ran.add("written"));
-        time.runFor(5 * SECOND);
-        assertThat(ran).isEmpty();
-        assertThat(storage.mark().read()).isEqualTo(before);
-        assertThat(store.syncLagNs()).isEqualTo(5 * SECOND);
-        time.runFor(20 * SECOND);
-        assertThat(ran).containsExactly("written");
-    }
-
-    @Test
-    void changeThatNobodyWaitsForIsWrittenSoonAndThenAllIsStill() {
-        Mark.Level before = storage.mark().read();
-        store.put(REPLICAS, 1, new byte[20]);
-        time.runFor(100 * MS);
-        assertThat(storage.mark().read().written()).isNotEqualTo(before.written());
-        assertThat(storage.mark().read().synced()).isEqualTo(before.synced());
+        time.runFor(110 * MS);
+        assertThat(storage.mark().read().synced()).isNotEqualTo(before.synced());
         time.runFor(SECOND);
         assertThat(time.idle()).isTrue();
         assertThat(disk.bytesUsed()).isLessThan(3 * SimStorage.SEGMENT_BYTES);
@@ -109,9 +103,8 @@ class LogStoreTest {
     @Test
     void taskRunsAtOnceIfNothingIsUnsaved() {
         store.remove(REPLICAS, 404);
-        store.whenWritten(() -> ran.add("written"));
         store.whenDurable(() -> ran.add("durable"));
-        assertThat(ran).containsExactly("written", "durable");
+        assertThat(ran).containsExactly("durable");
     }
 
     @ParameterizedTest
@@ -121,8 +114,8 @@ class LogStoreTest {
         SimScheduler.Party first = time.party();
         LogStore before = storage.open(first);
         before.put(REPLICAS, 1, new byte[20_000]);
-        before.whenWritten(first::kill);
-        time.runFor(0);
+        before.whenDurable(first::kill);
+        time.runFor(SECOND);
         storage.disk().setFault(fault);
 
         LogStore after = storage.open(time.party());

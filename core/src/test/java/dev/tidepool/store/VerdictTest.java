@@ -25,8 +25,9 @@ class VerdictTest {
     private final int first = store.incarnation();
 
     @Test
-    void killedProcessCarriesOnWithWhatItOnlyWrote() {
+    void killedProcessCarriesOnOnceWhatItExposedIsSynced() {
         write(1);
+        time.runFor(Scheduler.SECOND);
         restartFinds(DiskVerdict.WHOLE, Standing.CURRENT);
         assertThat(store.get(REPLICAS, 1)).isNotNull();
     }
@@ -34,9 +35,7 @@ class VerdictTest {
     @Test
     void lossOfUnsyncedChangesEndsTheIncarnationButLeavesItIntact() {
         save(1);
-        var synced = disk.snapshot();
         write(2);
-        disk.restore(synced);
         restartFinds(DiskVerdict.SYNCED_ONLY, Standing.INTACT);
         assertThat(store.size(REPLICAS)).isEqualTo(1);
 
@@ -156,14 +155,18 @@ class VerdictTest {
         assertThat(store.standing(first)).isEqualTo(ofFirstIncarnation);
     }
 
-    private void write(long key) {
+    private void put(long key) {
         store.put(REPLICAS, key, ("row " + key).getBytes(StandardCharsets.ISO_8859_1));
-        store.whenWritten(() -> {});
+    }
+
+    private void write(long key) {
+        put(key);
+        store.expose();
         time.runFor(0);
     }
 
     private void save(long key) {
-        write(key);
+        put(key);
         store.whenDurable(() -> {});
         time.runFor(2 * Scheduler.MS);
     }

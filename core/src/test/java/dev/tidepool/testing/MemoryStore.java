@@ -92,8 +92,16 @@ public final class MemoryStore implements Store {
     }
 
     @Override
-    public void whenWritten(Runnable task) {
-        task.run();
+    public void expose() {}
+
+    @Override
+    public long position() {
+        return syncsHang ? 1 : 0;
+    }
+
+    @Override
+    public boolean isDurable(long position) {
+        return position == 0;
     }
 
     @Override

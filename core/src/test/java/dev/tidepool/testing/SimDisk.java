@@ -30,7 +30,6 @@ public final class SimDisk {
 
     private Map<String, byte[]> setAside = Map.of();
     private LongSupplier syncNs = () -> Scheduler.MS;
-    private LongSupplier writeNs = () -> 0;
     private Runnable beforeEachStep = () -> {};
     private Fault fault = Fault.NONE;
     private long syncs;
@@ -56,11 +55,6 @@ public final class SimDisk {
 
     public void setSyncNs(LongSupplier newSyncNs) {
         syncNs = newSyncNs;
-    }
-
-    /** How long a flush takes to begin, and again to be reported. */
-    public void setWriteNs(LongSupplier newWriteNs) {
-        writeNs = newWriteNs;
     }
 
     public void setFault(Fault newFault) {
@@ -154,14 +148,6 @@ public final class SimDisk {
         @Override
         public void write(String name, int offset, byte[] bytes) {
             queued.add(() -> write(name, offset, bytes, dirty));
-        }
-
-        @Override
-        public void flush(Done done) {
-            process.after(writeNs.getAsLong(), () -> {
-                DiskException failure = writeQueued();
-                process.after(writeNs.getAsLong(), () -> done.done(failure));
-            });
         }
 
         @Override

@@ -275,7 +275,7 @@ public final class NodeProcess implements AutoCloseable {
 
     private void diskFinished(Runnable continuation) {
         try {
-            loop.execute(continuation);
+            loop.executeFirst(continuation);
         } catch (RejectedExecutionException e) {
             // A sync that ends after the loop has nobody left to tell.
             if (!loop.isClosed()) {

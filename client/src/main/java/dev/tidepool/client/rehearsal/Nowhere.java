@@ -42,11 +42,6 @@ public final class Nowhere implements Disk, Mark {
     public void write(String name, int offset, byte[] bytes) {}
 
     @Override
-    public void flush(Done done) {
-        sync(done);
-    }
-
-    @Override
     public void abandonWrites() {}
 
     @Override

@@ -1,9 +1,9 @@
 package dev.tidepool.client.rehearsal;
 
 import dev.tidepool.cell.Seat;
+import dev.tidepool.member.Acceptor;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.member.Seating;
-import dev.tidepool.member.Voter;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.store.LogStore;
 import dev.tidepool.topology.NodeInfo;
@@ -61,7 +61,7 @@ final class Stage implements AutoCloseable {
         LogStore store = Nowhere.store(node, loop, random);
         var dispatcher = new Dispatcher(party, loop, random);
         var replicas = new Replicas(node, store);
-        new Voter(store, replicas).serve(dispatcher);
+        new Acceptor(store, replicas).serve(dispatcher);
         new Seating(store, replicas).serve(dispatcher);
     }
 

@@ -21,7 +21,7 @@ import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A folder of real files. One thread writes the log, one writes and syncs it, and one does chores. */
+/** A folder of real files. One thread writes and syncs the log, and one does chores. */
 final class FileDisk implements Disk, AutoCloseable {
     private static final String LOCK_FILE = "store.lock";
     private static final int CLOSE_WAIT_SECONDS = 10;
@@ -32,7 +32,6 @@ final class FileDisk implements Disk, AutoCloseable {
     private final Executor loop;
     private final IntSupplier extraSyncMs;
     private final LockedFile lock;
-    private final ExecutorService writeThread = thread("tidepool-write");
     private final ExecutorService syncThread = thread("tidepool-sync");
     private final ExecutorService choreThread = thread("tidepool-disk-chores");
     private final WriteQueue writes;
@@ -81,11 +80,6 @@ final class FileDisk implements Disk, AutoCloseable {
     }
 
     @Override
-    public void flush(Done done) {
-        inBackground(writeThread, "write the log in " + folder, writes::flush, done);
-    }
-
-    @Override
     public void abandonWrites() {
         writes.abandon();
     }
@@ -93,8 +87,6 @@ final class FileDisk implements Disk, AutoCloseable {
     @Override
     public void sync(Done done) {
         inBackground(syncThread, "sync the log in " + folder, this::syncLog, done);
-        // Their data is by then synced or given up, so a failure to close loses nothing.
-        syncThread.execute(() -> attempt("close a segment", writes::closeFinishedFiles));
     }
 
     @Override
@@ -107,6 +99,8 @@ final class FileDisk implements Disk, AutoCloseable {
 
     private void syncLog() throws IOException, InterruptedException {
         writes.sync();
+        // Their data is by now synced or given up, so a failure to close loses nothing.
+        attempt("close a segment", writes::closeFinishedFiles);
         int extraMs = extraSyncMs.getAsInt();
         if (extraMs > 0) {
             Thread.sleep(extraMs);
@@ -147,7 +141,7 @@ final class FileDisk implements Disk, AutoCloseable {
     @Override
     public void close() throws IOException {
         closed = true;
-        List<ExecutorService> threads = List.of(writeThread, syncThread, choreThread);
+        List<ExecutorService> threads = List.of(syncThread, choreThread);
         threads.forEach(ExecutorService::shutdown);
         try {
             for (ExecutorService thread : threads) {
@@ -217,7 +211,7 @@ final class FileDisk implements Disk, AutoCloseable {
         }
     }
 
-    /** Its queue is short: there is one flush, sync and pre-write at a time, and one close or delete for each file. */
+    /** Its queue is short: there is one sync and pre-write at a time, and one close or delete for each file. */
     private static ExecutorService thread(String name) {
         return Executors.newSingleThreadExecutor(task -> {
             var thread = new Thread(task, name);

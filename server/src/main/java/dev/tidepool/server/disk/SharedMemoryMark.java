@@ -85,7 +85,7 @@ final class SharedMemoryMark implements Mark, AutoCloseable {
         out.putLong(boot.getMostSignificantBits()).putLong(boot.getLeastSignificantBits());
         out.putLong(cluster).putInt(node).putInt(level.incarnation()).putInt(level.predecessor());
         out.putLong(level.synced().position()).putLong(level.synced().stamp());
-        out.putLong(level.written().position()).putLong(level.written().stamp());
+        out.putLong(level.exposed().position()).putLong(level.exposed().stamp());
         int other = 1 - chosen();
         memory.put(other * SLOT_BYTES, Checksums.seal(out));
         VarHandle.storeStoreFence();

@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -19,8 +20,8 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The log's queued writes and open files. The loop only adds and abandons, which take no lock. The thread that syncs
- * does the queued writes itself, so a vote pays for no second hand-over. Only that thread closes files.
+ * The log's queued writes and open files. The loop only adds and abandons, which take no lock. All else belongs to
+ * the thread that syncs.
  */
 final class WriteQueue implements AutoCloseable {
     private final Path folder;
@@ -53,7 +54,7 @@ final class WriteQueue implements AutoCloseable {
     }
 
     /** Does the writes that are queued now. Those that come meanwhile are left, or a busy log would never sync. */
-    synchronized void flush() {
+    private void writeQueued() {
         for (int left = queued.size(); left > 0 && failure == null; left--) {
             Write write = queued.remove();
             try {
@@ -68,33 +69,21 @@ final class WriteQueue implements AutoCloseable {
         }
     }
 
-    /** It holds no lock while it waits for the device, so a flush can pass it. */
     void sync() throws IOException {
-        List<FileChannel> files;
-        boolean names;
-        synchronized (this) {
-            flush();
-            files = dirty.stream().map(open::get).toList();
-            dirty.clear();
-            names = namesDirty;
-            namesDirty = false;
+        writeQueued();
+        List<FileChannel> files = new ArrayList<>(dirty.size());
+        dirty.forEach(name -> files.add(open.get(name)));
+        dirty.clear();
+        for (FileChannel file : files) {
+            file.force(false);
         }
-        try {
-            for (FileChannel file : files) {
-                file.force(false);
-            }
-            if (names) {
-                FileDisk.syncFolder(folder);
-            }
-        } catch (IOException failed) {
-            synchronized (this) {
-                namesDirty = true; // It is unknown whether they were saved.
-            }
-            throw failed;
+        if (namesDirty) {
+            FileDisk.syncFolder(folder);
+            namesDirty = false;
         }
     }
 
-    synchronized void closeFinishedFiles() throws IOException {
+    void closeFinishedFiles() throws IOException {
         if (open.size() > 1) {
             for (String name : List.copyOf(open.keySet())) {
                 if (!dirty.contains(name) && !name.equals(lastWritten)) {
@@ -104,7 +93,7 @@ final class WriteQueue implements AutoCloseable {
         }
     }
 
-    synchronized void forget(String name) throws IOException {
+    void forget(String name) throws IOException {
         dirty.remove(name);
         FileChannel file = open.remove(name);
         if (file != null) {
@@ -113,7 +102,7 @@ final class WriteQueue implements AutoCloseable {
     }
 
     @Override
-    public synchronized void close() throws IOException {
+    public void close() throws IOException {
         for (String name : List.copyOf(open.keySet())) {
             forget(name);
         }

@@ -28,16 +28,13 @@ class FileDiskTest {
                 .isZero();
         try (var disk = new FileDisk(folder, Runnable::run, () -> 0)) {
             disk.write("hung", 0, BYTES);
-            var flushed = begin(disk::flush);
             disk.write("next", 0, BYTES);
             var synced = begin(disk::sync);
             disk.delete("other");
             assertThat(disk.setAside.bytes()).isZero();
-            assertThat(flushed).isNotDone();
             assertThat(synced).isNotDone();
 
             Files.newInputStream(pipe).close();
-            assertThat(flushed.join()).isPresent();
             assertThat(synced.join()).isPresent();
             assertThat(folder.resolve("next")).doesNotExist();
 

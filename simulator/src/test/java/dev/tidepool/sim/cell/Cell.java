@@ -7,10 +7,10 @@ import dev.tidepool.consensus.Consensus;
 import dev.tidepool.consensus.Install;
 import dev.tidepool.consensus.Offer;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.member.Acceptor;
 import dev.tidepool.member.Replica;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.member.Seating;
-import dev.tidepool.member.Voter;
 import dev.tidepool.retry.DroppedReceipts;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Method;
@@ -55,7 +55,7 @@ final class Cell {
     private Trust serve(Wires.Port port, Store store) {
         var dispatcher = new Dispatcher(port, port.loop, world.random.split());
         var held = new Replicas(port.id, store);
-        new Voter(store, held).serve(dispatcher);
+        new Acceptor(store, held).serve(dispatcher);
         new Seating(store, held).serve(dispatcher);
         new DroppedReceipts(held, port.loop).serve(dispatcher);
         chronicle.watch(held);

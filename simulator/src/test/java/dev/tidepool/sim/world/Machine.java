@@ -45,7 +45,6 @@ public final class Machine {
         this.program = program;
         storage = new SimStorage(CLUSTER, id, world.random);
         storage.disk().setSyncNs(() -> world.random.nextLong(longestSyncNs / 10, longestSyncNs));
-        storage.disk().setWriteNs(() -> world.random.nextLong(longestSyncNs / 10));
         storage.disk().beforeEachStep(this::step);
         storage.mark().beforeEachStep(this::step);
     }

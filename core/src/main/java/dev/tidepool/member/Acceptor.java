@@ -1,0 +1,190 @@
+package dev.tidepool.member;
+
+import dev.tidepool.cell.Batch;
+import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Seat;
+import dev.tidepool.consensus.Accept;
+import dev.tidepool.consensus.AcceptorState;
+import dev.tidepool.consensus.Ballot;
+import dev.tidepool.consensus.Decision;
+import dev.tidepool.consensus.Prepare;
+import dev.tidepool.consensus.Vote;
+import dev.tidepool.limits.Limits;
+import dev.tidepool.member.Answer.When;
+import dev.tidepool.rpc.Dispatcher;
+import dev.tidepool.store.Standing;
+import dev.tidepool.store.Store;
+import org.jspecify.annotations.Nullable;
+
+/** Promises and votes: the acceptor of Paxos, for all of a node's cells. A node has only one. */
+public final class Acceptor {
+    /** Answers that may wait for the disk, at some 500 bytes each. Past it the node is of no use to a quorum anyway. */
+    private static final int MAX_AWAITING_SYNC = 16_384;
+
+    private static final int MAX_AWAITING_SYNC_FOR_FAILOVER = 65_536;
+
+    private static final int VOTE_BUCKETS = 4_096;
+
+    private final Store store;
+    private final Replicas replicas;
+
+    /** Where the log holds the latest vote of any cell in each bucket. Sharing one can only delay an answer. */
+    private final long[] votePositions = new long[VOTE_BUCKETS];
+
+    private int awaitingSync;
+
+    public Acceptor(Store store, Replicas replicas) {
+        this.store = store;
+        this.replicas = replicas;
+    }
+
+    public void serve(Dispatcher dispatcher) {
+        new AcceptorService(this, replicas).serve(dispatcher);
+    }
+
+    public Answer prepare(Prepare prepare, boolean forFailover) {
+        long cell = prepare.cell();
+        ReplicaRow row = replicas.row(cell, prepare.carried(), forFailover);
+        if (row == null) {
+            return Answer.NO_SUCH_CELL;
+        }
+        Member member = member(cell, row, prepare.knownSlot(), forFailover);
+        if (member == null) {
+            return Answer.withoutSeat(row.slot(), news(row, prepare.knownSlot()));
+        }
+        String secondary = forFailover || prepare.claimant() != null ? row.secondary() : null;
+        boolean claimedBySecondary = secondary != null && secondary.equals(prepare.claimant());
+        if (forFailover && secondary != null) {
+            replicas.promoteLeavesOut(claimedBySecondary ? row.primary() : secondary);
+        }
+        Pledge pledge = member.pledge();
+        Ballot ballot = prepare.ballot();
+        if (ballot.isNone() || row.epoch() > prepare.lastEpoch() || member.forbids(ballot)) {
+            return show(member, pledge);
+        }
+        if (claimedBySecondary && row.epoch() == prepare.lastEpoch() && !member.forbids(Ballot.TAKEOVER)) {
+            return sync(member, new Pledge(pledge.slot(), ballot, Vote.TAKEOVER), true);
+        }
+        Pledge promise = pledge.promising(ballot);
+        if (!ballot.isLight()) {
+            return sync(member, promise, true);
+        }
+        replicas.put(cell, pledge, promise);
+        store.expose();
+        return show(member, promise);
+    }
+
+    public Answer accept(Accept accept, boolean forFailover) {
+        ReplicaRow row = replicas.row(accept.cell(), accept.carried(), forFailover);
+        if (row == null) {
+            return Answer.NO_SUCH_CELL;
+        }
+        Member member = member(accept.cell(), row, accept.slot() - 1, forFailover);
+        if (member == null) {
+            return Answer.withoutSeat(row.slot(), news(row, accept.slot() - 1));
+        }
+        Vote vote = accept.vote();
+        Pledge pledge = member.pledge();
+        boolean repeated = pledge.vote() != null && pledge.vote().ballot().equals(vote.ballot());
+        if (pledge.slot() != accept.slot() || repeated || member.forbids(vote.ballot())) {
+            return show(member, withoutValue(pledge));
+        }
+        Limits limits = replicas.limits();
+        if (limits.shortage() != null && !limits.admitsVote(vote.value(), row.state(), forFailover)) {
+            return Answer.NO_ROOM;
+        }
+        return sync(member, new Pledge(pledge.slot(), vote.ballot(), vote), false);
+    }
+
+    public void learn(Decision decision) {
+        Replica replica = replicas.get(decision.cell());
+        CellState state = replica == null ? null : replica.state();
+        if (replica != null && state != null && state.slot() + 1 == decision.slot()) {
+            CellState decided = decision.value().applyTo(state);
+            if (replicas.hasRoomFor(replica, decided, false)) {
+                replicas.learn(replica, decided);
+            }
+        }
+    }
+
+    /** Runs the task once every answer so far may be shown. */
+    public void afterSync(Runnable task) {
+        awaitingSync++;
+        store.whenDurable(() -> {
+            awaitingSync--;
+            task.run();
+        });
+    }
+
+    /** Null if the node has no seat that it may vote with. */
+    private @Nullable Member member(long cell, ReplicaRow row, long knownSlot, boolean forFailover) {
+        Seat seat = row.seat();
+        Standing standing = seat == null ? Standing.VOID : replicas.trust().standing(seat.incarnation(), seat.serial());
+        return seat == null || !standing.votes()
+                ? null
+                : new Member(
+                        cell, news(row, knownSlot), seat, standing, replicas.pledge(cell, row.slot() + 1), forFailover);
+    }
+
+    private static @Nullable ReplicaRow news(ReplicaRow row, long knownSlot) {
+        return row.slot() > knownSlot ? row : null;
+    }
+
+    private Answer sync(Member member, Pledge pledge, boolean withValue) {
+        if (isDiskSlow(member)) {
+            return Answer.SLOW_DISK;
+        }
+        replicas.put(member.cell(), member.pledge(), pledge);
+        votePositions[bucket(member)] = store.position();
+        return member.answer(When.AFTER_SYNC, withValue ? pledge : withoutValue(pledge));
+    }
+
+    /** Four answers that show one vote make it a decision, so a vote that a crash could erase is never shown. */
+    private Answer show(Member member, Pledge pledge) {
+        if (pledge.vote() == null || store.isDurable(votePositions[bucket(member)])) {
+            return member.answer(When.NOW, pledge);
+        }
+        return isDiskSlow(member) ? Answer.SLOW_DISK : member.answer(When.AFTER_SYNC, pledge);
+    }
+
+    private static int bucket(Member member) {
+        return Long.hashCode(member.cell()) & (VOTE_BUCKETS - 1);
+    }
+
+    private boolean isDiskSlow(Member member) {
+        return awaitingSync >= (member.forFailover() ? MAX_AWAITING_SYNC_FOR_FAILOVER : MAX_AWAITING_SYNC);
+    }
+
+    private static Pledge withoutValue(Pledge pledge) {
+        Vote vote = pledge.vote();
+        return vote == null
+                ? pledge
+                : new Pledge(pledge.slot(), pledge.promised(), new Vote(vote.ballot(), Batch.EMPTY));
+    }
+
+    /** This node in one cell, as one request finds it. */
+    private record Member(
+            long cell, @Nullable ReplicaRow news, Seat seat, Standing standing, Pledge pledge, boolean forFailover) {
+        boolean forbids(Ballot ballot) {
+            return promised(pledge).outranks(ballot);
+        }
+
+        Answer answer(When when, Pledge shown) {
+            var fields = new AcceptorState(
+                    pledge.slot() - 1,
+                    null,
+                    seat,
+                    !standing.isProven(),
+                    promised(shown),
+                    shown.vote(),
+                    standing == Standing.UNWITNESSED,
+                    shown.hearsay());
+            return new Answer(when, fields, news);
+        }
+
+        /** A seat from before a reboot may have lost any light promise, so it keeps them all. */
+        private Ballot promised(Pledge by) {
+            return standing != Standing.CURRENT && by.promised().isLight() ? Ballot.TOP_LIGHT : by.promised();
+        }
+    }
+}

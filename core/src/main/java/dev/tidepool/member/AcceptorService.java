@@ -1,0 +1,63 @@
+package dev.tidepool.member;
+
+import dev.tidepool.consensus.Accept;
+import dev.tidepool.consensus.AcceptorState;
+import dev.tidepool.consensus.Consensus;
+import dev.tidepool.consensus.Prepare;
+import dev.tidepool.rpc.Dispatcher;
+import dev.tidepool.rpc.Priority;
+import dev.tidepool.rpc.Responder;
+
+/** Serves the {@link Acceptor} to proposers, one cell to a request. */
+final class AcceptorService {
+    private static final int SLOW_DISK_HINT_MS = 200;
+
+    private final Acceptor acceptor;
+    private final Replicas replicas;
+
+    AcceptorService(Acceptor acceptor, Replicas replicas) {
+        this.acceptor = acceptor;
+        this.replicas = replicas;
+    }
+
+    void serve(Dispatcher dispatcher) {
+        dispatcher.serveAbout(Prepare::cell, Consensus.PREPARE, replicas.unlessFaulty(this::onPrepare));
+        dispatcher.serveSequels(Consensus.ACCEPT, replicas.unlessFaulty(this::onAccept));
+        dispatcher.serveSequels(Consensus.DECIDE, replicas.unlessFaulty((decision, none) -> acceptor.learn(decision)));
+    }
+
+    private void onPrepare(Prepare prepare, Responder<AcceptorState> responder) {
+        Answer answer = acceptor.prepare(prepare, isFailover(responder));
+        if (!prepare.ballot().isNone()
+                && !isFailover(responder)
+                && answer.fields().seat() != null) {
+            responder.tellOf(replicas.limits().notice());
+        }
+        reply(answer, responder);
+    }
+
+    private void onAccept(Accept accept, Responder<AcceptorState> responder) {
+        reply(acceptor.accept(accept, isFailover(responder)), responder);
+    }
+
+    private void reply(Answer answer, Responder<AcceptorState> responder) {
+        switch (answer.when()) {
+            case NOW -> send(answer, responder);
+            case AFTER_SYNC -> acceptor.afterSync(() -> send(answer, responder));
+            case NEVER_FOR_ROOM -> replicas.refuseForRoom(responder);
+            case NEVER_FOR_DISK -> responder.busy(SLOW_DISK_HINT_MS);
+        }
+    }
+
+    /** A client of 0.3.0 cannot read that a seat is unwitnessed, so it is first told that the seat is suspect. */
+    private static void send(Answer answer, Responder<AcceptorState> responder) {
+        if (answer.fields().unwitnessed() && answer.fields().hearsay() == null) {
+            responder.answer(answer.decode().asSuspect());
+        }
+        responder.answerEncoded(answer);
+    }
+
+    private static boolean isFailover(Responder<AcceptorState> responder) {
+        return responder.priority() == Priority.FAILOVER;
+    }
+}

@@ -1,0 +1,106 @@
+package dev.tidepool.member;
+
+import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Seat;
+import dev.tidepool.wire.WireReader;
+import dev.tidepool.wire.WireWriter;
+import dev.tidepool.wire.Writable;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A stored {@link Replica} that has a state, read in place. A promise or a vote needs only these fields, which come
+ * before the keys and receipts, so its cost does not grow with the state. Writing it copies the state's encoding.
+ */
+final class ReplicaRow implements Writable {
+    private final byte[] row;
+    private final int stateAt;
+    private final long slot;
+    private final @Nullable Seat seat;
+    private final long epoch;
+    private final int primaryAt;
+
+    private ReplicaRow(byte[] row, WireReader in, int node) {
+        this.row = row;
+        stateAt = in.skip(Long.BYTES);
+        slot = in.varint();
+        in.varint(); // The generation.
+        Seat named = null;
+        for (long left = in.varint(); left > 0; left--) {
+            int holder = in.int32();
+            int incarnation = in.int32();
+            int serial = (int) in.varint();
+            named = holder == node ? new Seat(node, incarnation, serial) : named;
+        }
+        seat = named != null && isGranted(row, named) ? named : null;
+        in.skipBytes(); // The name.
+        epoch = in.varint();
+        primaryAt = in.position();
+    }
+
+    /** Null if there is no row, or it has no state. */
+    static @Nullable ReplicaRow of(byte @Nullable [] row, int node) {
+        if (row == null) {
+            return null;
+        }
+        var in = new WireReader(row);
+        for (long grants = in.varint(); grants > 0; grants--) {
+            in.skip(Integer.BYTES);
+            in.varint();
+            in.varint();
+        }
+        return in.bool() ? new ReplicaRow(row, in, node) : null;
+    }
+
+    private static boolean isGranted(byte[] row, Seat seat) {
+        var in = new WireReader(row);
+        for (long grants = in.varint(); grants > 0; grants--) {
+            int incarnation = in.int32();
+            long serial = in.varint();
+            in.varint(); // The generation that it was offered for.
+            if (incarnation == seat.incarnation() && serial == seat.serial()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    long slot() {
+        return slot;
+    }
+
+    /** As {@link Replica#seat}. */
+    @Nullable
+    Seat seat() {
+        return seat;
+    }
+
+    long epoch() {
+        return epoch;
+    }
+
+    String primary() {
+        return readerAt(primaryAt).text();
+    }
+
+    @Nullable
+    String secondary() {
+        WireReader in = readerAt(primaryAt);
+        in.skipBytes();
+        return in.bool() ? in.text() : null;
+    }
+
+    CellState state() {
+        return CellState.read(readerAt(stateAt));
+    }
+
+    private WireReader readerAt(int position) {
+        var in = new WireReader(row);
+        in.skip(position);
+        return in;
+    }
+
+    @Override
+    public void write(WireWriter out) {
+        out.raw(row, stateAt, row.length - stateAt);
+    }
+}

@@ -93,9 +93,16 @@ public final class ClientLoop implements AutoCloseable {
 
     /** Runs the task on the loop, after those handed over before it. Once the loop has stopped, it does nothing. */
     void run(Runnable task) {
+        run(task, false);
+    }
+
+    /** An urgent task from another thread waits only for other urgent ones. */
+    void run(Runnable task, boolean urgent) {
         try {
             if (loop.isCurrent()) {
                 loop.soon(task);
+            } else if (urgent) {
+                loop.executeFirst(task);
             } else {
                 loop.execute(task);
             }

@@ -4,7 +4,6 @@ import dev.tidepool.driver.Effort;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
 
@@ -22,10 +21,10 @@ final class Pending {
     private static final Reply CUT_SHORT = new Reply.Unknown(Reply.Reason.CLIENT_CLOSED, Effort.NONE);
 
     private final Set<Ticket> open = ConcurrentHashMap.newKeySet(1);
-    private final Executor loop;
+    private final ClientLoop loop;
     private volatile boolean closed;
 
-    Pending(Executor loop) {
+    Pending(ClientLoop loop) {
         this.loop = loop;
     }
 
@@ -43,7 +42,7 @@ final class Pending {
             return;
         }
         try {
-            loop.execute(() -> work.accept(ticket));
+            loop.run(() -> work.accept(ticket), failover);
         } catch (RejectedExecutionException e) {
             ticket.end(FULL);
         }

@@ -56,7 +56,7 @@ public final class TidepoolClient implements Operations<CompletableFuture<Reply>
         volumes = new Volumes(rpc, Contacts.of(home.directory(), options.site));
         volumes.onFailover(new WaitReporter(rpc, home.directory()::nodeIds));
         volumes.holdLazily(options.preloaded);
-        pending = new Pending(home::run);
+        pending = new Pending(home);
         home.enrol(pending);
         saver = options.locationsFile == null
                 ? null
@@ -175,10 +175,11 @@ public final class TidepoolClient implements Operations<CompletableFuture<Reply>
 
     TidepoolClient holding(List<Route> saved) {
         if (!saved.isEmpty()) {
-            home.run(() -> {
+            Runnable hold = () -> {
                 saved.forEach(volumes::hold);
                 volumes.keepFresh(refreshNs);
-            });
+            };
+            home.run(hold, /* urgent= */ true); // No promote may overtake its volume's route.
         }
         return this;
     }

@@ -57,8 +57,7 @@ final class LocalShards {
 
     /** Starts from the local state, so that the members' replies carry none. */
     void drive(Shard shard, Action action, Priority priority, Consumer<Outcome> done) {
-        var route = new Route(Objects.requireNonNull(shard.state()));
-        route.moveTo(shard.location());
+        var route = new Route(Objects.requireNonNull(shard.state()), shard.location());
         driver.submit(route, new Request(action, priority, DRIVE_TIMEOUT_NS), outcome -> {
             if (outcome instanceof Outcome.Answered answered) {
                 replicas.catchUp(route.cell(), answered.state());

@@ -5,6 +5,7 @@ import dev.tidepool.cell.Seat;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,9 +58,13 @@ public record AcceptorState(
 
     /** The last two fields are sent only if they say something, since a client of 0.3.0 drops a reply that has them. */
     public static AcceptorState read(WireReader in) {
+        return new Reader().apply(in);
+    }
+
+    private static AcceptorState read(WireReader in, Reader states) {
         var status = new AcceptorState(
                 in.varint() - 1,
-                in.optional(CellState::read),
+                states.readState(in),
                 in.optional(Seat::read),
                 in.bool(),
                 Ballot.read(in),
@@ -84,6 +89,34 @@ public record AcceptorState(
         out.bool(suspect).value(promised).optional(vote, WireWriter::value);
         if (unwitnessed || hearsay != null) {
             out.bool(unwitnessed).optional(hearsay, WireWriter::value);
+        }
+    }
+
+    /** Reads the replies to one request. Most of them bring the same state, which it decodes once. */
+    public static final class Reader implements Function<WireReader, AcceptorState> {
+        private @Nullable CellState last;
+        private @Nullable WireReader lastIn;
+        private int lastFrom;
+        private int lastTo;
+
+        @Override
+        public AcceptorState apply(WireReader in) {
+            return read(in, this);
+        }
+
+        private @Nullable CellState readState(WireReader in) {
+            if (lastIn != null && in.skipIfSame(lastIn, lastFrom, lastTo)) {
+                return last;
+            }
+            int from = in.position();
+            CellState state = in.optional(CellState::read);
+            if (state != null) {
+                last = state;
+                lastIn = in;
+                lastFrom = from;
+                lastTo = in.position();
+            }
+            return state;
         }
     }
 }

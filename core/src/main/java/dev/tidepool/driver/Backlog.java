@@ -36,23 +36,15 @@ final class Backlog {
 
     private final Scheduler scheduler;
     private final Route route;
-    private final Owner owner;
+    private final Proposer proposer;
     private final List<Operation> waiting = new ArrayList<>(2);
     private Effort spent = Effort.NONE;
     private long lastHintNs;
 
-    /** What a backlog needs when an operation's time runs out. */
-    interface Owner {
-        /** When to try again, if overload may be the cause; or else 0. */
-        long overloadHintNs();
-
-        boolean endIfIdle();
-    }
-
-    Backlog(Scheduler scheduler, Route route, Owner owner) {
+    Backlog(Scheduler scheduler, Route route, Proposer proposer) {
         this.scheduler = scheduler;
         this.route = route;
-        this.owner = owner;
+        this.proposer = proposer;
     }
 
     void add(Operation operation) {
@@ -105,8 +97,8 @@ final class Backlog {
         return last;
     }
 
-    void beginSurvey() {
-        waiting.forEach(operation -> operation.surveyed = true);
+    void beginPrepare() {
+        waiting.forEach(operation -> operation.prepared = true);
     }
 
     /**
@@ -128,12 +120,28 @@ final class Backlog {
         return null;
     }
 
-    /** A quorum of the survey showed that no slot after this one was decided when it began. */
+    /** A quorum of the first phase showed that no slot after this one was decided when it began. */
     void freshFrom(long slot, long generation) {
         for (Operation operation : waiting) {
-            if (operation.surveyed) {
+            if (operation.prepared) {
                 operation.freshFrom(slot, generation);
             }
+        }
+    }
+
+    /**
+     * Grants the promote that claimed this takeover. The takeover has no id and leaves no receipt, but only the
+     * secondary's promote can have caused it, and a repeat of a granted promote is granted too.
+     */
+    void grantTakeover(CellState before, CellState after) {
+        Operation first = waiting.isEmpty() ? null : waiting.get(0);
+        if (first != null
+                && first.claimed
+                && !first.inPlay()
+                && first.action.lastEpoch() == before.record().epoch()
+                && after.record().epoch() > before.record().epoch()
+                && first.isFresh(after)) {
+            answer(waiting.remove(0), new Result(Verdict.OK, after.record(), List.of()), after);
         }
     }
 
@@ -148,7 +156,9 @@ final class Backlog {
                 waiting.set(kept++, operation);
             }
         }
-        waiting.subList(kept, waiting.size()).clear();
+        while (waiting.size() > kept) {
+            waiting.remove(waiting.size() - 1);
+        }
     }
 
     private boolean settleByReceipt(Operation operation, CellState state) {
@@ -246,13 +256,13 @@ final class Backlog {
 
     private void expire(Operation operation) {
         waiting.remove(operation);
-        long hintNs = owner.overloadHintNs();
+        long hintNs = proposer.overloadHintNs();
         if (hintNs > 0) {
             hintAlone(operation, hintNs);
         }
         boolean hinted = spent.hints() > operation.effortAtStart.hints();
         giveUp(operation, hinted ? Outcome.Reason.OVERLOADED : Outcome.Reason.NO_MAJORITY);
-        owner.endIfIdle();
+        proposer.endIfIdle();
     }
 
     private void answer(Operation operation, Result result, CellState state) {

@@ -56,7 +56,7 @@ final class DecisionBroadcaster {
 
     /** Sends the cell's held decision, if any. Just before another request, it shares that one's packets. */
     void release(long cell, Priority priority) {
-        Held pending = held.remove(cell);
+        Held pending = held.isEmpty() ? null : held.remove(cell);
         if (pending != null) {
             pending.timer().cancel();
             rpc.tell(pending.members(), Consensus.DECIDE, priority, pending.decision());

@@ -11,11 +11,11 @@ import java.util.function.Consumer;
 /** Runs requests against cells. Outcomes are delivered on the loop, never from within {@link #submit}. */
 public final class Driver {
     final Rpc rpc;
-    final DecisionBroadcaster announcer;
+    final DecisionBroadcaster decisions;
     final Locator locator;
     final ProtocolMode mode;
     private final ClientLimiter limiter;
-    private final Map<Long, Proposer> sessions = new HashMap<>();
+    private final Map<Long, Proposer> proposers = new HashMap<>();
 
     /** Asked when a cell's members are not where its route says. */
     public interface Locator {
@@ -29,7 +29,7 @@ public final class Driver {
 
     public Driver(Rpc rpc, Locator locator, ProtocolMode mode) {
         this.rpc = rpc;
-        this.announcer = new DecisionBroadcaster(rpc);
+        this.decisions = new DecisionBroadcaster(rpc);
         this.locator = locator;
         this.mode = mode;
         this.limiter = new ClientLimiter(rpc);
@@ -42,14 +42,14 @@ public final class Driver {
      */
     public void submit(Route route, Request request, Consumer<Outcome> done) {
         var operation = new Operation(request, rpc.random(), done);
-        Proposer session = sessions.get(route.cell());
-        if (session == null) {
-            session = new Proposer(this, route);
-            sessions.put(route.cell(), session);
+        Proposer proposer = proposers.get(route.cell());
+        if (proposer == null) {
+            proposer = new Proposer(this, route);
+            proposers.put(route.cell(), proposer);
         } else {
-            session.redirect(route.location());
+            proposer.redirect(route.location());
         }
-        session.add(operation);
+        proposer.add(operation);
     }
 
     /** For the party's other client work, which shares the window with its rounds. */
@@ -57,23 +57,24 @@ public final class Driver {
         return limiter;
     }
 
-    /** Tells the requests under way where their cell is now. An older location is ignored. */
-    public void redirect(Location location) {
-        Proposer session = sessions.get(location.cell());
-        if (session != null) {
-            session.redirect(location);
+    /** Moves a route, and the requests under way for its cell, to a later location. Any other is ignored. */
+    public void redirect(Route route, Location location) {
+        Proposer proposer = proposers.get(route.cell());
+        if (proposer != null) {
+            proposer.redirect(location);
         }
+        route.moveTo(location);
     }
 
     void ended(long cell) {
-        sessions.remove(cell);
+        proposers.remove(cell);
     }
 
     /** Ends the requests under way for a cell that the catalog no longer names. */
     public void abandon(long cell) {
-        Proposer session = sessions.get(cell);
-        if (session != null) {
-            session.abandon();
+        Proposer proposer = proposers.get(cell);
+        if (proposer != null) {
+            proposer.abandon(Outcome.Reason.GONE);
         }
     }
 }

@@ -4,7 +4,7 @@ import dev.tidepool.consensus.Ballot;
 import dev.tidepool.env.Scheduler;
 import java.util.random.RandomGenerator;
 
-/** Picks a session's ballots, and how long it stands back when it is outbid. */
+/** Picks a proposer's ballots, and how long it stands back when it is outbid. */
 final class DuelBackoff {
     /** A promote's ballot jumps this far, to outrank ordinary ones at the first try. */
     private static final long URGENT_LEAD = 1024;

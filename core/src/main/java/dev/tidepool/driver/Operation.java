@@ -20,8 +20,8 @@ final class Operation {
     Scheduler.Timer deadline = () -> {};
     Effort effortAtStart = Effort.NONE;
 
-    /** Whether the running survey began after this did, so that its replies say something about the present. */
-    boolean surveyed;
+    /** Whether the running first phase began after this did, so that its replies say something about the present. */
+    boolean prepared;
 
     /** Whether members were asked to vote for its takeover, which carries no id. */
     boolean claimed;

@@ -9,14 +9,10 @@ import dev.tidepool.rpc.Pacing;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.wire.Writable;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.function.Function;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** One phase's exchange with a cell's members: asks them all, asks again, and carries state to those behind. */
+/** One phase's exchange with a cell's members: asks them, asks again, and carries state to those that are behind. */
 final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState> {
     /** After this many sends, silence may mean that the cell has moved, and a reply heard long ago is asked again. */
     private static final int PATIENCE = 3;
@@ -35,66 +31,84 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
     /** Client work with no reply at all is repeated to only this many members, in turn, until one of them is heard. */
     private static final int PROBED = 2;
 
-    /** What a poll reports. */
-    interface Owner {
-        void heard(AcceptorState status);
-
-        void hinted(long retryAfterNs);
-
-        void repeated();
-
-        /** The members may not be where the route says. */
-        void lost();
+    /** Builds the request. */
+    interface Question<Q> {
+        Q with(@Nullable CellState carried);
     }
 
     private final Rpc rpc;
     private final Route route;
     private final Priority priority;
-    private final Owner owner;
-    private final Function<@Nullable CellState, Q> question;
+    private final Proposer proposer;
+    private final Question<Q> question;
     private final Rpc.Exchange<Q, AcceptorState> exchange;
-    private final Map<Integer, AcceptorState> replies = new HashMap<>();
-    private final Map<Integer, Long> carriedSlot = new HashMap<>();
-    private final Map<Integer, Long> quietUntilNs = new HashMap<>();
+    private final Member[] members = new Member[Seat.PER_CELL];
     private final long startNs;
-    private List<Integer> asked = List.of();
-    private List<Integer> spared = List.of();
     private Scheduler.Timer timer = () -> {};
     private long sentNs;
     private int sends;
-    private int strangers;
     private boolean probing;
+    private boolean closed;
 
-    /** The question is built from the state to carry, if any. */
+    /** What the call knows of one node of the route's location. */
+    private static final class Member {
+        final int node;
+
+        @Nullable
+        AcceptorState reply;
+
+        /** Not asked so far. */
+        boolean spared = true;
+
+        long carriedSlot = -1;
+        boolean hinted;
+        long quietUntilNs;
+
+        Member(int node) {
+            this.node = node;
+        }
+
+        boolean isAwaited() {
+            return !spared && reply == null;
+        }
+    }
+
     QuorumCall(
             Rpc rpc,
             Route route,
             Method<Q, AcceptorState> method,
             Priority priority,
-            Function<@Nullable CellState, Q> question,
-            Owner owner) {
+            Question<Q> question,
+            Proposer proposer) {
         this.rpc = rpc;
         this.route = route;
         this.priority = priority;
-        this.owner = owner;
+        this.proposer = proposer;
         this.question = question;
-        this.exchange = rpc.open(method, priority, this);
+        this.exchange = rpc.open(method, new AcceptorState.Reader(), priority, this);
         this.startNs = rpc.scheduler().nowNs();
+        List<Integer> nodes = route.location().nodes();
+        for (int i = 0; i < members.length; i++) {
+            members[i] = new Member(nodes.get(i));
+        }
         if (priority == Priority.BACKGROUND) {
             exchange.spareSilentNodes();
         }
     }
 
-    /** A thrifty poll of crowded members asks a bare majority, and the others only if that is not enough. */
-    void start(boolean thrifty) {
-        asked = route.location().nodes();
-        spared = thrifty ? rpc.congestion().spare(asked, Seat.MAJORITY, rpc.random()) : List.of();
-        exchange.send(spared.isEmpty() ? asked : without(asked, spared), question.apply(null));
+    /** The spared nodes are asked only if the others' replies are not enough. */
+    void start(List<Integer> spared) {
+        byte[] request = exchange.encode(question.with(null));
+        for (Member member : members) {
+            if (spared.isEmpty() || !spared.contains(member.node)) {
+                send(member, request);
+            }
+        }
         awaitReplies();
     }
 
     void close() {
-        spared = List.of();
+        closed = true;
         timer.cancel();
         exchange.close();
     }
@@ -103,137 +117,170 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
         return rpc.scheduler().nowNs() - startNs;
     }
 
+    /** Whether enough nodes answered that waiting for the others, who may be dead, is no plan. */
+    boolean heardMajority() {
+        return heard() >= Seat.MAJORITY;
+    }
+
+    @Nullable
+    AcceptorState replyOf(int node) {
+        Member member = member(node);
+        return member == null ? null : member.reply;
+    }
+
     int silentAmong(List<Integer> nodes) {
         int silent = 0;
-        for (Integer node : nodes) {
-            silent += awaits(node) ? 1 : 0;
+        for (Member member : members) {
+            silent += member.isAwaited() && nodes.contains(member.node) ? 1 : 0;
         }
         return silent;
     }
 
-    private boolean awaits(Integer node) {
-        return asked.contains(node) && !spared.contains(node) && !replies.containsKey(node);
-    }
-
-    Tally tally(CellState state) {
-        return new Tally(state, replies);
-    }
-
-    /** Asks the members that a redirect has brought in, and any that were spared. */
-    void askNewcomers() {
-        List<Integer> before = without(asked, spared);
-        asked = route.location().nodes();
-        spared = List.of();
-        exchange.send(without(asked, before), question.apply(null));
-    }
-
-    private static List<Integer> without(List<Integer> nodes, List<Integer> others) {
-        return nodes.stream().filter(node -> !others.contains(node)).toList();
+    /** Takes the route's new location, and asks the members that it has brought in. */
+    void followRoute() {
+        Member[] moved = route.location().nodes().stream()
+                .map(node -> {
+                    Member known = member(node);
+                    return known == null ? new Member(node) : known;
+                })
+                .toArray(Member[]::new);
+        System.arraycopy(moved, 0, members, 0, members.length);
+        askSpared();
     }
 
     /** Asks those that are behind again, with the state, once for each slot. */
     void carryState() {
-        for (int node : asked) {
-            if (isBehind(node) && carriedSlot.getOrDefault(node, -1L) < route.slot()) {
-                carriedSlot.put(node, route.slot());
-                exchange.send(List.of(node), question.apply(route.state()));
+        for (Member member : members) {
+            if (isBehind(member) && member.carriedSlot < route.slot()) {
+                member.carriedSlot = route.slot();
+                ask(member);
             }
         }
     }
 
     @Override
-    public void answered(int node, AcceptorState status) {
-        if (!route.admits(status)) {
+    public void answered(int node, AcceptorState reply) {
+        if (!route.admits(reply)) {
             return;
         }
-        AcceptorState earlier = replies.get(node);
-        if (earlier != null && earlier.unwitnessed() && earlier.asSuspect().equals(status)) {
-            return;
-        }
-        if (earlier == null || earlier.slot() <= status.slot()) {
-            replies.put(node, status);
-        }
-        if (earlier == null && status.slot() < 0 && ++strangers == Seat.MAJORITY) {
-            owner.lost();
+        // A former member's reply is not counted, but its state may be news.
+        Member member = member(node);
+        if (member != null) {
+            keep(member, reply);
         }
         if (probing) {
             probing = false;
             if (delayNs(node) == 0) {
-                repeatTo(asked, false); // They were lost, and not queued.
+                repeatToAll(false); // They were lost, and not queued.
             }
         }
-        owner.heard(status);
-        if (!spared.isEmpty() && replies.size() >= Seat.MAJORITY) {
-            askNewcomers();
+        proposer.onReply(reply);
+        if (!closed && heardMajority()) {
+            askSpared();
+        }
+    }
+
+    private void keep(Member member, AcceptorState reply) {
+        AcceptorState earlier = member.reply;
+        boolean weakerCopy =
+                earlier != null && earlier.unwitnessed() && earlier.asSuspect().equals(reply);
+        if (earlier == null || (earlier.slot() <= reply.slot() && !weakerCopy)) {
+            member.reply = reply;
+        }
+        if (earlier == null && reply.slot() < 0 && strangers() == Seat.MAJORITY) {
+            proposer.onLost();
         }
     }
 
     @Override
     public void busy(int node, long retryAfterNs) {
-        quietUntilNs.put(node, rpc.scheduler().nowNs() + retryAfterNs);
-        owner.hinted(retryAfterNs);
-        if (!spared.isEmpty()) {
-            askNewcomers();
+        Member member = member(node);
+        if (member != null) {
+            member.hinted = true;
+            member.quietUntilNs = rpc.scheduler().nowNs() + retryAfterNs;
         }
+        proposer.onHint(retryAfterNs);
+        askSpared();
     }
 
     private void awaitReplies() {
         sentNs = rpc.scheduler().nowNs();
-        timer = rpc.scheduler()
-                .after(
-                        Pacing.pauseNs(
-                                ++sends + (priority == Priority.FAILOVER ? 0 : Pacing.UNHURRIED_DOUBLINGS),
-                                rpc.random()),
-                        this::askAgain);
+        int doublings = ++sends + (priority == Priority.FAILOVER ? 0 : Pacing.UNHURRIED_DOUBLINGS);
+        timer = rpc.scheduler().after(Pacing.pauseNs(doublings, rpc.random()), this::askAgain);
     }
 
     private void askAgain() {
-        long nowNs = rpc.scheduler().nowNs();
         long dueNs = Math.max(QUEUE_MARGIN * likelyDelayNs(), patienceNs());
-        long earlyNs = dueNs - (nowNs - sentNs);
+        long earlyNs = dueNs - (rpc.scheduler().nowNs() - sentNs);
         if (earlyNs > 0) {
             timer = rpc.scheduler().after(Math.min(earlyNs, Pacing.pauseNs(PATIENCE, rpc.random())), this::askAgain);
             return;
         }
-        probing = priority == Priority.CLIENT && replies.isEmpty() && spared.isEmpty();
-        spared = List.of();
         boolean impatient = sends >= PATIENCE;
-        repeatTo(probing ? nextToProbe() : asked, impatient);
-        awaitReplies();
-        owner.repeated();
-        if (strangers > 0 || (impatient && quietUntilNs.isEmpty() && likelyDelayNs() == 0)) {
-            owner.lost();
+        boolean anySpared = false;
+        boolean anyHint = false;
+        for (Member member : members) {
+            anySpared |= member.spared;
+            anyHint |= member.hinted;
         }
+        probing = priority == Priority.CLIENT && heard() == 0 && !anySpared;
+        if (probing) {
+            int first = Math.floorMod(route.cell(), members.length) + PROBED * sends;
+            for (int i = first; i < first + PROBED; i++) {
+                repeatTo(members[i % members.length]);
+            }
+        } else {
+            repeatToAll(impatient);
+        }
+        awaitReplies();
+        if (strangers() > 0 || (impatient && !anyHint && likelyDelayNs() == 0)) {
+            proposer.onLost();
+        }
+        proposer.onResend();
     }
 
-    private List<Integer> nextToProbe() {
-        int first = Math.floorMod(route.cell(), asked.size()) + PROBED * sends;
-        return IntStream.range(first, first + PROBED)
-                .mapToObj(place -> asked.get(place % asked.size()))
-                .toList();
-    }
-
-    private void repeatTo(List<Integer> nodes, boolean evenIfHeard) {
-        long nowNs = rpc.scheduler().nowNs();
-        for (int node : nodes) {
-            boolean wanted = evenIfHeard || !replies.containsKey(node) || isBehind(node);
-            if (wanted && quietUntilNs.getOrDefault(node, nowNs) - nowNs <= 0) {
-                exchange.send(List.of(node), question.apply(isBehind(node) ? route.state() : null));
+    private void askSpared() {
+        for (Member member : members) {
+            if (member.spared) {
+                ask(member);
             }
         }
     }
 
+    private void repeatToAll(boolean evenIfHeard) {
+        for (Member member : members) {
+            if (evenIfHeard || member.reply == null || isBehind(member)) {
+                repeatTo(member);
+            }
+        }
+    }
+
+    private void repeatTo(Member member) {
+        if (!member.hinted || member.quietUntilNs - rpc.scheduler().nowNs() <= 0) {
+            ask(member);
+        }
+    }
+
+    private void ask(Member member) {
+        send(member, exchange.encode(question.with(isBehind(member) ? route.state() : null)));
+    }
+
+    private void send(Member member, byte[] request) {
+        member.spared = false;
+        exchange.send(member.node, request);
+    }
+
     private long patienceNs() {
         int silences = priority == Priority.CLIENT ? Math.min(sends, MAX_SILENCES) : 1;
-        return replies.size() < FEW_REPLIES ? silences * SILENCE_NS : 0;
+        return heard() < FEW_REPLIES ? silences * SILENCE_NS : 0;
     }
 
     /** The longest queue among the members that have yet to reply. A shorter one may be that of a dead node. */
     private long likelyDelayNs() {
         long longestNs = 0;
-        for (int node : asked) {
-            if (awaits(node)) {
-                longestNs = Math.max(longestNs, delayNs(node));
+        for (Member member : members) {
+            if (member.isAwaited()) {
+                longestNs = Math.max(longestNs, delayNs(member.node));
             }
         }
         return longestNs;
@@ -246,8 +293,33 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
     }
 
     /** A new cell's member that missed the install has no state at all, and may still hold its seat. */
-    private boolean isBehind(int node) {
-        AcceptorState status = replies.get(node);
-        return status != null && status.slot() < route.slot();
+    private boolean isBehind(Member member) {
+        return member.reply != null && member.reply.slot() < route.slot();
+    }
+
+    private int heard() {
+        int heard = 0;
+        for (Member member : members) {
+            heard += member.reply == null ? 0 : 1;
+        }
+        return heard;
+    }
+
+    /** How many have said that they know nothing of the cell. */
+    private int strangers() {
+        int strangers = 0;
+        for (Member member : members) {
+            strangers += member.reply != null && member.reply.slot() < 0 ? 1 : 0;
+        }
+        return strangers;
+    }
+
+    private @Nullable Member member(int node) {
+        for (Member member : members) {
+            if (member.node == node) {
+                return member;
+            }
+        }
+        return null;
     }
 }

@@ -7,7 +7,7 @@ import dev.tidepool.consensus.AcceptorState;
 import dev.tidepool.env.Invariant;
 import org.jspecify.annotations.Nullable;
 
-/** What one party knows of a cell. The driver keeps it up to date; it only ever moves forward. */
+/** What one party knows of a cell. Only that party's {@link Driver} changes it. */
 public final class Route {
     private final String name;
     private Location location;
@@ -24,6 +24,12 @@ public final class Route {
     public Route(CellState decided) {
         this(decided.name(), decided.location(), decided.record());
         this.state = decided;
+    }
+
+    /** A decided state, and a location that may be later than that state's. */
+    public Route(CellState decided, Location location) {
+        this(decided);
+        moveTo(location);
     }
 
     public String name() {
@@ -53,7 +59,7 @@ public final class Route {
     }
 
     /** Takes the location if it is a later one of this cell, and says whether it was. */
-    public boolean moveTo(Location later) {
+    boolean moveTo(Location later) {
         boolean moved = later.cell() == cell() && later.generation() > location.generation();
         if (moved) {
             location = later;
@@ -62,9 +68,9 @@ public final class Route {
     }
 
     /** Whether a reply can be counted: one that is ahead must bring a state that can follow the known one. */
-    boolean admits(AcceptorState status) {
-        CellState news = status.state();
-        return status.slot() <= slot()
+    boolean admits(AcceptorState reply) {
+        CellState news = reply.state();
+        return reply.slot() <= slot()
                 || (news != null && news.cell() == cell() && (state == null || news.canFollow(state)));
     }
 

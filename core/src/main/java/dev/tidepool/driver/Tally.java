@@ -9,52 +9,44 @@ import dev.tidepool.consensus.Vote;
 import dev.tidepool.env.Invariant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** What the replies of one poll say about the slot after a decided state. Only that state's seats count, once each. */
+/** What the replies of one phase say about the slot after a decided state. Only that state's seats count, once each. */
 final class Tally {
     private final long slot;
     private final List<AcceptorState> voters = new ArrayList<>(Seat.PER_CELL);
-    private int heard;
 
-    Tally(CellState state, Map<Integer, AcceptorState> replies) {
+    Tally(CellState state, QuorumCall<?> call) {
         this.slot = state.slot();
         for (Seat seat : state.membership().seats()) {
-            AcceptorState status = replies.get(seat.node());
-            if (status != null) {
-                Invariant.check(status.slot() <= slot, "a reply is counted against a state that it is ahead of");
-                heard++;
-                if (seat.equals(status.seat())) {
-                    voters.add(status);
+            AcceptorState reply = call.replyOf(seat.node());
+            if (reply != null) {
+                Invariant.check(reply.slot() <= slot, "a reply is counted against a state that it is ahead of");
+                if (seat.equals(reply.seat())) {
+                    voters.add(reply);
                 }
             }
         }
     }
 
-    /** Whether enough nodes answered that waiting for the others, who may be dead, is no plan. */
-    boolean heardMajority() {
-        return heard >= Seat.MAJORITY;
-    }
-
     /** A quorum had not got past the next slot, so no later one was decided by these seats. */
     boolean answered() {
-        return quorum(status -> true);
+        return quorum(reply -> true);
     }
 
     /** A quorum had not voted in the next slot, so it was not decided. A member that is behind has not. */
     boolean quiet() {
-        return quorum(status -> knownTo(status) == null);
+        return quorum(reply -> knownTo(reply) == null);
     }
 
     boolean promised(Ballot ballot) {
-        return quorum(status -> status.slot() == slot && status.promised().equals(ballot));
+        return quorum(reply -> reply.slot() == slot && reply.promised().equals(ballot));
     }
 
     boolean votedIn(Ballot ballot) {
-        return quorum(status -> {
-            Vote vote = voteOf(status);
+        return quorum(reply -> {
+            Vote vote = voteOf(reply);
             return vote != null && vote.ballot().equals(ballot);
         });
     }
@@ -62,8 +54,8 @@ final class Tally {
     /** The vote that a quorum cast, which is the slot's decision. */
     @Nullable
     Vote chosen() {
-        for (AcceptorState status : voters) {
-            Vote vote = voteOf(status);
+        for (AcceptorState reply : voters) {
+            Vote vote = voteOf(reply);
             if (vote != null && votedIn(vote.ballot())) {
                 return vote;
             }
@@ -75,10 +67,10 @@ final class Tally {
     @Nullable
     Vote highestVote(Predicate<AcceptorState> among) {
         Vote highest = null;
-        for (AcceptorState status : voters) {
-            Vote vote = knownTo(status);
+        for (AcceptorState reply : voters) {
+            Vote vote = knownTo(reply);
             if (vote != null
-                    && among.test(status)
+                    && among.test(reply)
                     && (highest == null || vote.ballot().outranks(highest.ballot()))) {
                 highest = vote;
             }
@@ -88,31 +80,31 @@ final class Tally {
 
     Ballot highestPromise() {
         Ballot highest = Ballot.NONE;
-        for (AcceptorState status : voters) {
-            if (status.slot() == slot && status.promised().outranks(highest)) {
-                highest = status.promised();
+        for (AcceptorState reply : voters) {
+            if (reply.slot() == slot && reply.promised().outranks(highest)) {
+                highest = reply.promised();
             }
         }
         return highest;
     }
 
-    private @Nullable Vote voteOf(AcceptorState status) {
-        return status.slot() == slot ? status.vote() : null;
+    private @Nullable Vote voteOf(AcceptorState reply) {
+        return reply.slot() == slot ? reply.vote() : null;
     }
 
-    private @Nullable Vote knownTo(AcceptorState status) {
-        return status.slot() == slot ? status.highestKnown() : null;
+    private @Nullable Vote knownTo(AcceptorState reply) {
+        return reply.slot() == slot ? reply.highestKnown() : null;
     }
 
     private boolean quorum(Predicate<AcceptorState> yes) {
         int answers = 0;
         int suspects = 0;
         int unwitnessed = 0;
-        for (AcceptorState status : voters) {
-            if (yes.test(status)) {
+        for (AcceptorState reply : voters) {
+            if (yes.test(reply)) {
                 answers++;
-                suspects += status.suspect() && !status.unwitnessed() ? 1 : 0;
-                unwitnessed += status.unwitnessed() ? 1 : 0;
+                suspects += reply.suspect() && !reply.unwitnessed() ? 1 : 0;
+                unwitnessed += reply.unwitnessed() ? 1 : 0;
             }
         }
         return Quorum.reached(answers, suspects, unwitnessed);

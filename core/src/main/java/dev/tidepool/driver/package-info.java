@@ -3,9 +3,9 @@
  * members and goes on with the fastest quorum, and carries state to those that are behind, so members never need to
  * reach each other.
  *
- * <p>{@link dev.tidepool.driver.Driver} keeps a {@code Proposer} for each cell with work. A session runs one {@code QuorumCall}
- * at a time, a survey (read or first phase) or a vote, and its {@code Backlog} decides what each operation is told.
- * The {@code ClientLimiter} holds client rounds back while their nodes report queues.
+ * <p>{@link dev.tidepool.driver.Driver} keeps a {@code Proposer} for each cell with work. Each phase of a round is one
+ * {@code QuorumCall}, whose replies a {@code Tally} counts, and the {@code Backlog} decides what each operation is told.
+ * An ordinary client's round first passes its {@code RoundAdmission}.
  */
 @NullMarked
 package dev.tidepool.driver;

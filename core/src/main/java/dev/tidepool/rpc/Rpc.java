@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -113,7 +114,13 @@ public final class Rpc {
     /** Opens an exchange whose sending and repeating the caller does itself. It must be closed. */
     public <Q extends Writable, R extends Writable> Exchange<Q, R> open(
             Method<Q, R> method, Priority priority, Listener<R> listener) {
-        var exchange = new Exchange<>(random.nextLong() | 1, method, priority, listener);
+        return open(method, method.reply(), priority, listener);
+    }
+
+    /** The same, with a reader of its own for the replies. */
+    public <Q extends Writable, R extends Writable> Exchange<Q, R> open(
+            Method<Q, R> method, Function<WireReader, R> reader, Priority priority, Listener<R> listener) {
+        var exchange = new Exchange<>(random.nextLong() | 1, method, reader, priority, listener);
         open.put(exchange.id, exchange);
         return exchange;
     }
@@ -155,11 +162,14 @@ public final class Rpc {
     public final class Exchange<Q extends Writable, R extends Writable> {
         private final long id;
         private final Method<Q, R> method;
+        private final Function<WireReader, R> reader;
         private final Priority priority;
         private final Listener<R> listener;
         private boolean sparesSilent;
 
-        private Exchange(long id, Method<Q, R> method, Priority priority, Listener<R> listener) {
+        private Exchange(
+                long id, Method<Q, R> method, Function<WireReader, R> reader, Priority priority, Listener<R> listener) {
+            this.reader = reader;
             this.id = id;
             this.method = method;
             this.priority = priority;
@@ -172,11 +182,19 @@ public final class Rpc {
         }
 
         public void send(List<Integer> nodes, Q request) {
-            byte[] message = Envelope.request(method, priority, id, request);
+            byte[] message = encode(request);
             for (int node : nodes) {
-                if (!sparesSilent || !silent.test(node)) {
-                    network.send(node, message);
-                }
+                send(node, message);
+            }
+        }
+
+        public byte[] encode(Q request) {
+            return Envelope.request(method, priority, id, request);
+        }
+
+        public void send(int node, byte[] encoded) {
+            if (!sparesSilent || !silent.test(node)) {
+                network.send(node, encoded);
             }
         }
 
@@ -186,7 +204,7 @@ public final class Rpc {
 
         private Runnable parse(int node, int kind, WireReader in) {
             if (kind == Envelope.ANSWER) {
-                R reply = in.whole(method.reply());
+                R reply = in.whole(reader);
                 return () -> listener.answered(node, reply);
             }
             if (kind == Envelope.BUSY) {

@@ -4,32 +4,42 @@ import dev.tidepool.catalog.CatalogClient;
 import dev.tidepool.catalog.CatalogReply;
 import dev.tidepool.catalog.Contacts;
 import dev.tidepool.catalog.Entries;
+import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Location;
+import dev.tidepool.driver.Driver;
 import dev.tidepool.driver.Effort;
+import dev.tidepool.driver.ProtocolMode;
 import dev.tidepool.driver.Route;
 import dev.tidepool.env.Scheduler;
-import dev.tidepool.limiter.ClientLimiter;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import java.util.List;
 import java.util.function.Consumer;
 
 /** Asks the catalog for routes, and keeps the cache in step with what it says. */
-final class RouteResolver {
+final class RouteResolver implements Driver.Locator {
     /** Past this, a look-up is refused at once. A promote's has as much room again. */
     private static final int MAX_LOOK_UPS = 8_192;
 
     private static final long FULL_RETRY_NS = 50 * Scheduler.MS;
 
+    /** The driver asks again twice a second, for as long as a cell stays lost. */
+    private static final long LOCATE_TIMEOUT_NS = 450 * Scheduler.MS;
+
+    /** A member that knows no later location is usually right, and checking its word takes a quorum. */
+    private static final int DOUBT_ONE_IN = 4;
+
     final CatalogClient catalog;
+    final Driver driver;
     final RouteCache routes;
     private final Scheduler scheduler;
     private final Contacts contacts;
-    private final ClientLimiter limiter;
+    private final Rpc rpc;
     private int lookUps;
 
-    RouteResolver(Rpc rpc, Contacts contacts, RouteCache routes, ClientLimiter limiter) {
-        this.limiter = limiter;
+    RouteResolver(Rpc rpc, Contacts contacts, RouteCache routes, ProtocolMode mode) {
+        this.rpc = rpc;
+        this.driver = new Driver(rpc, this, mode);
         this.catalog = new CatalogClient(rpc, contacts);
         this.scheduler = rpc.scheduler();
         this.contacts = contacts;
@@ -49,7 +59,7 @@ final class RouteResolver {
         LimitedLookUp.Question question =
                 (leftNs, then) -> catalog.lookUp(List.of(name), fresh, priority, leftNs, then);
         if (priority == Priority.CLIENT) {
-            new LimitedLookUp(scheduler, limiter, question, timeoutNs, counted).start();
+            new LimitedLookUp(scheduler, driver.limiter(), question, timeoutNs, counted).start();
         } else {
             question.ask(timeoutNs, counted);
         }
@@ -63,12 +73,42 @@ final class RouteResolver {
             route = new Route(name, location, null);
             routes.put(route);
         }
-        route.moveTo(location);
+        driver.redirect(route, location);
         return route;
     }
 
-    void doubtAddresses() {
+    @Override
+    public void locate(Route route, Priority priority) {
+        meet(route.location());
         contacts.doubtAddresses();
+        if (!route.name().startsWith(CellState.SYSTEM_PREFIX)) {
+            locate(route, priority, false);
+        }
+    }
+
+    /** Any member's word will do for a later location. If it has none, or names another cell, it may be behind. */
+    private void locate(Route route, Priority priority, boolean fresh) {
+        catalog.relocate(route.name(), fresh, priority, LOCATE_TIMEOUT_NS, reply -> {
+            Entries entries = reply.answer();
+            if (entries == null) {
+                return;
+            }
+            Location location = entries.first().location();
+            boolean named = entries.first().names(route.cell());
+            if (named
+                    && location != null
+                    && location.generation() > route.location().generation()) {
+                meet(location);
+                driver.redirect(route, location);
+            } else if (!entries.fresh()) {
+                if (!named || rpc.random().nextInt(DOUBT_ONE_IN) == 0) {
+                    locate(route, priority, true);
+                }
+            } else if (!named) {
+                routes.drop(route.name(), route.cell());
+                driver.abandon(route.cell());
+            }
+        });
     }
 
     void meet(Location location) {

@@ -2,10 +2,8 @@ package dev.tidepool.volumes;
 
 import dev.tidepool.catalog.CatalogClient;
 import dev.tidepool.catalog.Contacts;
-import dev.tidepool.catalog.Entries;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.CellState;
-import dev.tidepool.cell.Location;
 import dev.tidepool.driver.Driver;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.ProtocolMode;
@@ -27,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * {@link Verdict#DELETED} is never passed on. Neither that nor the answer to an {@link Action.Delete} comes before
  * the name is free again.
  */
-public final class Volumes implements Driver.Locator {
+public final class Volumes {
     /** For volumes that the party does not hold. */
     public static final int DEFAULT_CACHED_ROUTES = 4_096;
 
@@ -36,12 +34,6 @@ public final class Volumes implements Driver.Locator {
 
     /** 4 million held copies then cost the cluster under 7,000 look-ups a second. */
     public static final long DEFAULT_REFRESH_NS = 600 * Scheduler.SECOND;
-
-    /** The driver asks again twice a second, for as long as a cell stays lost. */
-    private static final long LOCATE_TIMEOUT_NS = 450 * Scheduler.MS;
-
-    /** A member that knows no later location is usually right, and checking its word takes a quorum. */
-    private static final int DOUBT_ONE_IN = 4;
 
     private final Rpc rpc;
     private final Driver driver;
@@ -63,8 +55,8 @@ public final class Volumes implements Driver.Locator {
     public Volumes(Rpc rpc, Contacts contacts, ProtocolMode mode, int cachedRoutes) {
         this.rpc = rpc;
         this.routes = new RouteCache(cachedRoutes);
-        this.driver = new Driver(rpc, this, mode);
-        this.resolver = new RouteResolver(rpc, contacts, routes, driver.limiter());
+        this.resolver = new RouteResolver(rpc, contacts, routes, mode);
+        this.driver = resolver.driver;
         this.attaches = new AttachGuard(rpc, contacts, routes, this::run);
     }
 
@@ -166,40 +158,5 @@ public final class Volumes implements Driver.Locator {
             refreshing = true;
             new Refresher(rpc, resolver, periodNs).start();
         }
-    }
-
-    @Override
-    public void locate(Route route, Priority priority) {
-        resolver.meet(route.location());
-        resolver.doubtAddresses();
-        if (!route.name().startsWith(CellState.SYSTEM_PREFIX)) {
-            locate(route, priority, false);
-        }
-    }
-
-    /** Any member's word will do for a later location. If it has none, or names another cell, it may be behind. */
-    private void locate(Route route, Priority priority, boolean fresh) {
-        resolver.catalog.relocate(route.name(), fresh, priority, LOCATE_TIMEOUT_NS, reply -> {
-            Entries entries = reply.answer();
-            if (entries == null) {
-                return;
-            }
-            Location location = entries.first().location();
-            boolean named = entries.first().names(route.cell());
-            if (named
-                    && location != null
-                    && location.generation() > route.location().generation()) {
-                resolver.meet(location);
-                driver.redirect(location);
-                route.moveTo(location);
-            } else if (!entries.fresh()) {
-                if (!named || rpc.random().nextInt(DOUBT_ONE_IN) == 0) {
-                    locate(route, priority, true);
-                }
-            } else if (!named) {
-                routes.drop(route.name(), route.cell());
-                driver.abandon(route.cell());
-            }
-        });
     }
 }

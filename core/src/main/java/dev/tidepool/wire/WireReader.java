@@ -113,6 +113,15 @@ public final class WireReader {
         return position - length;
     }
 
+    /** Steps over the next bytes if they are the same as these of another input, and says whether it did. */
+    public boolean skipIfSame(WireReader other, int from, int to) {
+        int length = to - from;
+        boolean same = length <= buffer.length - position
+                && Arrays.equals(buffer, position, position + length, other.buffer, from, to);
+        position += same ? length : 0;
+        return same;
+    }
+
     /** Goes back to an earlier {@link #position}. */
     public void rewindTo(int earlier) {
         position = earlier;

@@ -10,14 +10,14 @@ import dev.tidepool.node.Node;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.server.NodeProcess;
 import dev.tidepool.server.gateway.api.Backend;
+import dev.tidepool.transport.EventLoop;
 import dev.tidepool.volumes.Volumes;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the API with a node's own driver. It is built on the node's loop. */
 final class NodeBackend implements Backend {
-    private final Executor loop;
+    private final EventLoop loop;
     private final Node node;
     private final ClusterClock clock;
     private final Creator creator;
@@ -30,7 +30,7 @@ final class NodeBackend implements Backend {
     }
 
     @Override
-    public Executor loop() {
+    public EventLoop loop() {
         return loop;
     }
 

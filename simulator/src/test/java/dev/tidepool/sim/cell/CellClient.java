@@ -38,7 +38,7 @@ final class CellClient implements Traffic.Client {
         port = world.wires.start(id);
         rpc = port.newRpc();
         driver = new Driver(
-                rpc, (lost, priority) -> driver.redirect(discovery.get().location()), shortcuts);
+                rpc, (lost, priority) -> driver.redirect(lost, discovery.get().location()), shortcuts);
         forgetRoute();
     }
 

@@ -6,14 +6,14 @@ import dev.tidepool.creation.NewVolume;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.rpc.Rpc;
+import dev.tidepool.transport.EventLoop;
 import dev.tidepool.volumes.Volumes;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** What drives rounds for the API: a node, or an agent's client. All but the loop and the time are used only on the loop. */
 public interface Backend {
-    Executor loop();
+    EventLoop loop();
 
     ClusterClock clock();
 

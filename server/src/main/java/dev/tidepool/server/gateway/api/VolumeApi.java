@@ -16,6 +16,7 @@ import dev.tidepool.server.gateway.http.Grpc;
 import dev.tidepool.server.gateway.http.Json;
 import dev.tidepool.server.gateway.http.Problem;
 import dev.tidepool.server.gateway.http.Routes;
+import dev.tidepool.transport.EventLoop;
 import dev.tidepool.wire.Bytes;
 import io.netty.handler.codec.http.FullHttpResponse;
 import java.time.Duration;
@@ -40,7 +41,7 @@ public final class VolumeApi {
     /** A tenth of a gRPC deadline is kept for the way back, so that the caller hears why there was no answer. */
     private static final int WAY_BACK_ONE_IN = 10;
 
-    private final Executor loop;
+    private final EventLoop loop;
     private final Desk desk;
     private final ClusterClock clock;
     private final Quota quota = new Quota();
@@ -100,9 +101,10 @@ public final class VolumeApi {
     private void run(Exchange exchange, Order order, Consumer<Answer> reply) {
         if (order instanceof Order.Act act) {
             Request request = requestOf(exchange, act);
-            Runnable leave =
-                    quota.take(exchange.caller(), request.priority() == Priority.FAILOVER, request.checkedSizeBytes());
+            boolean urgent = request.priority() == Priority.FAILOVER;
+            Runnable leave = quota.take(exchange.caller(), urgent, request.checkedSizeBytes());
             onLoop(
+                    urgent ? loop::executeFirst : loop,
                     leave,
                     () -> desk.submit(
                             act.volume(),
@@ -116,6 +118,7 @@ public final class VolumeApi {
             Request.Key key = header == null ? null : RequestKeys.of(header, exchange.caller(), order);
             Runnable leave = quota.take(exchange.caller(), false, exchange.body().length);
             onLoop(
+                    loop,
                     leave,
                     () -> desk.create(
                             create.volume(),
@@ -127,9 +130,9 @@ public final class VolumeApi {
         }
     }
 
-    private void onLoop(Runnable leave, Runnable work) {
+    private static void onLoop(Executor queue, Runnable leave, Runnable work) {
         try {
-            loop.execute(work);
+            queue.execute(work);
         } catch (RejectedExecutionException e) {
             leave.run();
             throw new Problem(Code.UNAVAILABLE, "this node is stopping");

@@ -1,0 +1,46 @@
+package dev.tidepool.driver;
+
+import dev.tidepool.cell.Seat;
+import dev.tidepool.limiter.ClientLimiter;
+import java.util.List;
+
+/** Stands in front of a proposer, and lets one ordinary round begin when the party's limiter has a place for it. */
+final class RoundAdmission implements ClientLimiter.Round {
+    private final Proposer proposer;
+    private final Route route;
+    private final Backlog backlog;
+    final ClientLimiter.Place place;
+
+    RoundAdmission(ClientLimiter limiter, Proposer proposer, Route route, Backlog backlog) {
+        this.proposer = proposer;
+        this.route = route;
+        this.backlog = backlog;
+        this.place = limiter.enter(this);
+    }
+
+    @Override
+    public List<Integer> members() {
+        return route.location().nodes();
+    }
+
+    @Override
+    public boolean holdsUp(List<Integer> others) {
+        return proposer.awaitedPromisesAmong(others) >= Seat.MAJORITY;
+    }
+
+    @Override
+    public int operations() {
+        return backlog.size();
+    }
+
+    @Override
+    public void go() {
+        proposer.prepare();
+    }
+
+    @Override
+    public void refuse(long retryAfterNs) {
+        backlog.spendHint(retryAfterNs);
+        proposer.abandon(Outcome.Reason.OVERLOADED);
+    }
+}

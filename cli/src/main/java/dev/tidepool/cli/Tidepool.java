@@ -1,5 +1,6 @@
 package dev.tidepool.cli;
 
+import dev.tidepool.cli.command.AgentCommand;
 import dev.tidepool.cli.command.DemoCommand;
 import dev.tidepool.cli.command.DownCommand;
 import dev.tidepool.cli.command.InitCommand;
@@ -75,6 +76,7 @@ public final class Tidepool {
             DownCommand.class,
             InitCommand.class,
             NodeCommand.class,
+            AgentCommand.class,
             StatusCommand.class,
             ExplainCommand.class,
             WhatIfCommand.class,

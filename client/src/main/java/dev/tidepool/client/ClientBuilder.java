@@ -7,6 +7,7 @@ import dev.tidepool.transport.ClusterFile;
 import dev.tidepool.transport.LinkFilter;
 import dev.tidepool.volumes.Volumes;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Executor;
@@ -40,7 +41,15 @@ public final class ClientBuilder {
     @Nullable
     Path locationsFile;
 
+    private InetSocketAddress bind = new InetSocketAddress(0);
+
     ClientBuilder() {}
+
+    /** The local address of the client's UDP socket. By default it is any free port, on every interface. */
+    public ClientBuilder bind(InetSocketAddress local) {
+        this.bind = local;
+        return this;
+    }
 
     /** Where this server is, so that look-ups go first to nodes that a cut is unlikely to hide. */
     public ClientBuilder site(String zone, String rack) {
@@ -120,7 +129,7 @@ public final class ClientBuilder {
         if (rehearse) {
             var unused = Rehearsal.once(Rehearsal.VOLUMES_FOR_A_CLIENT);
         }
-        return new TidepoolClient(this, ClientLoop.open(saved.widen(cluster)), true, clusterFile)
+        return new TidepoolClient(this, ClientLoop.open(saved.widen(cluster), bind), true, clusterFile)
                 .holding(saved.routes());
     }
 

@@ -24,6 +24,7 @@ public final class ClientLoop implements AutoCloseable {
     private final KernelRandom random = new KernelRandom();
     private final Set<Pending> clients = ConcurrentHashMap.newKeySet();
     private final CompletableFuture<Void> ready = new CompletableFuture<>();
+    private final CompletableFuture<Void> stopped = new CompletableFuture<>();
     private final ClusterFile cluster;
     private final EventLoop loop;
     private final Transport transport;
@@ -60,6 +61,11 @@ public final class ClientLoop implements AutoCloseable {
     /** Completes when the list of nodes has first been fetched. It has no timeout of its own. */
     public CompletableFuture<Void> ready() {
         return ready.copy();
+    }
+
+    /** Completes when the loop has been closed, or exceptionally if a bug has ended it. */
+    public CompletableFuture<Void> stopped() {
+        return stopped.copy();
     }
 
     public ClusterFile cluster() {
@@ -143,6 +149,7 @@ public final class ClientLoop implements AutoCloseable {
 
     private void failed(Throwable bug) {
         ClientLog.log(System.Logger.Level.ERROR, "The Tidepool client has stopped, and must be opened again", bug);
+        stopped.completeExceptionally(bug);
         release();
     }
 
@@ -150,5 +157,6 @@ public final class ClientLoop implements AutoCloseable {
         transport.addresses().close();
         clients.forEach(Pending::close);
         ready.cancel(false);
+        stopped.complete(null);
     }
 }

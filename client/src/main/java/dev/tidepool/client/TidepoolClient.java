@@ -154,6 +154,13 @@ public final class TidepoolClient implements Operations<CompletableFuture<Reply>
         home.run(volumes::forget);
     }
 
+    /** What a client is made of, for Tidepool's own agent. It may change in any release. Use it only on the loop. */
+    public record Internals(ClientLoop loop, Rpc rpc, Volumes volumes) {}
+
+    public Internals internals() {
+        return new Internals(home, rpc, volumes);
+    }
+
     /** Operations still under way end as {@link Reply.Unknown}. */
     @Override
     public void close() {

@@ -28,13 +28,14 @@ public final class ClusterClock {
 
     private static final int MANY = 101;
 
-    private static final long POLL_EVERY_NS = 10 * Scheduler.SECOND;
+    private static final long NODE_POLL_NS = 10 * Scheduler.SECOND;
     private static final long TICK_NS = Scheduler.SECOND;
     private static final long PATIENCE_NS = Scheduler.SECOND / 2;
 
     private final Rpc rpc;
     private final Supplier<List<Integer>> nodes;
     private final LongSupplier ownClockUs;
+    private final long pollEveryNs;
     private final List<Runnable> waiting = new ArrayList<>();
     private volatile @Nullable Long offsetUs;
     private long ownOffsetAtPollUs;
@@ -42,6 +43,11 @@ public final class ClusterClock {
     private boolean polling;
 
     public ClusterClock(Rpc rpc, Supplier<List<Integer>> nodes, LongSupplier ownClockUs) {
+        this(rpc, nodes, ownClockUs, NODE_POLL_NS);
+    }
+
+    public ClusterClock(Rpc rpc, Supplier<List<Integer>> nodes, LongSupplier ownClockUs, long pollEveryNs) {
+        this.pollEveryNs = pollEveryNs;
         this.rpc = rpc;
         this.nodes = nodes;
         this.ownClockUs = ownClockUs;
@@ -70,7 +76,7 @@ public final class ClusterClock {
     }
 
     private void tick() {
-        if (!isKnown() || ownClockJumped() || rpc.scheduler().nowNs() - polledNs >= POLL_EVERY_NS) {
+        if (!isKnown() || ownClockJumped() || rpc.scheduler().nowNs() - polledNs >= pollEveryNs) {
             poll();
         }
         rpc.scheduler().after(TICK_NS, this::tick);

@@ -58,6 +58,7 @@ class BlockingCallsTest {
                                         + "|.*\\.(getResourceAsStream|toRealPath|ClusterFile.read|Routes.read|PrivateFile.\\w+)\\(.*"))
                 .isSubsetOf(
                         // Before anything is served, or by an operator's command.
+                        "AgentSocket",
                         "Authority",
                         "ClientBuilder",
                         "ClusterFile",

@@ -3,6 +3,7 @@ package dev.tidepool.cli.kernel;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidepool.cli.kernel.Servers.Call;
+import dev.tidepool.cli.kernel.Servers.Via;
 import dev.tidepool.creation.NewVolume;
 import dev.tidepool.transport.ClusterFile;
 import dev.tidepool.workload.format.History;
@@ -14,16 +15,22 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
 /**
  * The clients of {@code kernel-test/run}. Whoever reaches a majority must be answered before the fault ends, and nobody
- * else may be. Whether the answers are right is for {@code tidepool verify} to say.
+ * else may be, through the Java client and through an agent alike. Whether the answers are right is for {@code tidepool verify} to say.
  */
 public final class KernelFaults {
     private static final int VOLUMES_PER_CUT = 30;
+
+    /** The first of these many volumes fail over through Java clients, and as many again through agents. */
+    private static final int VOLUMES_PER_WAY = VOLUMES_PER_CUT * Cut.ALL.size();
 
     /** Four seconds of traffic, which is long enough for the nodes to notice a cut and begin to repair. */
     private static final int ROUNDS = 80;
@@ -50,13 +57,13 @@ public final class KernelFaults {
                 .skip(1)
                 .map(line -> line.substring(0, line.indexOf(',')))
                 .toList();
-        volumes = IntStream.range(0, VOLUMES_PER_CUT * Cut.ALL.size())
+        volumes = IntStream.range(0, Via.values().length * VOLUMES_PER_WAY)
                 .mapToObj(i -> new NewVolume("v" + i, nameAt(i), nameAt(i + 1 + i % (names.size() - 1))))
                 .toList();
         var lines = new ArrayList<>(List.of("volume,primary,secondary"));
         volumes.forEach(volume -> lines.add(volume.name() + "," + volume.primary() + "," + volume.secondary()));
         Files.write(work.resolve("volumes.csv"), lines);
-        servers = new Servers(ClusterFile.read(work.resolve("cluster")), names, volumes);
+        servers = new Servers(ClusterFile.read(work.resolve("cluster")), work.resolve("agents"), names, volumes);
     }
 
     public static void main(String[] arguments) {
@@ -71,7 +78,7 @@ public final class KernelFaults {
 
     private void run() throws IOException, InterruptedException {
         for (int i = 0; i < Cut.ALL.size(); i++) {
-            endure(Cut.ALL.get(i), volumes.subList(i * VOLUMES_PER_CUT, (i + 1) * VOLUMES_PER_CUT));
+            endure(Cut.ALL.get(i), i * VOLUMES_PER_CUT);
         }
         fillTheDisk();
         var reads = new ArrayList<Call>();
@@ -82,13 +89,16 @@ public final class KernelFaults {
         History.write(work.resolve("history.csv"), servers.history());
     }
 
-    private void endure(Cut cut, List<NewVolume> racing) throws IOException, InterruptedException {
+    private void endure(Cut cut, int firstRacing) throws IOException, InterruptedException {
         traffic(ROUNDS / 8);
         nft(cut.script());
         var calls = new ArrayList<Call>();
-        for (NewVolume volume : racing) {
-            calls.add(servers.ask(Op.PROMOTE, volume.name(), volume.primary(), 1, "", ""));
-            calls.add(servers.ask(Op.PROMOTE, volume.name(), String.valueOf(volume.secondary()), 1, "", ""));
+        for (int i = firstRacing; i < firstRacing + VOLUMES_PER_CUT; i++) {
+            for (Via via : Via.values()) {
+                NewVolume volume = volumes.get(via == Via.JAVA ? i : VOLUMES_PER_WAY + i);
+                calls.add(servers.ask(via, Op.PROMOTE, volume.name(), volume.primary(), 1, "", ""));
+                calls.add(servers.ask(via, Op.PROMOTE, volume.name(), String.valueOf(volume.secondary()), 1, "", ""));
+            }
         }
         calls.addAll(traffic(ROUNDS));
         List<Call> stranded = calls.stream()
@@ -103,7 +113,12 @@ public final class KernelFaults {
         require(!counters.contains("packets 0 "), "a rule matched nothing:\n" + counters);
         nft("delete table ip cut");
         requireAnswers(stranded);
-        System.out.printf("%s: %d answered meanwhile, %d only afterwards%n", cut.name(), calls.size(), stranded.size());
+        System.out.printf(
+                "%s: %s answered meanwhile, %s only afterwards%n", cut.name(), countByWay(calls), countByWay(stranded));
+    }
+
+    private static Map<Via, Long> countByWay(List<Call> calls) {
+        return new TreeMap<>(calls.stream().collect(Collectors.groupingBy(Call::via, Collectors.counting())));
     }
 
     /**
@@ -174,6 +189,11 @@ public final class KernelFaults {
                 String key = op == Op.CHECK ? "" : KEYS.get(random.nextInt(KEYS.size()));
                 String value = op == Op.PUT || op == Op.CAS ? String.valueOf(++values) : "";
                 calls.add(servers.ask(op, volume.name(), server, servers.epochOf(volume.name()), key, value));
+                // An agent's cas must name its server, and the history has no such operation.
+                if (op != Op.CAS) {
+                    String again = op == Op.PUT ? String.valueOf(++values) : "";
+                    calls.add(servers.ask(Via.AGENT, op, volume.name(), server, servers.epochOf(volume.name()), key, again));
+                }
             }
             Thread.sleep(ROUND_MS);
         }

@@ -15,6 +15,15 @@ import dev.tidepool.workload.format.Operation;
 import dev.tidepool.workload.format.Outcome;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.Locale;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import dev.tidepool.cell.VolumeRecord;
+import dev.tidepool.driver.Effort;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -24,7 +33,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** Storage servers, each with a socket on the address that is its name, and the record of all that they asked. */
+/** Storage servers, each with a Java client and an agent on the address that is its name, and the record of all that they asked. */
 final class Servers {
     /** Longer than any fault, so that a request either is answered or shows a cluster that is stuck. */
     private static final Duration PATIENCE = Duration.ofSeconds(60);
@@ -34,9 +43,20 @@ final class Servers {
     private final List<Call> calls = new ArrayList<>();
     private final long startNs = System.nanoTime();
 
-    record Call(String server, CompletableFuture<HistoryRow> row) {}
+    private final ExecutorService agentCallers = Executors.newCachedThreadPool();
+    private final Path agents;
 
-    Servers(ClusterFile cluster, List<String> names, List<NewVolume> volumes) throws IOException {
+    record Call(String server, Via via, CompletableFuture<HistoryRow> row) {}
+
+    enum Via {
+        JAVA,
+        AGENT
+    }
+
+    private record Ending(Outcome outcome, @Nullable VolumeRecord record, String value, Effort effort) {}
+
+    Servers(ClusterFile cluster, Path agents, List<String> names, List<NewVolume> volumes) throws IOException {
+        this.agents = agents;
         for (String name : names) {
             var loop = ClientLoop.open(cluster, new InetSocketAddress(name, 0));
             clients.put(name, TidepoolClient.builder().timeout(PATIENCE).openOn(loop));
@@ -47,6 +67,11 @@ final class Servers {
         for (TidepoolClient client : clients.values()) {
             joinAll(volumes.stream().map(volume -> client.hold(volume.name())).toList());
         }
+        for (NewVolume volume : volumes) {
+            joinAll(volume.servers().stream()
+                    .map(server -> askAgent(Op.READ, volume.name(), server, 1, "", ""))
+                    .toList());
+        }
     }
 
     long epochOf(String volume) {
@@ -54,6 +79,35 @@ final class Servers {
     }
 
     Call ask(Op op, String volume, String server, long epoch, String key, String value) {
+        return ask(Via.JAVA, op, volume, server, epoch, key, value);
+    }
+
+    Call ask(Via via, Op op, String volume, String server, long epoch, String key, String value) {
+        long sentUs = nowUs();
+        CompletableFuture<Ending> ended = via == Via.JAVA
+                ? askClient(op, volume, server, epoch, key, value)
+                : askAgent(op, volume, server, epoch, key, value);
+        var call = new Call(server, via, ended.thenApply(ending -> {
+            VolumeRecord record = ending.record();
+            if (record != null) {
+                shownEpochs.merge(volume, record.epoch(), Math::max);
+            }
+            return new HistoryRow(
+                    op, volume, server, epoch, key, "", value, sentUs, sentUs, nowUs(),
+                    ending.outcome(),
+                    record == null ? Operation.NO_EPOCH : record.epoch(),
+                    record == null ? "" : record.primary(),
+                    record == null ? "" : Objects.toString(record.secondary(), ""),
+                    ending.value(),
+                    ending.effort().attempts(),
+                    ending.effort().redirects(),
+                    ending.effort().hints());
+        }));
+        calls.add(call);
+        return call;
+    }
+
+    private CompletableFuture<Ending> askClient(Op op, String volume, String server, long epoch, String key, String value) {
         Action action = switch (op) {
             case PROMOTE -> new Action.Promote(server, epoch);
             case ATTACH -> new Action.Attach(server, epoch, value);
@@ -64,38 +118,49 @@ final class Servers {
             case CAS -> Transaction.cas(Bytes.utf8(key), Bytes.EMPTY, Bytes.utf8(value));
             case CREATE, DELETE -> throw new IllegalArgumentException("these volumes last");
         };
-        long sentUs = nowUs();
         var replied = new CompletableFuture<Reply>();
         clientOf(server).submit(volume, Request.of(action, PATIENCE.toNanos()), replied::complete);
-        var call = new Call(server, replied.thenApply(reply -> {
-            Reply.Answered answer = reply instanceof Reply.Answered answered ? answered : null;
-            if (answer != null) {
-                shownEpochs.merge(volume, answer.record().epoch(), Math::max);
-            }
-            return new HistoryRow(
-                    op,
-                    volume,
-                    server,
-                    epoch,
-                    key,
-                    "",
-                    value,
-                    sentUs,
-                    sentUs,
-                    nowUs(),
-                    outcomeOf(reply),
-                    answer == null ? Operation.NO_EPOCH : answer.record().epoch(),
-                    answer == null ? "" : answer.record().primary(),
-                    answer == null ? "" : Objects.toString(answer.record().secondary(), ""),
-                    answer == null || answer.values().isEmpty()
-                            ? ""
-                            : answer.values().get(0).toString(),
-                    reply.effort().attempts(),
-                    reply.effort().redirects(),
-                    reply.effort().hints());
-        }));
-        calls.add(call);
-        return call;
+        return replied.thenApply(reply -> reply instanceof Reply.Answered answer
+                ? new Ending(
+                        outcomeOf(reply),
+                        answer.record(),
+                        answer.values().isEmpty() ? "" : answer.values().get(0).toString(),
+                        reply.effort())
+                : new Ending(outcomeOf(reply), null, "", reply.effort()));
+    }
+
+    private CompletableFuture<Ending> askAgent(Op op, String volume, String server, long epoch, String key, String value) {
+        Map<String, Object> fields = switch (op) {
+            case READ -> Map.of("volume", volume);
+            case PROMOTE, CHECK -> Map.of("volume", volume, "server", server, "epoch", epoch);
+            case GET -> Map.of("volume", volume, "key", key);
+            case PUT -> Map.of("volume", volume, "server", server, "epoch", epoch, "key", key, "value", value);
+            default -> throw new IllegalArgumentException("agents are not asked to " + op);
+        };
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    try (var agent = new AgentCaller(agents.resolve(server).resolve("agent.sock"))) {
+                        return endingOf(agent.call(op.name().toLowerCase(Locale.ROOT), fields, PATIENCE));
+                    } catch (IOException e) {
+                        throw new UncheckedIOException(e);
+                    }
+                },
+                agentCallers);
+    }
+
+    private static Ending endingOf(JsonNode reply) {
+        String outcome = reply.path("outcome").asString();
+        JsonNode record = reply.path("record");
+        return new Ending(
+                outcome.equals("not_applied") ? Outcome.FAILED : Outcome.valueOf(outcome.toUpperCase(Locale.ROOT)),
+                record.isMissingNode()
+                        ? null
+                        : new VolumeRecord(
+                                record.path("epoch").asLong(),
+                                record.path("primary").asString(),
+                                record.path("secondary").asString(null)),
+                reply.path("values").path(0).asString(""),
+                new Effort(1, 0, 0));
     }
 
     /** Waits for all that is under way. */

@@ -12,7 +12,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** A file that only this process holds, until it closes it or dies. */
-final class LockedFile implements AutoCloseable {
+public final class LockedFile implements AutoCloseable {
     /** Closing any descriptor of a file drops the process's lock on it, so a held file must not be opened again. */
     private static final Set<Path> HELD = ConcurrentHashMap.newKeySet();
 
@@ -24,7 +24,7 @@ final class LockedFile implements AutoCloseable {
         this.channel = channel;
     }
 
-    static LockedFile open(Path folder, String name, String ifHeld) throws IOException {
+    public static LockedFile open(Path folder, String name, String ifHeld) throws IOException {
         Path path = folder.toRealPath().resolve(name);
         if (!HELD.add(path)) {
             throw new DiskException(ifHeld);

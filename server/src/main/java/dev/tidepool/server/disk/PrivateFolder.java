@@ -8,19 +8,19 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 
 /** Keeps the machine's other users out of a node's folders. */
-final class PrivateFolder {
+public final class PrivateFolder {
     private static final Integer ROOT_UID = 0;
 
     private PrivateFolder() {}
 
     /** Makes the folder and its missing parents, for their owner alone. One that exists is left as it is. */
-    static void create(Path folder) throws IOException {
+    public static void create(Path folder) throws IOException {
         Files.createDirectories(
                 folder, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
     }
 
     /** For a folder in a place such as /dev/shm, where any user could have made one of that name first. */
-    static void requireOwn(Path folder) throws IOException {
+    public static void requireOwn(Path folder) throws IOException {
         Object owner = Files.getAttribute(folder, "unix:uid", LinkOption.NOFOLLOW_LINKS);
         if (!owner.equals(ROOT_UID) && !owner.equals(Files.getAttribute(Path.of("/proc/self"), "unix:uid"))) {
             throw new DiskException(folder + " belongs to another user, who could change what is in it");

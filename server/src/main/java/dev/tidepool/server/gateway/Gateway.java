@@ -4,6 +4,7 @@ import dev.tidepool.clock.ClusterClock;
 import dev.tidepool.server.NodeProcess;
 import dev.tidepool.server.gateway.access.Authority;
 import dev.tidepool.server.gateway.access.Tokens;
+import dev.tidepool.server.gateway.api.Quota;
 import dev.tidepool.server.gateway.api.VolumeApi;
 import dev.tidepool.server.gateway.http.HttpServer;
 import dev.tidepool.server.gateway.http.Routes;
@@ -66,7 +67,7 @@ public final class Gateway implements AutoCloseable {
         }
         NodeBackend backend = process.loop().call(() -> new NodeBackend(process));
         ClusterClock clock = backend.clock();
-        new VolumeApi(backend).addTo(routes);
+        new VolumeApi(backend, Quota.forMany()).addTo(routes);
         new MonitorApi(process).addTo(routes);
         var tokens = new Tokens(process.cluster().clusterId(), process::keys);
         server = new HttpServer(
@@ -75,7 +76,7 @@ public final class Gateway implements AutoCloseable {
                 new TokenDoorman(tokens, () -> Instant.EPOCH.plus(clock.nowUs(), ChronoUnit.MICROS)),
                 routes);
         url = (tls == null ? "http://" : "https://")
-                + NetUtil.toSocketAddressString(config.host(), server.address().getPort());
+                + NetUtil.toSocketAddressString(config.host(), server.port());
         LOG.info("Serving HTTP and gRPC at {}", url);
     }
 

@@ -68,7 +68,7 @@ sealed interface Order extends Writable {
                     Code.FORBIDDEN,
                     action instanceof Action.Delete
                             ? "only an operator's token may delete a volume"
-                            : "this token acts only as the server " + caller.name()
+                            : "this caller acts only as the server " + caller.name()
                                     + ", which must be named as `server`");
         }
     }

@@ -7,10 +7,10 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Bounds the work that callers have put on the node's loop. It lasts until the driver is done, so hanging up frees
+ * Bounds the work that callers have put on the backend's loop. It lasts until the driver is done, so hanging up frees
  * nothing. Only on the server's thread.
  */
-final class Quota {
+public final class Quota {
     /** A rack's failover is a few hundred promotes for each node. Other work cannot take their room. */
     static final int MAX_PROMOTES = 2_048;
 
@@ -25,8 +25,26 @@ final class Quota {
     /** Requests stay in the driver after their senders have gone. The small ones are bounded by their number. */
     static final int MAX_BYTES = 8 << 20;
 
-    private final Lane promotes = new Lane(MAX_PROMOTES);
-    private final Lane others = new Lane(MAX_OTHERS);
+    /** An agent drives only one server's work, so it can take far more of it. With the promotes, it fits the server's room. */
+    private static final int MAX_OTHERS_OF_ONE = 1_536;
+
+    private final Lane promotes;
+    private final Lane others;
+
+    private Quota(int mostOthers, int serverShares) {
+        promotes = new Lane(MAX_PROMOTES, serverShares);
+        others = new Lane(mostOthers, serverShares);
+    }
+
+    /** For a node, which anyone with a token may call. */
+    public static Quota forMany() {
+        return new Quota(MAX_OTHERS, SHARES);
+    }
+
+    /** For an agent, whose one storage server may take all of it. */
+    public static Quota forOne() {
+        return new Quota(MAX_OTHERS_OF_ONE, 1);
+    }
 
     /** Returns what gives the room back, or throws if there is none. */
     Runnable take(Caller caller, boolean promote, int sizeBytes) {
@@ -35,11 +53,13 @@ final class Quota {
 
     private static final class Lane {
         private final int most;
+        private final int mostForServer;
         private final Map<Caller, Integer> byCaller = new HashMap<>();
         private int open;
         private int openBytes;
 
-        Lane(int most) {
+        Lane(int most, int serverShares) {
+            this.mostForServer = most / serverShares;
             this.most = most;
         }
 
@@ -49,7 +69,7 @@ final class Quota {
             if (open >= limit || openBytes + sizeBytes > MAX_BYTES) {
                 throw new Problem(Code.OVERLOADED, "this node has too many requests under way");
             }
-            if (caller.role() == Caller.Role.SERVER && own == most / SHARES) {
+            if (caller.role() == Caller.Role.SERVER && own == mostForServer) {
                 throw new Problem(Code.OVERLOADED, "this server has too many requests under way at this node");
             }
             open++;

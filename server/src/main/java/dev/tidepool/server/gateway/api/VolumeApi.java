@@ -44,9 +44,10 @@ public final class VolumeApi {
     private final EventLoop loop;
     private final Desk desk;
     private final ClusterClock clock;
-    private final Quota quota = new Quota();
+    private final Quota quota;
 
-    public VolumeApi(Backend backend) {
+    public VolumeApi(Backend backend, Quota quota) {
+        this.quota = quota;
         clock = backend.clock();
         loop = backend.loop();
         desk = new Desk(backend);

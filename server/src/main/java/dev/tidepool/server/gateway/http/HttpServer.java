@@ -17,10 +17,12 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.SocketAddress;
+import io.netty.channel.socket.nio.NioServerDomainSocketChannel;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** One TCP port and its one thread, which sleeps while nobody calls. An idle connection stays open until room is short. */
+/** One TCP port or Unix socket, and its one thread, which sleeps while nobody calls. An idle connection stays open until room is short. */
 public final class HttpServer implements AutoCloseable {
     private static final ApplicationProtocolConfig ALPN = new ApplicationProtocolConfig(
             ApplicationProtocolConfig.Protocol.ALPN,
@@ -33,10 +35,10 @@ public final class HttpServer implements AutoCloseable {
     private static final long GOODBYE_MS = 100;
 
     private final EventLoopGroup thread;
-    private final InetSocketAddress address;
+    private final SocketAddress address;
 
     /** Listens before it returns. With {@code tls}, nothing is answered in the clear. */
-    public HttpServer(InetSocketAddress bind, @Nullable SslContextBuilder tls, Doorman doorman, Routes routes)
+    public HttpServer(SocketAddress bind, @Nullable SslContextBuilder tls, Doorman doorman, Routes routes)
             throws IOException {
         SslContext secure =
                 tls == null ? null : tls.applicationProtocolConfig(ALPN).build();
@@ -44,11 +46,8 @@ public final class HttpServer implements AutoCloseable {
         var room = new Room();
         thread = new MultiThreadIoEventLoopGroup(
                 1, new DefaultThreadFactory("gateway", true), NioIoHandler.newFactory());
-        ChannelFuture bound = new ServerBootstrap()
+        ChannelFuture bound = bootstrapFor(bind)
                 .group(thread)
-                .channel(NioServerSocketChannel.class)
-                .childOption(ChannelOption.TCP_NODELAY, true)
-                .childOption(ChannelOption.SO_KEEPALIVE, true)
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel connection) {
@@ -66,18 +65,28 @@ public final class HttpServer implements AutoCloseable {
         if (!bound.isSuccess()) {
             stop(thread);
             throw new IOException(
-                    "cannot listen on TCP " + bind + ": " + bound.cause().getMessage(), bound.cause());
+                    "cannot listen on " + (bind instanceof InetSocketAddress ? "TCP " : "") + bind + ": " + bound.cause().getMessage(), bound.cause());
         }
-        address = (InetSocketAddress) bound.channel().localAddress();
+        address = bound.channel().localAddress();
     }
 
-    public InetSocketAddress address() {
-        return address;
+    /** Only for a server on TCP. */
+    public int port() {
+        return ((InetSocketAddress) address).getPort();
     }
 
     @Override
     public void close() {
         stop(thread);
+    }
+
+    private static ServerBootstrap bootstrapFor(SocketAddress bind) {
+        return bind instanceof InetSocketAddress
+                ? new ServerBootstrap()
+                        .channel(NioServerSocketChannel.class)
+                        .childOption(ChannelOption.TCP_NODELAY, true)
+                        .childOption(ChannelOption.SO_KEEPALIVE, true)
+                : new ServerBootstrap().channel(NioServerDomainSocketChannel.class);
     }
 
     private static void stop(EventLoopGroup thread) {

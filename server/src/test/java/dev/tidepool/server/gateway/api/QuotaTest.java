@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 class QuotaTest {
     @Test
     void oneTokensStuckPromotesLeaveRoomForAnothers() {
-        var quota = new Quota();
+        var quota = Quota.forMany();
         var script = new Caller(Caller.Role.OPERATOR, "script");
         for (int i = 0; i < Quota.MAX_PROMOTES; i++) {
             quota.take(script, true, 10);

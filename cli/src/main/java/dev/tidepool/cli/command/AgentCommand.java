@@ -1,0 +1,108 @@
+package dev.tidepool.cli.command;
+
+import dev.tidepool.cli.console.Exit;
+import dev.tidepool.client.ClientBuilder;
+import dev.tidepool.client.TidepoolClient;
+import dev.tidepool.server.agent.Agent;
+import dev.tidepool.server.log.LogQueue;
+import dev.tidepool.workload.format.BadInputException;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "agent",
+        header = "Serve a storage server on a local socket, in the foreground.",
+        description =
+                "It serves a node's HTTP and gRPC, but talks to each volume's cell itself, as the Java client does. Whoever can open the socket acts as the server, with no token. It logs to standard error, and stops on SIGTERM.",
+        sortOptions = false)
+public final class AgentCommand implements Callable<Integer> {
+    @Option(names = "--server", required = true, paramLabel = "NAME", description = "This storage server.")
+    private String server = "";
+
+    @Option(
+            names = "--data",
+            required = true,
+            paramLabel = "DIR",
+            description = "Its own folder, where it keeps the locations of this server's volumes.")
+    private Path data = Path.of("");
+
+    @Mixin
+    private final ClusterOption cluster = new ClusterOption();
+
+    @Option(
+            names = "--socket",
+            paramLabel = "FILE",
+            description = "In a folder to which no other user can write. Default: agent.sock in its own folder.")
+    private @Nullable Path socket;
+
+    @Option(
+            names = "--socket-group",
+            paramLabel = "GROUP",
+            description = "Let this group use the socket. Default: only the agent's own user may.")
+    private @Nullable String socketGroup;
+
+    @ArgGroup(exclusive = false)
+    private @Nullable Place place;
+
+    @Option(
+            names = "--bind",
+            paramLabel = "HOST",
+            description = "The local address from which it talks to the nodes. Default: any.")
+    private @Nullable InetAddress bind;
+
+    @Option(
+            names = "--no-rehearsal",
+            description = "Skip the few seconds of CPU that warm its code up. Its first failovers are then slower.")
+    private boolean noRehearsal;
+
+    static final class Place {
+        @Option(
+                names = "--zone",
+                required = true,
+                paramLabel = "ZONE",
+                description = "Where this server is, so that look-ups go to near nodes first.")
+        String zone = "";
+
+        @Option(names = "--rack", required = true, paramLabel = "RACK", description = "Goes with --zone.")
+        String rack = "";
+    }
+
+    @Override
+    public Integer call() throws IOException {
+        try {
+            Agent agent = start();
+            Runnable shutDown = () -> {
+                agent.close();
+                LogQueue.drain();
+            };
+            Runtime.getRuntime().addShutdownHook(new Thread(shutDown, "shutdown"));
+            agent.stopped().join();
+            return Exit.OK;
+        } finally {
+            LogQueue.drain();
+        }
+    }
+
+    private Agent start() throws IOException {
+        cluster.read();
+        try {
+            ClientBuilder options =
+                    TidepoolClient.builder().bind(new InetSocketAddress(bind, 0)).rehearse(!noRehearsal);
+            if (place != null) {
+                options.site(place.zone, place.rack);
+            }
+            Path path = socket != null ? socket : data.resolve("agent.sock");
+            return Agent.start(new Agent.Config(server, cluster.path(), data, path, socketGroup), options);
+        } catch (IllegalArgumentException e) {
+            throw new BadInputException(String.valueOf(e.getMessage()), e);
+        }
+    }
+}

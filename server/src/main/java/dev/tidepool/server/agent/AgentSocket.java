@@ -1,0 +1,113 @@
+package dev.tidepool.server.agent;
+
+import dev.tidepool.server.disk.LockedFile;
+import dev.tidepool.server.disk.PrivateFolder;
+import dev.tidepool.server.gateway.http.Doorman;
+import dev.tidepool.server.gateway.http.HttpServer;
+import dev.tidepool.server.gateway.http.Routes;
+import java.io.IOException;
+import java.net.UnixDomainSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFileAttributeView;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.nio.file.attribute.UserPrincipalNotFoundException;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The socket's file. Its mode decides who may ask, and its folder's who could pose as the agent. */
+final class AgentSocket implements AutoCloseable {
+    /** Linux takes 107 bytes, and the path that is bound first is longer. */
+    private static final int MAX_PATH_BYTES = 96;
+
+    private static final int TYPE_BITS = 0170000;
+    private static final int SOCKET = 0140000;
+    private static final int WRITABLE_BY_OTHERS = 0022;
+    private static final int STICKY = 01000;
+
+    private final Path path;
+    private final LockedFile lock;
+    private @Nullable HttpServer server;
+
+    /** Reserves the path. Throws {@link IllegalArgumentException} if it is not a safe one. */
+    AgentSocket(Path wanted) throws IOException {
+        Path absolute = wanted.toAbsolutePath();
+        if (Files.exists(absolute, LinkOption.NOFOLLOW_LINKS) && (modeOf(absolute) & TYPE_BITS) != SOCKET) {
+            throw new IllegalArgumentException(absolute + " exists, and is not a socket");
+        }
+        Path folder = Objects.requireNonNull(absolute.getParent());
+        PrivateFolder.create(folder);
+        folder = folder.toRealPath();
+        requireProtected(folder);
+        path = folder.resolve(absolute.getFileName());
+        if (path.toString().getBytes(StandardCharsets.UTF_8).length > MAX_PATH_BYTES) {
+            throw new IllegalArgumentException("a socket's path takes at most " + MAX_PATH_BYTES + " bytes: " + path);
+        }
+        lock = LockedFile.open(folder, path.getFileName() + ".lock", "another agent serves " + path);
+    }
+
+    /** A new socket has the umask's mode, so it is made where nobody can reach it, and moved once it has its own. */
+    void serve(@Nullable String group, Doorman doorman, Routes routes) throws IOException {
+        Path staging = Path.of(path + ".new");
+        Path bound = staging.resolve("s");
+        Files.deleteIfExists(bound);
+        Files.deleteIfExists(staging);
+        PrivateFolder.create(staging);
+        try {
+            server = new HttpServer(UnixDomainSocketAddress.of(bound), null, doorman, routes);
+            if (group != null) {
+                giveTo(group, bound);
+            }
+            Files.setPosixFilePermissions(
+                    bound, PosixFilePermissions.fromString(group == null ? "rw-------" : "rw-rw----"));
+            Files.move(bound, path, StandardCopyOption.ATOMIC_MOVE);
+        } finally {
+            Files.deleteIfExists(bound);
+            Files.delete(staging);
+        }
+    }
+
+    Path path() {
+        return path;
+    }
+
+    @Override
+    public void close() throws IOException {
+        try (lock) {
+            Files.deleteIfExists(path);
+        } finally {
+            if (server != null) {
+                server.close();
+            }
+        }
+    }
+
+    private static void giveTo(String group, Path file) throws IOException {
+        try {
+            Files.getFileAttributeView(file, PosixFileAttributeView.class)
+                    .setGroup(file.getFileSystem().getUserPrincipalLookupService().lookupPrincipalByGroupName(group));
+        } catch (UserPrincipalNotFoundException | FileSystemException e) {
+            throw new IllegalArgumentException("the agent's user is in no group named " + group, e);
+        }
+    }
+
+    /** In a sticky folder such as /tmp, others cannot replace an entry, but could take a stopped agent's name. */
+    private static void requireProtected(Path folder) throws IOException {
+        for (Path each = folder; each != null; each = each.getParent()) {
+            PrivateFolder.requireOwn(each);
+            int mode = modeOf(each);
+            if ((mode & WRITABLE_BY_OTHERS) != 0 && (each.equals(folder) || (mode & STICKY) == 0)) {
+                throw new IllegalArgumentException("other users can write to " + each
+                        + ", and so could put a socket of their own in the agent's place");
+            }
+        }
+    }
+
+    private static int modeOf(Path file) throws IOException {
+        return (Integer) Files.getAttribute(file, "unix:mode", LinkOption.NOFOLLOW_LINKS);
+    }
+}

@@ -1,0 +1,94 @@
+package dev.tidepool.server.agent;
+
+import dev.tidepool.cell.VolumeRecord;
+import dev.tidepool.client.TidepoolClient;
+import dev.tidepool.clock.ClusterClock;
+import dev.tidepool.creation.Creation;
+import dev.tidepool.creation.NewVolume;
+import dev.tidepool.driver.Outcome;
+import dev.tidepool.driver.Request;
+import dev.tidepool.driver.Route;
+import dev.tidepool.env.Scheduler;
+import dev.tidepool.rpc.Rpc;
+import dev.tidepool.server.NodeProcess;
+import dev.tidepool.server.gateway.api.Backend;
+import dev.tidepool.volumes.Volumes;
+import java.util.HashSet;
+import java.util.Set;
+import dev.tidepool.transport.EventLoop;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Serves the API with a client's driver, and holds each volume whose record names the server. It is built on the loop. */
+final class ClientBackend implements Backend {
+    /** Agents outnumber nodes by far. A monotonic clock drifts some milliseconds in this time, and keys have 2 s of slack. */
+    private static final long CLOCK_POLL_NS = 300 * Scheduler.SECOND;
+
+    private final String server;
+    private final TidepoolClient client;
+    private final TidepoolClient.Internals internals;
+    private final ClusterClock clock;
+    private final Set<String> held = new HashSet<>();
+
+    ClientBackend(String server, TidepoolClient client) {
+        this.server = server;
+        this.client = client;
+        internals = client.internals();
+        var directory = internals.loop().directory();
+        var seeds = internals.loop().cluster().seedIds();
+        clock = new ClusterClock(
+                rpc(), () -> directory.loaded() ? directory.nodeIds() : seeds, NodeProcess::wallClockUs, CLOCK_POLL_NS);
+        volumes().export().forEach(route -> held.add(route.name()));
+    }
+
+    @Override
+    public EventLoop loop() {
+        return internals.loop().eventLoop();
+    }
+
+    @Override
+    public ClusterClock clock() {
+        return clock;
+    }
+
+    @Override
+    public Rpc rpc() {
+        return internals.rpc();
+    }
+
+    @Override
+    public Volumes volumes() {
+        return internals.volumes();
+    }
+
+    @Override
+    public void submit(String volume, Request request, Consumer<Outcome> done) {
+        volumes().submit(volume, request, outcome -> {
+            done.accept(outcome);
+            review(volume, outcome);
+        });
+    }
+
+    @Override
+    public void create(NewVolume volume, Request.@Nullable Key key, Consumer<Creation> done) {
+        done.accept(new Creation(Creation.Status.BAD_INPUT, null, "an agent creates no volumes; ask a node"));
+    }
+
+    int heldVolumes() {
+        return held.size();
+    }
+
+    /** Answers may overtake each other, so this goes by the route, which has the newest record. */
+    private void review(String volume, Outcome outcome) {
+        Route route = volumes().route(volume);
+        VolumeRecord record = route == null ? null : route.record();
+        boolean gone = outcome instanceof Outcome.NotApplied failed && failed.reason() == Outcome.Reason.GONE;
+        if (record != null && record.hasCopyOn(server)) {
+            if (held.add(volume)) {
+                var unused = client.hold(volume);
+            }
+        } else if ((record != null || gone) && held.remove(volume)) {
+            client.release(volume);
+        }
+    }
+}

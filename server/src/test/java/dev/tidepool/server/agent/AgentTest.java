@@ -1,0 +1,148 @@
+package dev.tidepool.server.agent;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import dev.tidepool.client.TidepoolClient;
+import dev.tidepool.creation.NewVolume;
+import dev.tidepool.server.InProcessCluster;
+import java.io.IOException;
+import java.net.StandardProtocolFamily;
+import java.net.UnixDomainSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.channels.SocketChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFileAttributes;
+import java.nio.file.attribute.PosixFilePermissions;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+@SuppressWarnings({"NullAway.Init", "try"})
+class AgentTest {
+    private static InProcessCluster cluster;
+    private static TidepoolClient operator;
+
+    @TempDir
+    private Path folder;
+
+    @BeforeAll
+    static void startCluster(@TempDir Path shared) throws IOException {
+        cluster = new InProcessCluster(shared);
+        operator = TidepoolClient.builder().rehearse(false).open(cluster.file);
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        operator.close();
+        cluster.close();
+    }
+
+    @Test
+    void actsAsItsServerAndAsNoOther() throws IOException {
+        operator.create(new NewVolume("own", "east", "west")).join();
+        try (var agent = start(null)) {
+            assertThat(post("promote", "{'volume':'own','server':'east','epoch':1}")).contains(" 403 ");
+            assertThat(post("delete", "{'volume':'own'}")).contains(" 403 ");
+            assertThat(post("create", "{'volume':'new','primary':'west'}")).contains(" 403 ");
+            assertThat(get("/v1/status")).contains(" 404 ");
+            assertThat(post("promote", "{'volume':'own','server':'west','epoch':1}"))
+                    .contains("{\"epoch\":2,\"primary\":\"west\"}}");
+            assertThat(post("attach", "{'volume':'own','server':'west','epoch':2,'secondary':'spare'}"))
+                    .contains("\"epoch\":3");
+        }
+    }
+
+    @Test
+    void holdsWhatNamesItsServerAcrossARestartUntilItIsDeposedOrDeleted() throws IOException {
+        operator.create(new NewVolume("deposed", "east", "west")).join();
+        operator.create(new NewVolume("deleted", "west", "east")).join();
+        operator.create(new NewVolume("foreign", "east", "spare")).join();
+        try (var agent = start(null)) {
+            get("/v1/read?volume=deposed");
+            get("/v1/read?volume=deleted");
+            get("/v1/read?volume=foreign");
+            assertThat(get("/healthz")).contains("\"held_volumes\":2");
+        }
+        try (var agent = start(null)) {
+            assertThat(get("/healthz")).contains("\"held_volumes\":2");
+            operator.promote("deposed", "east", 1).join();
+            operator.delete("deleted").join();
+            get("/v1/read?volume=deposed");
+            assertThat(get("/healthz")).contains("\"held_volumes\":1");
+            get("/v1/read?volume=deleted");
+            assertThat(get("/healthz")).contains("\"held_volumes\":0");
+        }
+    }
+
+    @Test
+    void theSocketIsItsOwnersUnlessAGroupIsNamed() throws IOException {
+        try (var agent = start(null)) {
+            assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(socket())))
+                    .isEqualTo("rw-------");
+        }
+        assertThat(socket()).doesNotExist();
+        try (var agent = start(
+                Files.readAttributes(folder, PosixFileAttributes.class).group().getName())) {
+            assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(socket())))
+                    .isEqualTo("rw-rw----");
+        }
+        assertThatIllegalArgumentException().isThrownBy(() -> start("no-such")).withMessageContaining("no group");
+        assertThat(socket()).doesNotExist();
+    }
+
+    @Test
+    void refusesAFolderWhereOthersCouldPoseAsIt() throws IOException {
+        Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwxrwxrwx"));
+        assertThatIllegalArgumentException().isThrownBy(() -> start(null)).withMessageContaining("other users");
+    }
+
+    @Test
+    void replacesADeadSocketButNoLiveOneAndNoOtherFile() throws IOException {
+        Files.writeString(socket(), "precious");
+        assertThatIllegalArgumentException().isThrownBy(() -> start(null)).withMessageContaining("not a socket");
+        assertThat(socket()).hasContent("precious");
+
+        Files.delete(socket());
+        ServerSocketChannel.open(StandardProtocolFamily.UNIX)
+                .bind(UnixDomainSocketAddress.of(socket()))
+                .close();
+        try (var agent = start(null)) {
+            assertThatIllegalArgumentException().isThrownBy(() -> start(null)).withMessageContaining("another agent");
+            assertThat(get("/v1/whoami")).contains("\"name\":\"west\"");
+        }
+    }
+
+    private Agent start(@Nullable String group) throws IOException {
+        return Agent.start(
+                new Agent.Config("west", cluster.file, folder.resolve("data"), socket(), group),
+                TidepoolClient.builder().rehearse(false));
+    }
+
+    private Path socket() {
+        return folder.resolve("agent.sock");
+    }
+
+    private String get(String path) throws IOException {
+        return send("GET " + path, "");
+    }
+
+    private String post(String name, String json) throws IOException {
+        return send("POST /v1/" + name, json.replace('\'', '"'));
+    }
+
+    private String send(String line, String body) throws IOException {
+        String request = line + " HTTP/1.1\r\nConnection: close\r\nContent-Type: application/json\r\nIdempotency-Key: "
+                + System.currentTimeMillis() / 1_000 + ".000-key\r\nContent-Length: " + body.length() + "\r\n\r\n" + body;
+        try (var channel = SocketChannel.open(UnixDomainSocketAddress.of(socket()))) {
+            channel.write(ByteBuffer.wrap(request.getBytes(UTF_8)));
+            return new String(Channels.newInputStream(channel).readAllBytes(), UTF_8);
+        }
+    }
+}

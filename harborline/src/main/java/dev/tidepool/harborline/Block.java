@@ -8,7 +8,7 @@ import java.nio.ByteBuffer;
  * @param version chosen by the volume's host, and higher for each write, so that a late packet undoes nothing
  */
 public record Block(int index, long version, ByteBuffer data) {
-    public static final int PER_VOLUME = 32;
+    public static final int PER_VOLUME = 256;
     public static final int DATA_BYTES = 4096;
     static final int ENCODED_BYTES = Integer.BYTES + Long.BYTES + DATA_BYTES;
 

@@ -12,13 +12,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 
 /** The process: one Tidepool client, one socket, and a copy and a steward for each volume. */
 public final class StorageServer {
     private static final String USAGE =
-            "usage: StorageServer NAME DATA_DIR CLUSTER_FILE VOLUME[,VOLUME...] SERVER=PORT SERVER=PORT...";
+            "usage: StorageServer NAME DATA_DIR CLUSTER_FILE VOLUME[,VOLUME...] SERVER=[HOST:]PORT SERVER=[HOST:]PORT...";
     private static final System.Logger LOG = System.getLogger(StorageServer.class.getName());
     private static final Duration TIDEPOOL_TIMEOUT = Duration.ofSeconds(2);
 
@@ -37,13 +36,15 @@ public final class StorageServer {
             throw new IllegalArgumentException(USAGE);
         }
         String self = args.get(0);
-        Map<String, InetSocketAddress> addresses = addresses(args.subList(4, args.size()));
+        Map<String, InetSocketAddress> addresses = Network.addresses(args.subList(4, args.size()));
         List<String> others =
                 addresses.keySet().stream().filter(name -> !name.equals(self)).toList();
-        var socket = new DatagramSocket(Objects.requireNonNull(addresses.get(self), self + " has no port"));
-        Network network = wrap.apply(Network.udp(addresses));
+        InetSocketAddress own = Objects.requireNonNull(addresses.get(self), self + " has no port");
+        var socket = new DatagramSocket(own);
+        Network network = wrap.apply(Network.udp(own.getAddress(), addresses));
         Path data = Files.createDirectories(Path.of(args.get(1)));
         TidepoolClient tidepool = options.timeout(TIDEPOOL_TIMEOUT)
+                .bind(new InetSocketAddress(own.getAddress(), 0))
                 .locationsFile(data.resolve("tidepool-locations"))
                 .open(Path.of(args.get(2)));
 
@@ -60,19 +61,6 @@ public final class StorageServer {
         for (int i = 0; i < SERVING_THREADS; i++) {
             forever("serve-" + i, () -> serveOne(socket, copies));
         }
-    }
-
-    /** The sample's packets are not authenticated, so it stays on loopback. */
-    static Map<String, InetSocketAddress> addresses(List<String> namesAndPorts) {
-        var addresses = new TreeMap<String, InetSocketAddress>();
-        for (String each : namesAndPorts) {
-            String[] parts = each.split("=", 2);
-            if (parts.length != 2) {
-                throw new IllegalArgumentException(USAGE);
-            }
-            addresses.put(parts[0], new InetSocketAddress("localhost", Integer.parseInt(parts[1])));
-        }
-        return addresses;
     }
 
     private static void serveOne(DatagramSocket socket, Map<String, Copy> copies) throws IOException {

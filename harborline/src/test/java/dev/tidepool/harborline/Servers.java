@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidepool.cli.local.Loopback;
 import dev.tidepool.workload.format.Node;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -35,7 +36,7 @@ final class Servers implements AutoCloseable {
     }
 
     Network network() {
-        return Network.udp(StorageServer.addresses(ports));
+        return Network.udp(InetAddress.getLoopbackAddress(), Network.addresses(ports));
     }
 
     void start(String name) throws IOException {

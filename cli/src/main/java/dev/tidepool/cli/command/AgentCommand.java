@@ -94,8 +94,9 @@ public final class AgentCommand implements Callable<Integer> {
     private Agent start() throws IOException {
         cluster.read();
         try {
-            ClientBuilder options =
-                    TidepoolClient.builder().bind(new InetSocketAddress(bind, 0)).rehearse(!noRehearsal);
+            ClientBuilder options = TidepoolClient.builder()
+                    .bind(new InetSocketAddress(bind, 0))
+                    .rehearse(!noRehearsal);
             if (place != null) {
                 options.site(place.zone, place.rack);
             }

@@ -34,8 +34,8 @@ final class AgentCaller implements AutoCloseable {
         long nowMs = System.currentTimeMillis();
         String key = name.equals("promote")
                 ? ""
-                : "Idempotency-Key: " + nowMs / 1_000 + "." + Long.toString(1_000 + nowMs % 1_000).substring(1) + "-"
-                        + UUID.randomUUID() + "\r\n";
+                : "Idempotency-Key: " + nowMs / 1_000 + "."
+                        + Long.toString(1_000 + nowMs % 1_000).substring(1) + "-" + UUID.randomUUID() + "\r\n";
         channel.write(ByteBuffer.wrap(("POST /v1/" + name + " HTTP/1.1\r\nContent-Type: application/json\r\n" + key
                         + "Tidepool-Timeout-Ms: " + timeout.toMillis() + "\r\n" + LENGTH + body.length() + "\r\n\r\n"
                         + body)

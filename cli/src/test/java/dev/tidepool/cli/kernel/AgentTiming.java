@@ -57,7 +57,10 @@ public final class AgentTiming {
             time("put, Java", () -> java.put(ours, "s2", 2, KEY, KEY) instanceof Reply.Ok);
             time(
                     "put, agent",
-                    () -> isOk(agent, "put", Map.of("volume", its, "server", "s2", "epoch", 2, "key", "key", "value", "key")));
+                    () -> isOk(
+                            agent,
+                            "put",
+                            Map.of("volume", its, "server", "s2", "epoch", 2, "key", "key", "value", "key")));
             time("get, Java", () -> java.get(ours, KEY) instanceof Reply.Ok);
             time("get, agent", () -> isOk(agent, "get", Map.of("volume", its, "key", "key")));
         }

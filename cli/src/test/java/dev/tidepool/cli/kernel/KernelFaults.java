@@ -16,10 +16,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
-import java.util.stream.Collectors;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -192,7 +192,8 @@ public final class KernelFaults {
                 // An agent's cas must name its server, and the history has no such operation.
                 if (op != Op.CAS) {
                     String again = op == Op.PUT ? String.valueOf(++values) : "";
-                    calls.add(servers.ask(Via.AGENT, op, volume.name(), server, servers.epochOf(volume.name()), key, again));
+                    calls.add(servers.ask(
+                            Via.AGENT, op, volume.name(), server, servers.epochOf(volume.name()), key, again));
                 }
             }
             Thread.sleep(ROUND_MS);

@@ -2,10 +2,12 @@ package dev.tidepool.cli.kernel;
 
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Transaction;
+import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.client.ClientLoop;
 import dev.tidepool.client.Reply;
 import dev.tidepool.client.TidepoolClient;
 import dev.tidepool.creation.NewVolume;
+import dev.tidepool.driver.Effort;
 import dev.tidepool.driver.Request;
 import dev.tidepool.transport.ClusterFile;
 import dev.tidepool.wire.Bytes;
@@ -14,24 +16,22 @@ import dev.tidepool.workload.format.Op;
 import dev.tidepool.workload.format.Operation;
 import dev.tidepool.workload.format.Outcome;
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
-import java.util.Locale;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import dev.tidepool.cell.VolumeRecord;
-import dev.tidepool.driver.Effort;
-import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.JsonNode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /** Storage servers, each with a Java client and an agent on the address that is its name, and the record of all that they asked. */
 final class Servers {
@@ -93,7 +93,16 @@ final class Servers {
                 shownEpochs.merge(volume, record.epoch(), Math::max);
             }
             return new HistoryRow(
-                    op, volume, server, epoch, key, "", value, sentUs, sentUs, nowUs(),
+                    op,
+                    volume,
+                    server,
+                    epoch,
+                    key,
+                    "",
+                    value,
+                    sentUs,
+                    sentUs,
+                    nowUs(),
                     ending.outcome(),
                     record == null ? Operation.NO_EPOCH : record.epoch(),
                     record == null ? "" : record.primary(),
@@ -107,7 +116,8 @@ final class Servers {
         return call;
     }
 
-    private CompletableFuture<Ending> askClient(Op op, String volume, String server, long epoch, String key, String value) {
+    private CompletableFuture<Ending> askClient(
+            Op op, String volume, String server, long epoch, String key, String value) {
         Action action = switch (op) {
             case PROMOTE -> new Action.Promote(server, epoch);
             case ATTACH -> new Action.Attach(server, epoch, value);
@@ -129,7 +139,8 @@ final class Servers {
                 : new Ending(outcomeOf(reply), null, "", reply.effort()));
     }
 
-    private CompletableFuture<Ending> askAgent(Op op, String volume, String server, long epoch, String key, String value) {
+    private CompletableFuture<Ending> askAgent(
+            Op op, String volume, String server, long epoch, String key, String value) {
         Map<String, Object> fields = switch (op) {
             case READ -> Map.of("volume", volume);
             case PROMOTE, CHECK -> Map.of("volume", volume, "server", server, "epoch", epoch);

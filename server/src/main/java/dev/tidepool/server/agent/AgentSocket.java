@@ -89,7 +89,8 @@ final class AgentSocket implements AutoCloseable {
     private static void giveTo(String group, Path file) throws IOException {
         try {
             Files.getFileAttributeView(file, PosixFileAttributeView.class)
-                    .setGroup(file.getFileSystem().getUserPrincipalLookupService().lookupPrincipalByGroupName(group));
+                    .setGroup(
+                            file.getFileSystem().getUserPrincipalLookupService().lookupPrincipalByGroupName(group));
         } catch (UserPrincipalNotFoundException | FileSystemException e) {
             throw new IllegalArgumentException("the agent's user is in no group named " + group, e);
         }

@@ -12,10 +12,10 @@ import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.server.NodeProcess;
 import dev.tidepool.server.gateway.api.Backend;
+import dev.tidepool.transport.EventLoop;
 import dev.tidepool.volumes.Volumes;
 import java.util.HashSet;
 import java.util.Set;
-import dev.tidepool.transport.EventLoop;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

@@ -75,8 +75,7 @@ public final class Gateway implements AutoCloseable {
                 tls,
                 new TokenDoorman(tokens, () -> Instant.EPOCH.plus(clock.nowUs(), ChronoUnit.MICROS)),
                 routes);
-        url = (tls == null ? "http://" : "https://")
-                + NetUtil.toSocketAddressString(config.host(), server.port());
+        url = (tls == null ? "http://" : "https://") + NetUtil.toSocketAddressString(config.host(), server.port());
         LOG.info("Serving HTTP and gRPC at {}", url);
     }
 

@@ -48,7 +48,8 @@ class AgentTest {
     void actsAsItsServerAndAsNoOther() throws IOException {
         operator.create(new NewVolume("own", "east", "west")).join();
         try (var agent = start(null)) {
-            assertThat(post("promote", "{'volume':'own','server':'east','epoch':1}")).contains(" 403 ");
+            assertThat(post("promote", "{'volume':'own','server':'east','epoch':1}"))
+                    .contains(" 403 ");
             assertThat(post("delete", "{'volume':'own'}")).contains(" 403 ");
             assertThat(post("create", "{'volume':'new','primary':'west'}")).contains(" 403 ");
             assertThat(get("/v1/status")).contains(" 404 ");
@@ -139,7 +140,8 @@ class AgentTest {
 
     private String send(String line, String body) throws IOException {
         String request = line + " HTTP/1.1\r\nConnection: close\r\nContent-Type: application/json\r\nIdempotency-Key: "
-                + System.currentTimeMillis() / 1_000 + ".000-key\r\nContent-Length: " + body.length() + "\r\n\r\n" + body;
+                + System.currentTimeMillis() / 1_000 + ".000-key\r\nContent-Length: " + body.length() + "\r\n\r\n"
+                + body;
         try (var channel = SocketChannel.open(UnixDomainSocketAddress.of(socket()))) {
             channel.write(ByteBuffer.wrap(request.getBytes(UTF_8)));
             return new String(Channels.newInputStream(channel).readAllBytes(), UTF_8);

@@ -8,6 +8,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerDomainSocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.ssl.ApplicationProtocolConfig;
 import io.netty.handler.ssl.ApplicationProtocolNames;
@@ -18,7 +19,6 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
-import io.netty.channel.socket.nio.NioServerDomainSocketChannel;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -65,7 +65,9 @@ public final class HttpServer implements AutoCloseable {
         if (!bound.isSuccess()) {
             stop(thread);
             throw new IOException(
-                    "cannot listen on " + (bind instanceof InetSocketAddress ? "TCP " : "") + bind + ": " + bound.cause().getMessage(), bound.cause());
+                    "cannot listen on " + (bind instanceof InetSocketAddress ? "TCP " : "") + bind + ": "
+                            + bound.cause().getMessage(),
+                    bound.cause());
         }
         address = bound.channel().localAddress();
     }

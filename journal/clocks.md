@@ -46,6 +46,31 @@ out by that memory. Only keys under a minute old are taken so. What is left is a
 retried in the very minute after its own time comes; until then it is refused as ahead. Tombstones have no such memory, so a
 spoiled name that is deleted must be created without a key.
 
+### Why that last case cannot be closed
+
+Take a cell whose horizon is an hour ahead, whose members have restarted, and a write that arrives with a key of this moment.
+In one history a fast clock made that key hours ago, it was applied, and its receipt was dropped. In another a right clock made it
+just now, and the fast clock's key was a different one. A dropped receipt leaves nothing but the highest stamp, so both histories give
+the same bytes on every disk, and the same request. Whatever a node does, it does in both. If it applies the write, the first history has it
+twice. If it does not, the second has a right clock shut out by another's, and the same holds for every moment up to the horizon,
+because nothing records where the fast clock's stamps began.
+
+| way out | why it is none |
+| --- | --- |
+| Store the range of the future stamps | 0.3.0 did not. For later faults it moves the harm: right keys are refused while the time passes through the range |
+| Keep every receipt from the future | While most clocks are fast nobody knows that they are. It is then every receipt, without bound |
+| Remember which keys were refused as ahead | It covers only a caller that kept trying, and only while a member remembers |
+| A ticket from the cell, or a flag for first tries | The programs that hold such keys send neither |
+
+So one of the two must be assumed away. A second effect needs a caller that repeats a write a minute or more after it began, when each try
+since the clocks were set has been refused as bad input, and that does so within the one minute after the key's time. The other choice fails every keyed write to the
+volume, `attach` included, for as long as the clock was ahead. We kept the first, and [the promises](../docs/promises.md) state it as an assumption.
+A write that names an epoch is safe even so once that epoch has ended, and a promote always is.
+
+A backup that is dated in the future is the same kind of case. Either its date is wrong or the nodes' clocks are slow, and slow clocks
+would give out epochs twice. Starting the epochs at the backup's date is no cure, as two restores of it would then start alike. So `restore` still
+refuses, and `--ignore-backup-date` lets the operator say which it is.
+
 ## Measured
 
 Seven nodes on 6 shared cores of a very busy machine, with libfaketime on one node. The writers put to one volume in closed

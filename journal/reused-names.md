@@ -34,9 +34,7 @@ secondary began in exactly that record.
 and then to the catalog. Neither needed a change. We did find one sibling: a claim that a full shard refused was reported
 as failed, though a copy at another member could still find room. If it was sent twice, it is now unknown.
 
-**Left open.** "Exists" and "no such volume" leave no receipt. So an abandoned try of a keyed request can still take effect
-after its retry was told one of them, if the name is deleted or created meanwhile. A receipt would be a catalog write, and a
-tombstone for good, for each mistyped name. The API says that these two answers speak of one try.
+"Exists" and "no such volume" left no receipt, so they did not bind the other tries of a key. [keyed-refusals.md](keyed-refusals.md) has the fix.
 
 ## Checking it
 

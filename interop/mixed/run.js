@@ -84,8 +84,8 @@ async function throughGateways(request, random) {
     inDoubt ||= requestKey && reply.outcome === 'unknown';
   } while (!answered(reply) && !FINAL_REASONS.includes(reply.reason) && nowUs() < giveUpUs);
   const ending = { ...reply, attempts, endUs: nowUs() };
-  // "Exists" leaves no receipt, and so may be the doing of an earlier try.
-  if (reply.reason === 'exists' && inDoubt) return { ...ending, outcome: 'unknown' };
+  // With a key, "no such volume" holds for the earlier tries too.
+  if (reply.reason === 'no_such_volume' && reply.outcome === 'not_applied') return ending;
   if (!answered(reply)) return { ...ending, outcome: inDoubt ? 'unknown' : 'not_applied' };
   if (requestKey && VOLUMES.includes(request.volume) && random.below(4) === 0) {
     await sleep(random.below(300));

@@ -13,7 +13,7 @@ public record Amend(List<Amendment> amendments) implements Action {
     /** With the longest names, this many still fit one action. */
     public static final int MAX_AMENDMENTS = 640;
 
-    /** Claims stop short of the limit, so that a full shard still has room for moves and burials. */
+    /** Claims and fences stop short of the limit, so that a full shard still has room for moves and burials. */
     private static final int MAX_BYTES_AFTER_CLAIM = CellState.MAX_SYSTEM_KEY_BYTES - 16 * 1024;
 
     public Amend {
@@ -43,6 +43,7 @@ public record Amend(List<Amendment> amendments) implements Action {
         }
         List<CatalogEntry> found = CatalogEntry.findAll(state.keys(), names());
         var changes = new TreeMap<Bytes, Bytes>();
+        boolean fenced = false;
         int limit = state.maxKeyBytes();
         for (int i = 0; i < amendments.size(); i++) {
             Amendment amendment = amendments.get(i);
@@ -52,13 +53,15 @@ public record Amend(List<Amendment> amendments) implements Action {
             CatalogEntry after = amendment.applyTo(before);
             if (!after.equals(before)) {
                 changes.put(key, Bytes.wrap(after.encode()));
-                limit = amendment instanceof Amendment.Claim ? MAX_BYTES_AFTER_CLAIM : limit;
+                fenced |= amendment instanceof Amendment.Fence;
+                limit = fenced || amendment instanceof Amendment.Claim ? MAX_BYTES_AFTER_CLAIM : limit;
             }
         }
         if (changes.isEmpty()) {
             return Effect.of(Verdict.OK, state);
         }
         Keys keys = state.keys().with(changes);
+        keys = fenced ? UnusedNames.bounded(keys) : keys;
         return keys.sizeBytes() > limit ? Effect.of(Verdict.TOO_LARGE, state) : Effect.of(Verdict.OK, state.with(keys));
     }
 }

@@ -21,6 +21,7 @@ public sealed interface Amendment extends Writable {
             case Move.CODE -> new Move(name, Location.read(in));
             case Bury.CODE -> new Bury(name, in.int64(), in.varint(), in.varint());
             case Disown.CODE -> new Disown(name, in.int64());
+            case Fence.CODE -> new Fence(name, in.varint());
             default -> throw new MalformedException("unknown amendment " + code);
         };
     }
@@ -104,6 +105,23 @@ public sealed interface Amendment extends Writable {
         @Override
         public void write(WireWriter out) {
             out.int8(CODE).text(name).int64(cell);
+        }
+    }
+
+    /** Keeps every later volume of a free name from applying commands up to this stamp. It needs protocol level 2. */
+    record Fence(String name, long horizon) implements Amendment {
+        static final int CODE = 5;
+
+        @Override
+        public CatalogEntry applyTo(CatalogEntry entry) {
+            return entry.location() != null || entry.horizon() >= horizon
+                    ? entry
+                    : new CatalogEntry(entry.version() + 1, entry.epoch(), entry.cell(), horizon, null);
+        }
+
+        @Override
+        public void write(WireWriter out) {
+            out.int8(CODE).text(name).varint(horizon);
         }
     }
 }

@@ -12,10 +12,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * What the catalog holds for one name: where its cell is or, with no location, what the next cell must start above.
  *
- * @param version rises with each claim and each disowning, so a claim prepared before either can never win
+ * @param version rises with each claim, disowning and fence, so a claim prepared before one of them can never win
  * @param epoch the first epoch of the named cell, or the last epoch of the buried one
  * @param cell the named cell or the buried one; 0 if there never was one
- * @param horizon the highest stamp of any command that the buried cell applied; see {@link Receipts}
+ * @param horizon no command with a higher stamp was applied by the buried cell, or fenced since; see {@link Receipts}
  */
 public record CatalogEntry(
         long version,
@@ -60,10 +60,11 @@ public record CatalogEntry(
             shard.forEach(index::put);
             find = key -> index.getOrDefault(key, Bytes.EMPTY);
         }
+        CatalogEntry unlisted = UnusedNames.entryIn(shard);
         return names.stream()
                 .map(Bytes::utf8)
                 .map(find)
-                .map(CatalogEntry::decode)
+                .map(value -> value.isEmpty() ? unlisted : decode(value))
                 .toList();
     }
 
@@ -77,5 +78,14 @@ public record CatalogEntry(
 
     public boolean names(long wanted) {
         return location != null && cell == wanted;
+    }
+
+    /** Whether an earlier volume of this free name may have applied a command with this stamp. */
+    public boolean mayHaveApplied(long stamp) {
+        return !isUnused() && stamp <= horizon;
+    }
+
+    boolean isUnused() {
+        return location == null && epoch == 0 && cell == 0;
     }
 }

@@ -19,6 +19,10 @@ public record Transaction(List<Condition> conditions, List<Bytes> reads, List<Wr
     /** Reads only the record. */
     public static final Transaction READ = new Transaction(List.of(), List.of(), List.of());
 
+    /** A write that is always refused. All that it leaves is its receipt. */
+    public static final Transaction REFUSAL = new Transaction(
+            List.of(new Condition.EpochIs(ANY_EPOCH)), List.of(), List.of(new Write(Bytes.EMPTY, Bytes.EMPTY)));
+
     /** For conditions, reads and writes, each. */
     public static final int MAX_PARTS = 64;
 

@@ -11,9 +11,10 @@ import org.jspecify.annotations.Nullable;
  * @param problem why neither is the case, for the user; otherwise empty
  */
 public record Creation(Status status, @Nullable Route route, String problem) {
-    /** For a creation with a request key, an earlier try of which may have made the volume that was deleted. */
-    public static final Creation FORGOTTEN =
-            without(Status.UNKNOWN, "a volume of this name was deleted since the key's time, and is not created again");
+    /** For a creation with a request key, an earlier try of which may have made a volume, or been refused. */
+    public static final Creation FORGOTTEN = without(
+            Status.UNKNOWN,
+            "the name's history no longer tells what became of a request this old; this try created nothing");
 
     public static final Creation FULL = without(
             Status.FAILED,

@@ -44,6 +44,9 @@ final class ShardJob {
         final Request.@Nullable Key key;
         final Consumer<Creation> done;
 
+        /** The name's last cell, once it is known not to have seen the key. A later fence casts no doubt on that. */
+        long clearedCell;
+
         Order(
                 NewVolume volume,
                 long leastEpoch,
@@ -129,10 +132,11 @@ final class ShardJob {
             order.done.accept(Creation.without(Status.FAILED, "it was recovered by another run, and deleted since"));
             return;
         }
-        if (order.key != null && order.key.stamp() <= entry.horizon()) {
+        if (order.key != null && entry.cell() != order.clearedCell && entry.mayHaveApplied(order.key.stamp())) {
             order.done.accept(Creation.FORGOTTEN);
             return;
         }
+        order.clearedCell = entry.cell();
         long epoch = Math.max(order.leastEpoch, entry.nextEpoch());
         long cell = shop.rpc().random().nextLong();
         long horizon = Math.max(entry.horizon(), heritage.horizon());

@@ -4,6 +4,7 @@ import dev.tidepool.catalog.CatalogClient;
 import dev.tidepool.catalog.CatalogReply;
 import dev.tidepool.catalog.Entries;
 import dev.tidepool.cell.Action;
+import dev.tidepool.cell.CatalogEntry;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Location;
 import dev.tidepool.cell.Verdict;
@@ -13,6 +14,7 @@ import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
 import dev.tidepool.env.Scheduler;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -72,6 +74,9 @@ final class VolumeRequest {
             if (unknown.reason() == Outcome.Reason.GONE && request.key() != null) {
                 leftInDoubt = true;
                 follow(route.cell()); // The buried cell's horizon tells whether it can have applied this key.
+            } else if (unknown.reason() == Outcome.Reason.GONE) {
+                // Only the cell is gone. The volume may have been recovered, or created again.
+                done.accept(unknown(Outcome.Reason.FORGOTTEN, 0));
             } else {
                 done.accept(unknown(unknown.reason(), unknown.retryAfterNs()));
             }
@@ -113,12 +118,12 @@ final class VolumeRequest {
         Entries entries = reply.answer();
         if (entries == null) {
             boolean hinted = reply.retryAfterNs() > 0;
-            giveUp(hinted ? Outcome.Reason.OVERLOADED : Outcome.Reason.NO_MAJORITY, reply.retryAfterNs(), 0);
+            giveUp(hinted ? Outcome.Reason.OVERLOADED : Outcome.Reason.NO_MAJORITY, reply.retryAfterNs());
             return;
         }
         Location location = entries.first().location();
         if (location == null) {
-            giveUp(Outcome.Reason.GONE, 0, entries.first().horizon());
+            noSuchVolume(entries.first());
         } else if (deleted == null || deleted.cell() != location.cell()) {
             send(resolver.adopt(name, location));
         } else {
@@ -137,18 +142,34 @@ final class VolumeRequest {
     }
 
     private void reportNoSuchVolume(boolean buried) {
+        CellState state = Objects.requireNonNull(deleted);
         if (buried) {
-            done.accept(new Outcome.NotApplied(Outcome.Reason.GONE, 0, total()));
+            // This try's answer came from that cell, so no other try took effect there.
+            noSuchVolume(new CatalogEntry(0, state.record().epoch(), state.cell(), 0, null));
         } else {
-            giveUp(Outcome.Reason.NO_MAJORITY, 0, 0);
+            giveUp(Outcome.Reason.NO_MAJORITY, 0);
         }
     }
 
-    /** Another try of a keyed write may have reached a cell, unless there is none and the last one never saw it. */
-    private void giveUp(Outcome.Reason reason, long retryAfterNs, long buriedHorizon) {
-        Request.Key key = request.action().readOnly() ? null : request.key();
-        boolean inDoubt = key != null && (reason != Outcome.Reason.GONE || key.stamp() <= buriedHorizon);
-        done.accept(inDoubt ? unknown(reason, retryAfterNs) : new Outcome.NotApplied(reason, retryAfterNs, total()));
+    /** Another try of a keyed write may have reached the name's last volume, or may yet reach its next. */
+    private void noSuchVolume(CatalogEntry free) {
+        Request.Key key = writeKey();
+        boolean inDoubt = key != null
+                && (free.mayHaveApplied(key.stamp()) || request.action().lastEpoch() >= free.nextEpoch());
+        done.accept(
+                inDoubt ? unknown(Outcome.Reason.GONE, 0) : new Outcome.NotApplied(Outcome.Reason.GONE, 0, total()));
+    }
+
+    /** Another try of a keyed write may have reached a cell. */
+    private void giveUp(Outcome.Reason reason, long retryAfterNs) {
+        done.accept(
+                writeKey() != null
+                        ? unknown(reason, retryAfterNs)
+                        : new Outcome.NotApplied(reason, retryAfterNs, total()));
+    }
+
+    private Request.@Nullable Key writeKey() {
+        return request.action().readOnly() ? null : request.key();
     }
 
     private Outcome unknown(Outcome.Reason reason, long retryAfterNs) {

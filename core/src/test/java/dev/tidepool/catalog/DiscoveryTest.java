@@ -70,7 +70,11 @@ class DiscoveryTest {
         world.answer(world.volumes(), "v", new Action.Delete());
         assertInstanceOf(Outcome.Unknown.class, world.run(world.volumes(), "v", write));
         var later = new Request(WRITE, Priority.CLIENT, World.TIMEOUT_NS, new Request.Key(8, 2_000));
-        assertNoSuchVolume(world.run(world.volumes(), "v", later));
+        assertInstanceOf(
+                Outcome.Unknown.class, world.run(world.volumes(), "v", later), "the next volume could take it");
+        Action inOldEpoch = Transaction.put("s0", 1, Bytes.utf8("k"), Bytes.utf8("v"));
+        assertNoSuchVolume(world.run(
+                world.volumes(), "v", new Request(inOldEpoch, Priority.CLIENT, World.TIMEOUT_NS, later.key())));
 
         world.created("v");
         assertInstanceOf(Outcome.Unknown.class, world.run(world.volumes(), "v", write));

@@ -103,7 +103,10 @@ class ReplacementTest {
         assertThat(value()).isEqualTo(VALUE);
         run(bystander, Transaction.cas(KEY, VALUE, Bytes.EMPTY));
 
-        assertThat(finishWaiting()).isInstanceOf(Outcome.Unknown.class);
+        assertThat(finishWaiting())
+                .isInstanceOfSatisfying(
+                        Outcome.Unknown.class,
+                        unknown -> assertThat(unknown.reason()).isEqualTo(Outcome.Reason.FORGOTTEN));
         assertThat(value()).isEqualTo(Bytes.EMPTY);
     }
 

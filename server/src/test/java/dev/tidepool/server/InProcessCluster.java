@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.client.ClientLoop;
 import dev.tidepool.creation.Founder;
+import dev.tidepool.roster.RosterChange;
+import dev.tidepool.roster.RosterEditor;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.topology.Site;
 import dev.tidepool.transport.ClusterFile;
@@ -68,6 +70,15 @@ public final class InProcessCluster implements AutoCloseable {
 
     public void stop(NodeInfo node) {
         running.remove(node).close();
+    }
+
+    public void change(RosterChange change) {
+        var problem = new CompletableFuture<String>();
+        NodeProcess through = process(0);
+        through.loop()
+                .execute(() -> new RosterEditor(through.node().rpc(), cluster.seedIds(), known -> {})
+                        .apply(change, problem::complete));
+        assertThat(problem.join()).isNull();
     }
 
     @Override

@@ -32,8 +32,8 @@ public record NewEra(long nowUs, long firstEpoch) {
         if (now.plusSeconds(AgreedTime.TOLERANCE_SECONDS).isBefore(past)) {
             throw new CommandFailure(
                     Exit.NOT_APPLIED,
-                    "new epochs come from the nodes' clocks, which say " + now + ", but the backup was made at "
-                            + past);
+                    "new epochs come from the nodes' clocks, which say " + now + ", but the backup was made at " + past
+                            + "; set the clocks, or give --ignore-backup-date if they are right and that date is wrong");
         }
         var era = new NewEra(nowUs, above(operator.setting(RosterView.FIRST_EPOCH, 1), nowUs));
         operator.change(new RosterChange().raiseFirstEpoch(era.firstEpoch));

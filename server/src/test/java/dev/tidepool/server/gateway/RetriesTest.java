@@ -2,10 +2,13 @@ package dev.tidepool.server.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidepool.roster.RosterChange;
 import dev.tidepool.server.gateway.access.Caller;
+import dev.tidepool.topology.Site;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -98,7 +101,7 @@ class RetriesTest extends ServedCluster {
         String key = Http.keyAt(Instant.now().plusSeconds(1));
         String earlier = Http.keyAt(Instant.now());
         assertThat(first.key(key).post("create", create).summary()).isEqualTo("200 ok");
-        assertThat(second.key(key).post("create", create).summary()).isEqualTo("409 refused exists");
+        assertThat(second.key(key).post("create", create).summary()).isEqualTo("200 ok");
         assertThat(first.key(earlier).post("delete", "{'volume':'w'}").summary())
                 .isEqualTo("200 ok");
 
@@ -108,6 +111,57 @@ class RetriesTest extends ServedCluster {
                         .post("create", create)
                         .at("/record/epoch"))
                 .isEqualTo("3");
+    }
+
+    // A try that was abandoned and arrives late looks just like a further retry.
+    @Test
+    void createThatWasToldExistsNeverCreates() {
+        String create = "{'volume':'v','primary':'spare'}";
+        String earlier = Http.keyAt(Instant.now());
+        String key = Http.keyAt(Instant.now().plusSeconds(1));
+        assertThat(second.key(key).post("create", create).summary()).isEqualTo("409 refused exists");
+        assertThat(first.key(key).post("create", create).summary()).isEqualTo("409 refused exists");
+        assertThat(first.key(earlier).post("delete", "{'volume':'v'}").summary())
+                .isEqualTo("200 ok");
+
+        assertThat(first.key(key).post("create", create).summary()).isEqualTo("504 unknown forgotten");
+        assertThat(first.get("/v1/read?volume=v").status()).isEqualTo(404);
+    }
+
+    @Test
+    void writeThatWasToldNoSuchVolumeSparesTheNextVolume() {
+        first.write("delete", "{'volume':'v'}");
+        for (String name : List.of("v", "never-used")) {
+            String key = Http.keyAt(Instant.now());
+            String volume = "{'volume':'" + name + "'}";
+            assertThat(second.key(key).post("delete", volume).summary()).isEqualTo("404 not_applied no_such_volume");
+            assertThat(first.write("create", volume.replace("}", ",'primary':'east'}"))
+                            .summary())
+                    .isEqualTo("200 ok");
+
+            assertThat(first.key(key).post("delete", volume).summary()).isEqualTo("504 unknown forgotten");
+            assertThat(first.write("delete", volume).summary()).isEqualTo("200 ok");
+        }
+    }
+
+    @Test
+    void keyedPromoteOfAMissingVolumeIsRefusedOnlyIfItsEpochCannotComeAgain() {
+        first.write("delete", "{'volume':'v'}");
+        assertThat(first.write("promote", PROMOTE).summary()).isEqualTo("404 not_applied no_such_volume");
+        String unborn = PROMOTE.replace("'v'", "'w'");
+        assertThat(first.write("promote", unborn).summary()).isEqualTo("504 unknown no_such_volume");
+        assertThat(first.post("promote", unborn).summary()).isEqualTo("404 not_applied no_such_volume");
+    }
+
+    @Test
+    void attachThatWasToldNoSuchServerStaysRefusedOnceTheServerIsAdded() {
+        String attach = "{'volume':'v','server':'east','epoch':1,'secondary':'new'}";
+        String key = Http.keyAt(Instant.now());
+        assertThat(first.key(key).post("attach", attach).summary()).isEqualTo("409 refused no_such_server");
+        cluster.change(new RosterChange().addServer("new", new Site("z", "elsewhere")));
+
+        assertThat(second.key(key).post("attach", attach).at("/outcome")).isEqualTo("refused");
+        assertThat(second.write("attach", attach).summary()).isEqualTo("200 ok");
     }
 
     @Test

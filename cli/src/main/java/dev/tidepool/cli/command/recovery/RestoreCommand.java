@@ -16,6 +16,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicLong;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -39,6 +40,12 @@ public final class RestoreCommand implements Callable<Integer> {
     @Parameters(paramLabel = "FILE", description = "A backup. It is checked whole before anything is done.")
     private Path file = Path.of("");
 
+    @Option(
+            names = "--ignore-backup-date",
+            description =
+                    "Restore a backup that is dated in the future. Check the nodes' clocks first: if they are slow, epochs can be given out twice.")
+    private boolean ignoreDate;
+
     @Override
     public Integer call() throws IOException {
         boolean acts = copies.decide();
@@ -58,7 +65,7 @@ public final class RestoreCommand implements Callable<Integer> {
         try (Operator operator = cluster.operator();
                 Progress progress =
                         console.progress("volumes restored", cover.summary().volumes())) {
-            var reviver = new Reviver(operator, NewEra.begin(operator, begun));
+            var reviver = new Reviver(operator, NewEra.begin(operator, ignoreDate ? Instant.EPOCH : begun));
             reviver.introduce(cover.heading().servers());
             var seen = new AtomicLong();
             BackupFile.read(file, image -> {

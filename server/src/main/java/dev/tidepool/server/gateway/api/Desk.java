@@ -5,11 +5,12 @@ import dev.tidepool.cell.Result;
 import dev.tidepool.cell.Verdict;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.clock.ClusterClock;
+import dev.tidepool.creation.Creation;
 import dev.tidepool.creation.NewVolume;
 import dev.tidepool.driver.Effort;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
-import dev.tidepool.driver.Route;
+import dev.tidepool.retry.KeyedRequests;
 import dev.tidepool.retry.KeyedWrite;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -20,19 +21,19 @@ final class Desk {
 
     private final Backend backend;
     private final ClusterClock clock;
+    private final KeyedRequests keyed;
 
     Desk(Backend backend) {
         this.backend = backend;
         this.clock = backend.clock();
+        this.keyed = new KeyedRequests(backend);
     }
 
     void create(NewVolume volume, Request.@Nullable Key key, Consumer<Answer> done) {
-        Runnable create = () -> backend.create(
-                volume,
-                key,
-                creation -> done.accept(Answer.of(
-                        creation,
-                        creation.route() == null ? null : creation.route().record())));
+        Consumer<Creation> answer = creation -> done.accept(Answer.of(
+                creation, creation.route() == null ? null : creation.route().record()));
+        Runnable create =
+                key == null ? () -> backend.create(volume, null, answer) : () -> keyed.create(volume, key, answer);
         unlessAhead(key, done, create);
     }
 
@@ -44,11 +45,7 @@ final class Desk {
         } else if (request.action() instanceof Action.Promote promote) {
             promote(volume, promote, request, key, answer);
         } else {
-            var target = new KeyedWrite.Target((next, then) -> backend.submit(volume, next, then), () -> {
-                Route route = backend.volumes().route(volume);
-                return route == null ? null : route.state();
-            });
-            unlessAhead(key, done, new KeyedWrite(backend.rpc(), clock::nowUs, target, request, key, answer)::start);
+            unlessAhead(key, done, () -> keyed.write(volume, request, answer));
         }
     }
 

@@ -1,0 +1,129 @@
+package dev.tidepool.retry;
+
+import dev.tidepool.cell.Action;
+import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Result;
+import dev.tidepool.cell.Transaction;
+import dev.tidepool.cell.Verdict;
+import dev.tidepool.clock.ClusterClock;
+import dev.tidepool.creation.Creation;
+import dev.tidepool.creation.NewVolume;
+import dev.tidepool.driver.Outcome;
+import dev.tidepool.driver.Request;
+import dev.tidepool.driver.Route;
+import dev.tidepool.env.Scheduler;
+import dev.tidepool.rpc.Priority;
+import dev.tidepool.rpc.Rpc;
+import dev.tidepool.volumes.Volumes;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs requests that have a key. Other tries may be under way anywhere, so a refusal is given only once it binds them
+ * too: by a receipt in the volume's cell, or by the horizon of a name that has no cell. See journal/keyed-refusals.md.
+ */
+public final class KeyedRequests {
+    private static final long RECEIPT_TIMEOUT_NS = 5 * Scheduler.SECOND;
+
+    private final Means means;
+
+    /** What a party has for this. */
+    public interface Means {
+        ClusterClock clock();
+
+        Rpc rpc();
+
+        Volumes volumes();
+
+        /** Runs a caller's request, as {@link Volumes#submit} does. */
+        void submit(String volume, Request request, Consumer<Outcome> done);
+
+        void create(NewVolume volume, Request.@Nullable Key key, Consumer<Creation> done);
+    }
+
+    public KeyedRequests(Means means) {
+        this.means = means;
+    }
+
+    /** For any write but a promote, which no horizon may stop. */
+    public void write(String name, Request request, Consumer<Outcome> done) {
+        long deadlineNs = nowNs() + request.timeoutNs();
+        Runnable again = () ->
+                write(name, like(request, request.action(), deadlineNs), outcome -> done.accept(unhinted(outcome)));
+        submit(name, request, outcome -> {
+            if (outcome instanceof Outcome.Unknown unknown && unknown.reason() == Outcome.Reason.GONE) {
+                new NameFence(means, name, request, deadlineNs, again, done).start();
+            } else if (outcome instanceof Outcome.Answered answered
+                    && answered.result().verdict() == Verdict.NO_SUCH_SERVER) {
+                write(name, like(request, Transaction.REFUSAL, deadlineNs), left -> done.accept(asNoSuchServer(left)));
+            } else {
+                done.accept(outcome);
+            }
+        });
+    }
+
+    /** If the name is taken, its cell has the receipt of this key's creation, or else is given one that refuses it. */
+    public void create(NewVolume volume, Request.Key key, Consumer<Creation> done) {
+        means.create(volume, key, creation -> {
+            if (creation.status() != Creation.Status.EXISTS) {
+                done.accept(creation);
+                return;
+            }
+            var refusal = new Request(Transaction.REFUSAL, Priority.CLIENT, RECEIPT_TIMEOUT_NS, key);
+            submit(volume.name(), refusal, outcome -> done.accept(byReceipt(creation, outcome)));
+        });
+    }
+
+    private static Creation byReceipt(Creation exists, Outcome outcome) {
+        if (outcome instanceof Outcome.Answered answered) {
+            CellState state = answered.state();
+            var route =
+                    new Route(state.name(), state.location(), answered.result().record());
+            return answered.result().verdict() == Verdict.OK
+                    ? new Creation(Creation.Status.CREATED, route, "")
+                    : exists;
+        }
+        if (outcome instanceof Outcome.Unknown unknown && unknown.reason() == Outcome.Reason.FORGOTTEN) {
+            return Creation.FORGOTTEN;
+        }
+        return new Creation(
+                Creation.Status.UNKNOWN,
+                null,
+                "the name was taken, and its volume did not say whether an earlier try of this request made it");
+    }
+
+    private void submit(String name, Request request, Consumer<Outcome> done) {
+        var target = new KeyedWrite.Target((next, then) -> means.submit(name, next, then), () -> {
+            Route route = means.volumes().route(name);
+            return route == null ? null : route.state();
+        });
+        new KeyedWrite(means.rpc(), means.clock()::nowUs, target, request, Objects.requireNonNull(request.key()), done)
+                .start();
+    }
+
+    private Request like(Request request, Action action, long deadlineNs) {
+        return new Request(action, request.priority(), Math.max(0, deadlineNs - nowNs()), request.key());
+    }
+
+    /** The receipt may be that of an earlier try, which was granted. */
+    private static Outcome asNoSuchServer(Outcome outcome) {
+        if (outcome instanceof Outcome.Answered answered && answered.result().verdict() == Verdict.REFUSED) {
+            var refusal = new Result(Verdict.NO_SUCH_SERVER, answered.result().record(), List.of());
+            return new Outcome.Answered(refusal, answered.state(), answered.effort());
+        }
+        return outcome;
+    }
+
+    /** A hint would say that this try had no effect, but it may have asked an earlier cell for votes. */
+    private static Outcome unhinted(Outcome outcome) {
+        return outcome instanceof Outcome.Unknown unknown
+                ? new Outcome.Unknown(unknown.reason(), unknown.effort())
+                : outcome;
+    }
+
+    private long nowNs() {
+        return means.rpc().scheduler().nowNs();
+    }
+}

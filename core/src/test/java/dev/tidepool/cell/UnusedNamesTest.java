@@ -1,0 +1,48 @@
+package dev.tidepool.cell;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class UnusedNamesTest {
+    private static final List<Seat> SEATS = IntStream.rangeClosed(1, Seat.PER_CELL)
+            .mapToObj(node -> new Seat(node, 1, 1))
+            .toList();
+
+    private CellState shard = CellState.first(1, SEATS, CellState.SYSTEM_PREFIX + "s", new VolumeRecord(1, "", null));
+
+    @Test
+    void mistypedNamesTakeBoundedRoomAndKeepTheirFences() {
+        for (int i = 1; i <= 2_000; i++) {
+            amend(new Amendment.Fence("typo-" + i, i));
+        }
+        assertThat(shard.keys().sizeBytes()).isLessThan(32 * UnusedNames.MAX_ENTRIES);
+        for (int i = 1; i <= 2_000; i++) {
+            assertThat(entry("typo-" + i).horizon()).isGreaterThanOrEqualTo(i);
+            assertThat(entry("typo-" + i).mayHaveApplied(i)).isFalse();
+        }
+    }
+
+    @Test
+    void aClaimFromBeforeAFenceLosesAlsoOnceTheFenceIsMerged() {
+        var claim = new Amendment.Claim("v", entry("v").version(), 1, shard.location());
+        amend(new Amendment.Fence("v", 1));
+        for (int i = 0; i < 3 * UnusedNames.MAX_ENTRIES; i++) {
+            amend(claim);
+            assertThat(entry("v").location()).isNull();
+            amend(new Amendment.Fence("typo-" + i, 2 + i));
+        }
+        amend(new Amendment.Claim("v", entry("v").version(), 1, shard.location()));
+        assertThat(entry("v").location()).isNotNull();
+    }
+
+    private void amend(Amendment amendment) {
+        shard = new Amend(List.of(amendment)).applyTo(shard).state();
+    }
+
+    private CatalogEntry entry(String name) {
+        return CatalogEntry.findAll(shard.keys(), List.of(name)).get(0);
+    }
+}

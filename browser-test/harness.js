@@ -38,8 +38,8 @@ export class Cluster {
     return readFileSync(join(this.#folderOf(node), "node.log"), "utf8");
   }
 
-  kill(node) {
-    process.kill(Number.parseInt(readFileSync(join(this.#folderOf(node), "pid"), "utf8")), "SIGKILL");
+  kill(node, signal = "SIGKILL") {
+    process.kill(Number.parseInt(readFileSync(join(this.#folderOf(node), "pid"), "utf8")), signal);
   }
 
   #folderOf(node) {

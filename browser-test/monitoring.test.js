@@ -75,6 +75,9 @@ test("the page shows the fleet and a volume, and names stay text", async () => {
   cluster.run("promote", "promoted", "--server=west", "--epoch=1");
   await lookUp(page, "promoted");
   await page.getByText("· epoch 2 · primary west").waitFor();
+  const hidden = (cells) => cells.filter((cell) => cell.getBoundingClientRect().right > innerWidth).map((cell) => cell.textContent);
+  assert.deepEqual(await page.locator("td").evaluateAll(hidden), []);
+  await keep(page, "phone");
   cluster.run("delete", "promoted");
   await lookUp(page, "absent");
   await page.getByText("There is no volume of this name").waitFor();
@@ -108,11 +111,40 @@ test("the page asks for a token if its link brings none, and then sends it", asy
 
 test("lost cells are in the headline, with the command that recovers them", async () => {
   const json = await (await get("v1/status")).json();
-  json.cells.without_quorum = 3;
-  Object.assign(json.stuck, { need_recovery: 2, recover_command: "tidepool recover catalog" });
+  json.headline = "3 cells cannot commit, 2 lost";
+  json.advice = [{ level: "URGENT", title: MARKUP, text: `\`${MARKUP}\``, command: "tidepool recover catalog" }];
   const page = await open((page) => page.route("**/v1/status", (route) => route.fulfill({ json })));
   await page.getByText("3 cells cannot commit, 2 lost").waitFor();
   await page.getByText("tidepool recover catalog").waitFor();
+  assert.equal(await page.locator("main img").count(), 0);
+});
+
+test("with repair stopped, not all is well", async () => {
+  const page = await open();
+  cluster.run("repair", "stop");
+  await page.getByText("tidepool repair start").waitFor();
+  assert.doesNotMatch(await page.title(), /All is well/);
+  cluster.run("repair", "start");
+  await page.getByText("All is well").waitFor();
+});
+
+test("neither the page nor the title of a hung node says that all is well", async () => {
+  const page = await open();
+  await page.getByText("All is well").waitFor();
+  cluster.kill("n0", "SIGSTOP");
+  try {
+    await page.getByText("its answer is overdue").waitFor();
+    assert.equal(await page.title(), "No current status · Tidepool");
+    assert.equal(await page.getByText("All is well").count(), 0);
+  } finally {
+    cluster.kill("n0", "SIGCONT");
+  }
+  await page.getByText("All is well").waitFor();
+});
+
+test("a proxy's error page is not shown as a browser's error", async () => {
+  const page = await open((page) => page.route("**/v1/status", (route) => route.fulfill({ status: 502, body: "<h1>" })));
+  await page.getByText("its answer, with HTTP status 502, cannot be read").waitFor();
 });
 
 test("3,000 nodes fit about two screens, and a refresh keeps the focus", async (t) => {
@@ -124,7 +156,7 @@ test("3,000 nodes fit about two screens, and a refresh keeps the focus", async (
   });
   const cells = { total: 2_000_000, volumes: 1_999_000, can_lose: [0, 66_000, 100_000, 1_834_000], without_quorum: 0 };
   const repair = { ...report.repair, cells_short: 166_000, held_racks: ["r27"] };
-  const json = { ...report, healthy: false, nodes, cells, repair };
+  const json = { ...report, healthy: false, headline: "Degraded", nodes, cells, repair };
   const page = await open((page) => page.route("**/v1/status", (route) => route.fulfill({ json })));
   await page.getByText("2,950 of 3,000 nodes answer").waitFor();
   assert.equal(await page.locator("#fleet .mark").count(), 3_000);
@@ -167,12 +199,14 @@ test("a death is seen, repaired and logged", async () => {
 test("the page works without a quorum, and says so when its own node dies", async () => {
   const page = await open();
   const member = membersOfVolume().find((node) => node !== "n0");
+  await lookUp(page, VOLUME);
+  await page.getByText(`${VOLUME}: can commit`).waitFor();
   [...cluster.urls.keys()].filter((node) => node !== "n0" && node !== member).forEach((node) => cluster.kill(node));
   await page.getByRole("heading", { name: /cells? cannot commit/ }).waitFor();
   await page.getByText("Cells without a quorum wait for").waitFor();
-  await lookUp(page, VOLUME);
   await page.getByText(`${VOLUME}: cannot commit`).waitFor();
   await keep(page, "no-quorum");
   cluster.kill("n0");
-  await page.getByText("What is shown is out of date").waitFor();
+  await page.getByText("it cannot be reached. What is shown is out of date").waitFor();
+  assert.equal(await page.title(), "No current status · Tidepool");
 });

@@ -16,7 +16,7 @@ tests:
           - exp_labels: {severity: page}
             exp_annotations:
               summary: 7 cells have fewer than 4 healthy members
-              action: "`tidepool status` names the nodes that they wait for, and says if they need a vouch or a recovery."
+              action: "`tidepool status` names the nodes that they wait for, and says what else they need."
 
   - name: lost cells page, summed over nodes
     interval: 1m
@@ -94,3 +94,44 @@ tests:
             exp_annotations:
               summary: a refuses new cells, and writes that would grow its volumes
               action: "`tidepool status` says what it is short of. Give it more, or delete keys or volumes. Failovers go on."
+
+  - name: a refused twin and each finding about a disk alert, but not a check that ends in time
+    interval: 1m
+    input_series:
+      - {series: 'tidepool_disk_finding{instance="b", finding="asking"}', values: 1x3 0x12}
+      - {series: 'tidepool_disk_finding{instance="b", finding="trusted"}', values: 0x3 1x12}
+      - {series: 'tidepool_twin_refused{instance="a"}', values: 0 1x15}
+      - {series: 'tidepool_disk_finding{instance="a", finding="suspect"}', values: 0 1x15}
+      - {series: 'tidepool_disk_finding{instance="a", finding="copy"}', values: 0 1x15}
+      - {series: 'tidepool_disk_finding{instance="a", finding="old"}', values: 0 1x15}
+    alert_rule_test:
+      - {eval_time: 3m, alertname: TidepoolDiskUnproven}
+      - {eval_time: 3m, alertname: TidepoolFolderCopied}
+      - eval_time: 12m
+        alertname: TidepoolTwinRefused
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: a}
+            exp_annotations:
+              summary: "Another process tried to run under the name of a"
+              action: "`tidepool status` gives its address. Give another cluster a cluster file of its own, and stop a node before its replacement starts."
+      - eval_time: 12m
+        alertname: TidepoolDiskUnproven
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: a, finding: suspect}
+            exp_annotations:
+              summary: "The disk of a is not proven (suspect), so its seats do not count in full"
+              action: "Start any silent node, and see that repair is on. `tidepool status` says if cells need more than that."
+      - eval_time: 12m
+        alertname: TidepoolFolderCopied
+        exp_alerts:
+          - exp_labels: {severity: page, instance: a, finding: copy}
+            exp_annotations:
+              summary: "a runs on a copied data folder, whose seats do not vote"
+              action: "Repair has not replaced them. `tidepool status` says whether cells need a recovery. Never vouch for a backup."
+      - eval_time: 12m
+        alertname: TidepoolDiskWasOld
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: a, finding: old}
+            exp_annotations:
+              summary: "a started on a disk that lacks writes which it had synced"
+              action: "Repair replaces its seats. If nobody restored a snapshot, check the disk's write cache. A restart of the node ends this alert."

@@ -4,13 +4,13 @@ groups:
   - name: tidepool-volumes
     rules:
       - alert: TidepoolCellsWithoutQuorum
-        # All seven may be back from a power cut and renewing their seats, which takes less than this.
+        # Members whose disks are not proven may be renewing their seats, which takes less than this.
         expr: sum(tidepool_cells{healthy_members=~"[0-3]"}) > 0
         for: 2m
         labels: {severity: page}
         annotations:
           summary: "{{ $value }} cells have fewer than 4 healthy members"
-          action: "`tidepool status` names the nodes that they wait for, and says if they need a vouch or a recovery."
+          action: "`tidepool status` names the nodes that they wait for, and says what else they need."
       - alert: TidepoolCellsLost
         expr: sum(tidepool_cells_lost) > 0
         for: 1m
@@ -99,6 +99,32 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} takes no writes"
           action: Free some space, or replace the disk. Never restore a data folder from a copy.
+      - alert: TidepoolTwinRefused
+        expr: tidepool_twin_refused == 1
+        labels: {severity: ticket}
+        annotations:
+          summary: "Another process tried to run under the name of {{ $labels.instance }}"
+          action: "`tidepool status` gives its address. Give another cluster a cluster file of its own, and stop a node before its replacement starts."
+      - alert: TidepoolDiskUnproven
+        expr: tidepool_disk_finding{finding=~"asking|unwitnessed|suspect"} == 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is not proven ({{ $labels.finding }}), so its seats do not count in full"
+          action: "Start any silent node, and see that repair is on. `tidepool status` says if cells need more than that."
+      - alert: TidepoolFolderCopied
+        expr: tidepool_disk_finding{finding="copy"} == 1
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} runs on a copied data folder, whose seats do not vote"
+          action: "Repair has not replaced them. `tidepool status` says whether cells need a recovery. Never vouch for a backup."
+      - alert: TidepoolDiskWasOld
+        expr: tidepool_disk_finding{finding="old"} == 1
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} started on a disk that lacks writes which it had synced"
+          action: "Repair replaces its seats. If nobody restored a snapshot, check the disk's write cache. A restart of the node ends this alert."
       - alert: TidepoolDataSetAside
         expr: tidepool_set_aside_bytes > 0
         for: 10m

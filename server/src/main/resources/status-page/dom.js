@@ -11,21 +11,24 @@ export function el(spec, ...children) {
 
 export const byId = (id) => document.getElementById(id);
 
+/** Each cell carries its heading, so that a narrow screen can show a row as a list. */
 export function table(headings, rows) {
-  const row = (tag, cells) => el("tr", ...cells.map((cell) => el(tag, cell)));
-  return el("div.scroll", el("table", el("thead", row("th", headings)), el("tbody", ...rows.map((cells) => row("td", cells)))));
+  const cell = (content, column) => {
+    const element = el("td", content);
+    element.dataset.heading = headings[column];
+    return element;
+  };
+  const head = el("thead", el("tr", ...headings.map((heading) => el("th", heading))));
+  return el("div.scroll", el("table", head, el("tbody", ...rows.map((cells) => el("tr", ...cells.map(cell))))));
 }
+
+/** Sets what stands between backticks as code. */
+export const prose = (text) => text.split("`").map((part, index) => (index % 2 === 0 ? part : el("code", part)));
 
 const numbers = new Intl.NumberFormat("en-US");
 export const number = (value) => numbers.format(value);
 export const count = (value, noun) => `${number(value)} ${noun}${value === 1 ? "" : "s"}`;
 export const word = (constant) => constant.toLowerCase().replaceAll("_", " ");
-
-const MAX_NAMES_SHOWN = 12;
-export function some(names) {
-  const more = names.length - MAX_NAMES_SHOWN;
-  return names.slice(0, MAX_NAMES_SHOWN).join(", ") + (more > 0 ? ` and ${number(more)} more` : "");
-}
 
 /** A node's or member's state as a mark, with a shape as well as a colour. */
 export const mark = (state) => el(`i.mark.${state.toLowerCase()}`);

@@ -1,22 +1,18 @@
 // The verdict, the notices, and the three cards of figures.
-import { byId, count, draw, el, number, some } from "./dom.js";
+import { byId, count, draw, el, number, prose, word } from "./dom.js";
 
 export function showFigures(report) {
   showVerdict(report);
-  draw("notices", [report.stuck, report.repair.divergent, report.cannot_see, report.upgrade.advice], notices);
+  draw("notices", [report.advice, report.cannot_see], notices);
   draw("slack", report.cells, slack);
   draw("repair", [report.repair, report.cells.total], repair);
   draw("waits", report.failovers, waits);
-  byId("repair-state").textContent = repairState(report.repair, report.cells);
+  byId("repair-state").textContent = report.repair.stopped ? "stopped by an operator" : word(report.repair.state);
   byId("waits-window").textContent = `last ${report.failovers.minutes} minutes`;
 }
 
-function showVerdict({ healthy, cells, stuck, nodes, upgrade }) {
-  const lost = stuck.need_recovery > 0 ? `, ${number(stuck.need_recovery)} lost` : "";
-  const [tone, headline] =
-    cells.without_quorum > 0 ? ["bad", `${count(cells.without_quorum, "cell")} cannot commit${lost}`]
-    : healthy ? ["good", "All is well"]
-    : ["warn", "Degraded, but every cell in sight can commit"];
+function showVerdict({ healthy, headline, advice, cells, nodes, upgrade }) {
+  const tone = advice.some(({ level }) => level === "URGENT") || cells.without_quorum > 0 ? "bad" : healthy && advice.length === 0 ? "good" : "warn";
   const answering = nodes.filter((node) => node.seats !== null).length;
   byId("verdict").className = tone;
   draw("headline", headline, (text) => [text]);
@@ -24,18 +20,11 @@ function showVerdict({ healthy, cells, stuck, nodes, upgrade }) {
   document.title = `${headline} · Tidepool`;
 }
 
-function notices([stuck, divergent, cannotSee, upgradeAdvice]) {
-  const notice = (when, tone, title, ...body) => (when ? el(`div.notice.${tone}`, el("b", `${title} `), ...body) : null);
+function notices([advice, cannotSee]) {
   return [
-    notice(divergent > 0, "bad", "Replicas disagree.", "That is a bug. The nodes’ logs name the cells."),
-    notice(stuck.awaited_nodes.length > 0, "bad", "Cells without a quorum wait for", `${some(stuck.awaited_nodes)}.`),
-    notice(stuck.command, "bad", `Too many members have rebooted in ${count(stuck.need_vouch, "cell")}.`,
-      "If those nodes’ disks were not restored or copied, this frees them:", el("pre", stuck.command)),
-    notice(stuck.need_recovery > 0, "bad", `Fewer than 4 seats are left of ${count(stuck.need_recovery, "cell")}.`,
-      "Only a recovery, which may lose data, helps there. This lists them, and changes nothing:", el("pre", stuck.recover_command)),
-    notice(stuck.examples.length > 0, "bad", "Among the volumes that cannot commit:", `${some(stuck.examples)}.`),
-    notice(upgradeAdvice.length > 0, "warn", "Upgrade.", upgradeAdvice.join(" ")),
-    notice(cannotSee.length > 0, "warn", "Out of sight.", cannotSee.join(" ")),
+    ...advice.map(({ level, title, text, command }) =>
+      el(`div.notice.${level === "URGENT" ? "bad" : "warn"}`, el("b", `${title} `), ...prose(text), command === null ? null : el("pre", command))),
+    cannotSee.length === 0 ? null : el("div.notice.warn", el("b", "Out of sight. "), cannotSee.join(" ")),
   ];
 }
 
@@ -58,14 +47,6 @@ function slack(cells) {
     el("div.row", el("span", label), el("span.track", fill(tone, value, cells.total)), el(value ? "b" : "span.nil", number(value))));
 }
 
-function repairState(progress, cells) {
-  if (progress.stopped) return "stopped by an operator";
-  if (progress.cells_short === 0) return "nothing to mend";
-  if (progress.cells_short === cells.without_quorum) return "needs a quorum";
-  if (progress.held_racks.length > 0) return "holding back";
-  return progress.queued > 0 ? "under way" : "waiting";
-}
-
 const stat = (value, label) => el("div.stat", el("b", value), el("span", label));
 
 function repair([progress, total]) {
@@ -75,7 +56,6 @@ function repair([progress, total]) {
       stat(number(progress.swapped), "swaps done")),
     el("span.track", fill("good", whole, total)),
     el("p", `${number(whole)} of ${count(total, "cell")} have all 7 members.`),
-    progress.held_racks.length > 0 ? el("p", `Waiting for silent nodes in ${some(progress.held_racks)} to come back.`) : null,
   ];
 }
 

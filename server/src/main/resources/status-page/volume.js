@@ -14,6 +14,6 @@ export function explanation(found) {
     ...(found.epoch === null ? [] : [`${known}epoch ${found.epoch}`]),
     ...found.copies.map((copy) => `${known}${copy.role} ${copy.server} in ${place(copy.site)}`),
   ];
-  const members = found.members.map((member) => [member.node, place(member.site), member.machine ?? "?", badge(member.presence), member.detail]);
-  return [verdict, el("p", facts.join(" · ")), table(["Member", "Zone / rack", "Machine", "State", ""], members)];
+  const members = found.members.map((member) => [member.node, badge(member.presence), member.detail, place(member.site), member.machine ?? "?"]);
+  return [verdict, el("p", facts.join(" · ")), table(["Member", "State", "Detail", "Zone / rack", "Machine"], members)];
 }

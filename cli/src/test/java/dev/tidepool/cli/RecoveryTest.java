@@ -8,6 +8,7 @@ import dev.tidepool.cli.admin.NewEra;
 import dev.tidepool.cli.admin.Operator;
 import dev.tidepool.cli.admin.Rescue;
 import dev.tidepool.cli.console.Exit;
+import dev.tidepool.cli.local.Folders;
 import dev.tidepool.client.Reply;
 import dev.tidepool.client.TidepoolClient;
 import dev.tidepool.transport.ClusterFile;
@@ -71,6 +72,38 @@ class RecoveryTest {
             assertThat(fresh.ok("get v399 k")).endsWith("x399");
             fresh.ok("create made-after-the-backup s1");
             assertThat(recordOf(fresh, "made-after-the-backup").epoch()).isGreaterThan(restoredOnce);
+        }
+    }
+
+    @Test
+    void aClusterRestoredFromFilesIsRecoveredInEpochsNeverUsed() throws IOException, InterruptedException {
+        try (var yard = new Yard(folder)) {
+            yard.createVolumes(10);
+            yard.ok("put v1 k kept --server s1 --epoch 1");
+            yard.ok("down");
+            Path nodes = folder.resolve("cluster.nodes");
+            Folders.replace(folder.resolve("copy"), nodes);
+            yard.ok("up --replicas 1000");
+            yard.awaitOk("promote v1 --server s2 --epoch 1");
+            yard.ok("down");
+            Folders.replace(nodes, folder.resolve("copy"));
+            yard.reboot();
+            yard.ok("up --replicas 1000");
+
+            Yard.await("advice", () -> yard.run("status").out().contains("tidepool recover catalog"));
+            assertThat(yard.run("promote v1 --server s1 --epoch 1 --timeout 0.5")
+                            .exitCode())
+                    .isNotEqualTo(Exit.OK);
+            yard.ok("recover catalog --accept-loss");
+            Path plan = Files.writeString(folder.resolve("plan.csv"), "volume,primary,secondary\nv1,s2,\n");
+            yard.run("recover volumes --copies", plan).exitsWith(Exit.UNHEALTHY);
+            yard.ok("recover volumes --trust-records");
+
+            assertThat(recordOf(yard, "v1").primary()).isEqualTo("s2");
+            assertThat(recordOf(yard, "v1").epoch()).isGreaterThan(1L << 50);
+            assertThat(yard.ok("get v1 k")).endsWith("kept");
+            assertThat(yard.run("status").out()).contains("for 10 volumes").doesNotContain("LOST");
+            yard.awaitOk("status");
         }
     }
 

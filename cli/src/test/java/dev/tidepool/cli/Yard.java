@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.cli.local.Loopback;
+import dev.tidepool.server.disk.DiskStore;
+import dev.tidepool.topology.NodeInfo;
+import dev.tidepool.transport.ClusterFile;
 import dev.tidepool.workload.format.Node;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -64,6 +67,14 @@ final class Yard implements AutoCloseable {
         ok(
                 "up --replicas 1000 --machine",
                 IntStream.of(numbers).mapToObj(n -> "m" + n).collect(Collectors.joining(",")));
+    }
+
+    /** The first 7 nodes, which are stopped, lose their marks. */
+    void reboot() throws IOException {
+        long cluster = ClusterFile.read(file).clusterId();
+        for (int n = 1; n <= 7; n++) {
+            Files.delete(DiskStore.markPath(DiskStore.defaultMarkDir(), cluster, NodeInfo.idOf("n" + n)));
+        }
     }
 
     /** Creates v0, v1 and so on, with s1 as the primary and s2 as the secondary. */

@@ -96,6 +96,11 @@ public final class Health {
         return view.incarnation(node);
     }
 
+    /** The longest that repair will still wait for any node that is held now, or 0. */
+    public long holdLeftNs() {
+        return judge.holdLeftNs();
+    }
+
     /** Whether this node cannot reach most of the cluster. */
     public boolean cutOff() {
         return judge.cutOff();

@@ -77,6 +77,16 @@ final class Judge {
         return last != null && last.inARow >= FLAPS_TO_WAIT && scheduler.nowNs() - last.atNs < FLAP_NS;
     }
 
+    /** The longest that any node which is held now will still be, or 0. */
+    long holdLeftNs() {
+        long mostNs = Math.max(SETTLE_NS, holdNs());
+        return failures.values().stream()
+                .filter(failure -> failure.state == NodeState.HELD)
+                .mapToLong(failure -> Math.max(0, failure.sinceNs + mostNs - scheduler.nowNs()))
+                .max()
+                .orElse(0);
+    }
+
     /** Whether the node has been waited for as long as any is. */
     boolean writtenOff(int node) {
         Failure failure = failures.get(node);

@@ -2,6 +2,9 @@ package dev.tidepool.inspect;
 
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
+import dev.tidepool.health.CellHealth;
+import dev.tidepool.health.Presence;
+import dev.tidepool.health.Prognosis;
 import dev.tidepool.inspect.Impact.Count;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterView;
@@ -17,7 +20,13 @@ import java.util.Set;
 
 /** Judges one node's cells in one {@link Scenario}, a cell at a time. */
 final class Assessment {
+    /** More lost cells than this on one node are no mere leftovers. */
+    static final int MOST_CONFIRMED = 32;
+
     final Impact impact = new Impact();
+
+    /** These are not counted until the catalog has been asked about them. */
+    final List<CellState> seeminglyLost = new ArrayList<>();
 
     private final int self;
     private final RosterView roster;
@@ -37,25 +46,36 @@ final class Assessment {
 
     void judge(CellState state) {
         List<Seat> seats = state.membership().seats();
-        List<Presence> now = seats.stream().map(this::presence).toList();
-        if (counterOf(state, now) != self) {
+        CellHealth now = healthOf(seats);
+        if (now.counter() < 0 || seats.get(now.counter()).node() != self) {
             return;
         }
-        var then = new ArrayList<>(now);
+        if (now.prognosis() == Prognosis.NEEDS_RECOVERY && !state.isSystem() && seeminglyLost.size() < MOST_CONFIRMED) {
+            seeminglyLost.add(state);
+        } else {
+            count(state);
+        }
+    }
+
+    void count(CellState state) {
+        List<Seat> seats = state.membership().seats();
+        CellHealth now = healthOf(seats);
+        var members = new ArrayList<>(now.members());
         for (int i = 0; i < seats.size(); i++) {
-            if (now.get(i) != Presence.LOST && stops(seats.get(i).node())) {
-                then.set(i, Presence.ABSENT);
+            if (members.get(i) != Presence.LOST && stops(seats.get(i).node())) {
+                members.set(i, Presence.ABSENT);
             }
         }
-        Prognosis prognosis = Prognosis.of(then);
+        var then = new CellHealth(members);
+        Prognosis prognosis = then.prognosis();
         impact.count(
                 switch (prognosis) {
-                    case COMMITS -> Count.BY_SLACK.get(Prognosis.slack(then));
-                    case NEEDS_VOUCH -> Count.NEEDS_VOUCH;
+                    case COMMITS -> Count.BY_SLACK.get(then.slack());
+                    case NEEDS_PROOF -> Count.NEEDS_PROOF;
                     case NEEDS_NODES -> Count.NEEDS_NODES;
                     case NEEDS_RECOVERY -> Count.NEEDS_RECOVERY;
                 });
-        if (Prognosis.of(now) != Prognosis.COMMITS) {
+        if (!now.commits()) {
             impact.count(Count.STUCK_ALREADY);
             noteWaits(seats, now);
         }
@@ -84,22 +104,19 @@ final class Assessment {
         }
     }
 
-    private void noteWaits(List<Seat> seats, List<Presence> members) {
+    private void noteWaits(List<Seat> seats, CellHealth health) {
         for (int i = 0; i < seats.size(); i++) {
-            if (members.get(i) == Presence.ABSENT) {
+            Presence member = health.members().get(i);
+            if (member == Presence.ABSENT) {
                 impact.awaited.add(seats.get(i).node());
-            } else if (members.get(i).isUnproven() && Prognosis.of(members) == Prognosis.NEEDS_VOUCH) {
-                impact.toVouchFor.add(seats.get(i).node());
+            } else if (member.isUnproven() && health.prognosis() == Prognosis.NEEDS_PROOF) {
+                impact.unproven.add(seats.get(i).node());
             }
         }
     }
 
-    /** The first voting member, or else the first suspect: a node that has just rebooted may be behind. */
-    private static int counterOf(CellState state, List<Presence> members) {
-        int first = members.contains(Presence.VOTING)
-                ? members.indexOf(Presence.VOTING)
-                : members.stream().map(Presence::isUnproven).toList().indexOf(true);
-        return first < 0 ? 0 : state.membership().seats().get(first).node();
+    private CellHealth healthOf(List<Seat> seats) {
+        return new CellHealth(seats.stream().map(this::presence).toList());
     }
 
     private Presence presence(Seat seat) {

@@ -101,6 +101,8 @@ final class CatalogWatch {
 
     /** Runs the task once {@link #found} takes in every change so far, or at once in a storm. */
     void whenCurrent(Runnable task) {
+        // A loss is never told from memory: this member may have missed the write that recovered the volume.
+        outdated |= pass == null && found().get(Count.NEEDS_RECOVERY) > 0;
         if (repair.inStorm() || (pass == null && !outdated)) {
             task.run();
         } else if (pass != null && !outdated) {
@@ -212,6 +214,9 @@ final class CatalogWatch {
             audit.run(inDoubt(shard), found -> {
                 audited.set(shard, found != null && audit.hasEntries());
                 note(shard, found);
+                if (found != null && !found.isEmpty() && audit.isOvertaken()) {
+                    outdate();
+                }
                 boolean hurried = !waiters.isEmpty() || !awaitingNextPass.isEmpty();
                 scheduler.after(hurried ? HURRIED_PAUSE_NS : PAUSE_NS, this::step);
             });

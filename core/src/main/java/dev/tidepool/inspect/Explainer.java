@@ -10,16 +10,22 @@ import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
+import dev.tidepool.health.CellHealth;
+import dev.tidepool.health.Presence;
+import dev.tidepool.health.Prognosis;
 import dev.tidepool.inspect.Explanation.Copy;
 import dev.tidepool.inspect.Explanation.Finding;
 import dev.tidepool.inspect.Explanation.Member;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterView;
+import dev.tidepool.rpc.Nothing;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.volumes.Volumes;
+import dev.tidepool.witness.DiskCheck;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -39,8 +45,10 @@ final class Explainer {
     private final Volumes volumes;
     private final CatalogClient catalog;
     private final FanOut<InspectMethods.CellId, Holding> holdings;
+    private final FanOut<Nothing, Vitals> vitals;
 
-    Explainer(Rpc rpc, RosterView roster, Volumes volumes) {
+    Explainer(Rpc rpc, RosterView roster, Volumes volumes, FanOut<Nothing, Vitals> vitals) {
+        this.vitals = vitals;
         this.roster = roster;
         this.volumes = volumes;
         this.catalog = volumes.catalog();
@@ -124,7 +132,9 @@ final class Explainer {
                 followDeletion(volume, done);
             } else {
                 Explanation seen = describe(volume, location, state, held, read);
-                if (read || state == null || seen.finding() != Finding.CAN_COMMIT) {
+                if (healthOf(seen.members()).prognosis() == Prognosis.NEEDS_PROOF) {
+                    adviseOnDisks(seen, done);
+                } else if (read || state == null || seen.finding() != Finding.CAN_COMMIT) {
                     done.accept(seen);
                 } else {
                     read(state, () -> goOn(location, held), () -> done.accept(seen));
@@ -153,25 +163,37 @@ final class Explainer {
                 .sorted(Comparator.comparing((Member member) -> String.valueOf(member.site()))
                         .thenComparing(Member::node))
                 .toList();
-        List<Presence> presences = members.stream().map(Member::presence).toList();
-        Prognosis prognosis = Prognosis.of(presences);
-        boolean commits = prognosis == Prognosis.COMMITS;
+        CellHealth health = healthOf(members);
+        boolean commits = health.commits();
         return new Explanation(
                 volume,
                 commits ? Finding.CAN_COMMIT : Finding.CANNOT_COMMIT,
-                why(prognosis, members, Prognosis.slack(presences)) + (read || state == null ? "" : UNCONFIRMED),
+                why(health, members) + (read || state == null ? "" : UNCONFIRMED),
                 HexFormat.of().toHexDigits(location.cell()),
                 state == null ? null : state.slot(),
                 state == null ? null : state.record().epoch(),
                 state == null ? List.of() : copies(state.record()),
                 read,
                 members,
-                commits ? Prognosis.slack(presences) : null,
-                switch (prognosis) {
-                    case NEEDS_VOUCH -> Words.vouchCommand(unproven(members));
-                    case NEEDS_RECOVERY -> Words.RECOVER_COMMAND;
-                    case COMMITS, NEEDS_NODES -> null;
-                });
+                commits ? health.slack() : null,
+                health.prognosis() == Prognosis.NEEDS_RECOVERY ? Words.RECOVER_COMMAND : null);
+    }
+
+    private static CellHealth healthOf(List<Member> members) {
+        return new CellHealth(members.stream().map(Member::presence).toList());
+    }
+
+    /** A seat's standing does not tell a node that is still asking from one that has its answer. */
+    private void adviseOnDisks(Explanation seen, Consumer<Explanation> done) {
+        List<String> names = unproven(seen.members());
+        vitals.ask(names.stream().map(NodeInfo::idOf).toList(), Nothing.NOTHING, byNode -> {
+            var findings = new HashMap<String, DiskCheck.Finding>();
+            for (String name : names) {
+                Vitals own = byNode.get(NodeInfo.idOf(name));
+                findings.put(name, own == null ? DiskCheck.Finding.ASKING : own.disk());
+            }
+            done.accept(seen.with(new UnprovenDisks(findings).advice().get(0)));
+        });
     }
 
     private List<Copy> copies(VolumeRecord record) {
@@ -227,20 +249,16 @@ final class Explainer {
                 .toList();
     }
 
-    private static String why(Prognosis prognosis, List<Member> members, int slack) {
-        int voting = named(members, Presence.VOTING).size();
-        List<String> suspects = unproven(members);
+    private static String why(CellHealth health, List<Member> members) {
+        int voting = health.count(Presence.VOTING);
         List<String> absent = named(members, Presence.ABSENT);
         String count = voting + " of 7 members can vote, and 4 are needed. ";
         String waiting = absent.isEmpty() ? "" : "It waits for " + String.join(", ", absent) + ". ";
-        return switch (prognosis) {
+        return switch (health.prognosis()) {
             case COMMITS ->
-                voting >= Seat.MAJORITY
-                        ? count + "It can lose " + slack + " more."
-                        : "All 7 members answer, which lets the rebooted ones renew their seats. Until they have, it can lose none.";
-            case NEEDS_VOUCH ->
-                count + String.join(", ", suspects) + " rebooted, and count only if all 7 answer. " + waiting
-                        + "If their disks were not restored from a copy, vouch for them.";
+                (voting >= Seat.MAJORITY ? count : "Enough members answer for the rebooted ones to count. ")
+                        + "It can lose " + health.slack() + " more.";
+            case NEEDS_PROOF -> (count + waiting).strip();
             case NEEDS_NODES -> (count + waiting).strip();
             case NEEDS_RECOVERY ->
                 "Fewer than 4 seats are left. Only a recovery, which may lose data, can bring it back.";

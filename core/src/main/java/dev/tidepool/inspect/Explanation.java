@@ -1,5 +1,6 @@
 package dev.tidepool.inspect;
 
+import dev.tidepool.health.Presence;
 import dev.tidepool.topology.Site;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,12 @@ public record Explanation(
     /** One seat of the cell. */
     public record Member(
             String node, @Nullable Site site, @Nullable String machine, Presence presence, String detail) {}
+
+    Explanation with(Advice advice) {
+        String more = why + " " + advice.title() + " " + advice.text();
+        return new Explanation(
+                volume, finding, more, cell, slot, epoch, copies, confirmed, members, slack, advice.command());
+    }
 
     static Explanation withoutCell(String volume, Finding finding, String why) {
         return new Explanation(volume, finding, why, null, null, null, List.of(), false, List.of(), null, null);

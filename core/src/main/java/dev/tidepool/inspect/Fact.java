@@ -12,6 +12,8 @@ public enum Fact {
     DISK(10),
     /** The address of a process that was lately refused this node's name. */
     TWIN(11),
+    /** The seconds until repair gives up the last of the nodes that it waits for. */
+    HOLD_LEFT(50),
     /** The size of the void data that starts have kept, if any. */
     SET_ASIDE_BYTES(30);
 

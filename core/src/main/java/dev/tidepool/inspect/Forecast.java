@@ -1,7 +1,9 @@
 package dev.tidepool.inspect;
 
 import dev.tidepool.inspect.Impact.Count;
+import dev.tidepool.roster.Protocol;
 import dev.tidepool.topology.NodeInfo;
+import dev.tidepool.witness.DiskCheck.Finding;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -15,6 +17,7 @@ import java.util.List;
  * @param loseAllCopies volumes that have no copy elsewhere
  * @param loseQuorum volumes that lose no copy, but could neither write keys nor fail over
  * @param cellsCanLose at index n, the cells that could then lose n more members, for n from 0 to 3
+ * @param onReturn what becomes of the stopped nodes after a reboot, in sentences
  * @param examples a few of the volumes in trouble
  */
 public record Forecast(
@@ -28,6 +31,7 @@ public record Forecast(
         long catalogShardsLoseQuorum,
         long cellsWithoutQuorumAlready,
         List<Long> cellsCanLose,
+        List<String> onReturn,
         List<String> examples,
         List<String> cannotSee) {
 
@@ -44,14 +48,15 @@ public record Forecast(
         if (!seenEnough) {
             cannotSee.add("Too little can be seen to call any stop safe.");
         }
+        List<String> stopped = roll.nodes().stream()
+                .filter(node -> stopping.stream().anyMatch(scope -> scope.covers(node)))
+                .map(NodeInfo::name)
+                .sorted()
+                .toList();
         return new Forecast(
                 harmed == 0 && seenEnough,
-                roll.nodes().stream()
-                        .filter(node -> stopping.stream().anyMatch(scope -> scope.covers(node)))
-                        .map(NodeInfo::name)
-                        .sorted()
-                        .toList(),
-                impact.get(Count.VOLUMES),
+                stopped,
+                sighting.volumes(),
                 impact.get(Count.FAIL_OVER),
                 impact.get(Count.CANNOT_FAIL_OVER),
                 impact.get(Count.LOSE_ALL_COPIES),
@@ -59,7 +64,35 @@ public record Forecast(
                 impact.get(Count.SHARDS_LOSE_QUORUM),
                 impact.get(Count.STUCK_ALREADY),
                 Count.BY_SLACK.stream().map(impact::get).toList(),
+                stopped.isEmpty() ? List.of() : onReturn(roll, sighting, stopped.size()),
                 impact.examples(),
                 cannotSee);
+    }
+
+    /** The cells that would still commit, but not after the loss of one more member. */
+    public long cellsWithoutSlack() {
+        return cellsCanLose.get(0);
+    }
+
+    private static List<String> onReturn(Roll roll, Sighting sighting, int stopped) {
+        if (roll.protocol() < Protocol.V2) {
+            return List.of(
+                    "Witnesses are off until the upgrade is finished. So a rebooted member counts only where all"
+                            + " 7 answer, until repair has renewed its seat. Wait for `tidepool status` before the next reboot.");
+        }
+        var sentences = new ArrayList<>(List.of("Nodes that return on their own disks count again seconds after their"
+                + " witnesses answer, with no operator. Stop them before their network, or they count only in a quorum of 5"
+                + " until renewed."));
+        if (2 * stopped > sighting.vitals().size()) {
+            sentences.add("Stop them all at once: the last nodes of a staggered shutdown have no witnesses either.");
+        }
+        List<String> asking = roll.names(sighting.vitals().stream()
+                .filter(vitals -> vitals.disk() == Finding.ASKING)
+                .map(Vitals::node)
+                .toList());
+        if (!asking.isEmpty()) {
+            sentences.add("Wait for the nodes that are still asking their witnesses: " + Words.some(asking) + ".");
+        }
+        return sentences;
     }
 }

@@ -1,6 +1,7 @@
 package dev.tidepool.inspect;
 
 import dev.tidepool.cell.Seat;
+import dev.tidepool.health.Presence;
 import dev.tidepool.member.Replica;
 import dev.tidepool.store.Standing;
 import dev.tidepool.wire.WireReader;

@@ -19,7 +19,7 @@ public final class Impact implements Writable {
         SLACK_1,
         SLACK_2,
         SLACK_3,
-        NEEDS_VOUCH,
+        NEEDS_PROOF,
         NEEDS_NODES,
         NEEDS_RECOVERY,
         /** Volumes that lose one of two copies, and whose cell can tell the other to carry on. */
@@ -43,8 +43,8 @@ public final class Impact implements Writable {
     /** The absent members of cells that cannot commit. */
     final Set<Integer> awaited = new TreeSet<>();
 
-    /** The suspect members of cells that a vouch would free. */
-    final Set<Integer> toVouchFor = new TreeSet<>();
+    /** The members with unproven disks, of the cells that lack nothing else. */
+    final Set<Integer> unproven = new TreeSet<>();
 
     private final TreeSet<String> examples = new TreeSet<>();
 
@@ -71,7 +71,7 @@ public final class Impact implements Writable {
     void add(Impact other) {
         other.counts.forEach((count, cells) -> counts.merge(count, cells, Long::sum));
         awaited.addAll(other.awaited);
-        toVouchFor.addAll(other.toVouchFor);
+        unproven.addAll(other.unproven);
         other.examples.forEach(this::example);
     }
 
@@ -81,7 +81,7 @@ public final class Impact implements Writable {
             impact.counts.put(count, in.varint());
         }
         impact.awaited.addAll(in.list(WireReader::int32));
-        impact.toVouchFor.addAll(in.list(WireReader::int32));
+        impact.unproven.addAll(in.list(WireReader::int32));
         in.list(WireReader::text).forEach(impact::example);
         return impact;
     }
@@ -91,6 +91,6 @@ public final class Impact implements Writable {
         for (Count count : Count.values()) {
             out.varint(get(count));
         }
-        out.list(awaited, WireWriter::int32).list(toVouchFor, WireWriter::int32).list(examples, WireWriter::text);
+        out.list(awaited, WireWriter::int32).list(unproven, WireWriter::int32).list(examples, WireWriter::text);
     }
 }

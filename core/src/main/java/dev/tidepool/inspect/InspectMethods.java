@@ -10,6 +10,8 @@ final class InspectMethods {
     static final Method<Nothing, Vitals> VITALS = new Method<>(88, "inspect.vitals", Nothing::read, Vitals::read);
     static final Method<Nothing, Opinion> OPINION = new Method<>(81, "inspect.opinion", Nothing::read, Opinion::read);
     static final Method<Scenario, Impact> SCAN = new Method<>(82, "inspect.scan", Scenario::read, Impact::read);
+    static final Method<Nothing, ShardSizes> SHARD_SIZES =
+            new Method<>(87, "inspect.shard-sizes", Nothing::read, ShardSizes::read);
     static final Method<CellId, Holding> HOLDING =
             new Method<>(83, "inspect.holding", in -> new CellId(in.int64()), Holding::read);
 

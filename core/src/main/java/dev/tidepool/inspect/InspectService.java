@@ -50,7 +50,12 @@ public final class InspectService {
         this.parts = parts;
         this.repair = repair;
         scheduler = parts.rpc().scheduler();
-        scanner = new Scanner(parts.replicas(), parts.store(), parts.roster().view(), scheduler);
+        scanner = new Scanner(
+                parts.replicas(),
+                parts.store(),
+                parts.roster().view(),
+                parts.catalog().client(),
+                scheduler);
         watch = new CatalogWatch(parts, repair);
         waits = new WaitLog(scheduler);
         inspector = new Inspector(parts.rpc(), parts.roster().view(), volumes);
@@ -59,11 +64,14 @@ public final class InspectService {
         // Left to the first survey, this pass over a large table would outlast the asker's patience.
         repair.whenSettled(FIRST_COUNT_WITHIN_NS, () -> scanner.countOldSeats(oldSeats -> {}));
 
-        report(Fact.DISK, () -> diskCheck.finding() == DiskCheck.Finding.TRUSTED ? null : diskCheck.finding());
+        report(Fact.DISK, this::diskFinding);
+        report(Fact.HOLD_LEFT, this::holdLeftSeconds);
         report(Fact.TWIN, parts.roster().own()::recentTwin);
         Dispatcher dispatcher = parts.dispatcher();
         dispatcher.serve(InspectMethods.VITALS, (nothing, responder) -> vitals(responder::answer));
         dispatcher.serve(InspectMethods.OPINION, (nothing, responder) -> responder.answer(opinion()));
+        var shards = new ShardCounter(parts);
+        dispatcher.serve(InspectMethods.SHARD_SIZES, (nothing, responder) -> shards.count(responder::answer));
         dispatcher.serve(InspectMethods.SCAN, this::count);
         dispatcher.serve(InspectMethods.HOLDING, (id, responder) -> responder.answer(holding(id.cell())));
         dispatcher.serve(InspectMethods.SURVEY, (nothing, responder) -> survey(responder::answer));
@@ -113,6 +121,17 @@ public final class InspectService {
     /** Adds a fact to this node's vitals, as the value's text. Null leaves it out, which a survey of thousands needs. */
     public void report(Fact fact, Supplier<@Nullable Object> value) {
         reporters.put(fact, value);
+    }
+
+    private DiskCheck.@Nullable Finding diskFinding() {
+        DiskCheck.Finding finding = diskCheck.isUnderWay() ? DiskCheck.Finding.ASKING : diskCheck.finding();
+        return finding == DiskCheck.Finding.TRUSTED ? null : finding;
+    }
+
+    /** The clock of a hold stands still on a node that is cut off. */
+    private @Nullable Long holdLeftSeconds() {
+        long seconds = parts.health().holdLeftNs() / Scheduler.SECOND;
+        return seconds == 0 || parts.health().cutOff() ? null : seconds;
     }
 
     private Facts facts() {

@@ -1,5 +1,6 @@
 package dev.tidepool.inspect;
 
+import dev.tidepool.catalog.Shards;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.inspect.InspectMethods.Vouch;
 import dev.tidepool.roster.RosterView;
@@ -12,6 +13,7 @@ import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -24,10 +26,11 @@ public final class Inspector {
     /** A node that has just answered is very likely still there, but it may have many cells. */
     private static final long SCAN_PATIENCE_NS = 10 * Scheduler.SECOND;
 
-    private static final long SURVEY_PATIENCE_NS = SCAN_PATIENCE_NS + 4 * PATIENCE_NS;
+    private static final long SURVEY_PATIENCE_NS = SCAN_PATIENCE_NS + 5 * PATIENCE_NS;
 
     private final Rpc rpc;
     private final RosterView roster;
+    private final FanOut<Nothing, Vitals> vitalsOfEach;
     private final Explainer explainer;
 
     /** What became of a vouch. The order is sent. */
@@ -59,30 +62,34 @@ public final class Inspector {
     public Inspector(Rpc rpc, RosterView roster, Volumes volumes) {
         this.rpc = rpc;
         this.roster = roster;
-        explainer = new Explainer(rpc, roster, volumes);
+        vitalsOfEach = new FanOut<>(rpc, (node, nothing, heard) -> askVitals(node, heard));
+        explainer = new Explainer(rpc, roster, volumes, vitalsOfEach);
     }
 
     /** Asks who is there, and then has those count their cells as if the scopes were stopped as well. */
     public void survey(List<Scope> stopping, Consumer<Sighting> done) {
         List<Integer> nodes = roster.nodeIds();
-        new FanOut<Nothing, Vitals>(rpc, (node, nothing, heard) -> askVitals(node, heard))
-                .ask(nodes, Nothing.NOTHING, vitals -> {
-                    var absent = new ArrayList<Integer>();
-                    var present = new ArrayList<Integer>();
-                    var earlier = new ArrayList<Scenario.Earlier>();
-                    for (int node : nodes) {
-                        Vitals own = vitals.get(node);
-                        if (own == null || own.diskFault() != null) {
-                            absent.add(node);
-                        } else {
-                            present.add(node);
-                            own.oldSeats()
-                                    .forEach(old ->
-                                            earlier.add(new Scenario.Earlier(node, old.incarnation(), old.standing())));
-                        }
-                    }
-                    count(present, new Scenario(absent, earlier, stopping), List.copyOf(vitals.values()), done);
-                });
+        vitalsOfEach.ask(nodes, Nothing.NOTHING, vitals -> {
+            var absent = new ArrayList<Integer>();
+            var present = new ArrayList<Integer>();
+            var earlier = new ArrayList<Scenario.Earlier>();
+            for (int node : nodes) {
+                Vitals own = vitals.get(node);
+                if (own == null || own.diskFault() != null) {
+                    absent.add(node);
+                } else {
+                    present.add(node);
+                    own.oldSeats()
+                            .forEach(old -> earlier.add(new Scenario.Earlier(node, old.incarnation(), old.standing())));
+                }
+            }
+            count(present, new Scenario(absent, earlier, stopping), List.copyOf(vitals.values()), done);
+        });
+    }
+
+    /** What each node that answers says of itself, by its id. */
+    public void vitals(Consumer<Map<Integer, Vitals>> done) {
+        vitalsOfEach.ask(roster.nodeIds(), Nothing.NOTHING, done);
     }
 
     /** Has a node survey the cluster, which shows that node's side of a cut. Null if it does not answer. */
@@ -144,8 +151,29 @@ public final class Inspector {
                     List<Integer> uncounted = present.stream()
                             .filter(node -> !impacts.containsKey(node))
                             .toList();
-                    askOpinion(vitals, opinion -> done.accept(new Sighting(vitals, opinion, total, uncounted)));
+                    countListed(
+                            List.copyOf(impacts.keySet()),
+                            listed -> askOpinion(
+                                    vitals,
+                                    opinion -> done.accept(new Sighting(vitals, opinion, total, uncounted, listed))));
                 });
+    }
+
+    private void countListed(List<Integer> nodes, Consumer<@Nullable Long> done) {
+        new FanOut<Nothing, ShardSizes>(
+                        rpc,
+                        (node, nothing, heard) -> rpc.askOrElse(
+                                node,
+                                InspectMethods.SHARD_SIZES,
+                                Priority.BACKGROUND,
+                                nothing,
+                                PATIENCE_NS,
+                                heard,
+                                () -> heard.accept(null)))
+                .ask(
+                        nodes,
+                        Nothing.NOTHING,
+                        sizes -> done.accept(ShardSizes.total(sizes.values(), Shards.count(roster))));
     }
 
     /** A node that is cut off holds every other, which tells nothing. */

@@ -1,12 +1,17 @@
 package dev.tidepool.inspect;
 
+import dev.tidepool.catalog.CatalogClient;
+import dev.tidepool.catalog.Entries;
 import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Location;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Vote;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.member.Replica;
 import dev.tidepool.member.Replicas;
+import dev.tidepool.recovery.BoundedWork;
 import dev.tidepool.roster.RosterView;
+import dev.tidepool.rpc.Priority;
 import dev.tidepool.store.Store;
 import dev.tidepool.store.Table;
 import dev.tidepool.store.Trust;
@@ -39,6 +44,7 @@ final class Scanner implements Replicas.Listener {
     private final Store store;
     private final Trust trust;
     private final RosterView roster;
+    private final CatalogClient catalog;
     private final Scheduler scheduler;
     private final Map<Scenario, ArrayDeque<Consumer<Impact>>> scans = new HashMap<>();
     private final ArrayDeque<Consumer<List<OldSeats>>> oldSeatWaiters = new ArrayDeque<>();
@@ -52,7 +58,8 @@ final class Scanner implements Replicas.Listener {
 
     private record Finished(Scenario scenario, long changes, Impact impact) {}
 
-    Scanner(Replicas replicas, Store store, RosterView roster, Scheduler scheduler) {
+    Scanner(Replicas replicas, Store store, RosterView roster, CatalogClient catalog, Scheduler scheduler) {
+        this.catalog = catalog;
         this.self = replicas.node();
         this.replicas = replicas;
         this.store = store;
@@ -89,18 +96,45 @@ final class Scanner implements Replicas.Listener {
             waiters.add(done);
             scans.put(scenario, waiters);
             var assessment = new Assessment(self, roster, scenario);
-            pass(0, (state, seat) -> assessment.judge(asVotedFor(state)), () -> {
-                scans.remove(scenario);
-                if (scenario.stopping().isEmpty()) { // What a stop would do depends on where the copies are, too.
-                    last = new Finished(scenario, changes, assessment.impact);
-                }
-                waiters.forEach(waiter -> waiter.accept(assessment.impact));
-            });
+            pass(
+                    0,
+                    (state, seat) -> assessment.judge(asVotedFor(replicas, state)),
+                    () -> confirmLosses(assessment, () -> {
+                        scans.remove(scenario);
+                        // What a stop would do depends on where the copies are, too, and a loss on the catalog.
+                        if (scenario.stopping().isEmpty() && assessment.seeminglyLost.isEmpty()) {
+                            last = new Finished(scenario, changes, assessment.impact);
+                        }
+                        waiters.forEach(waiter -> waiter.accept(assessment.impact));
+                    }));
         }
     }
 
+    /** This node may have missed the deletion of a volume, or its own replacement in the cell. */
+    private void confirmLosses(Assessment assessment, Runnable done) {
+        BoundedWork.over(
+                assessment.seeminglyLost,
+                Assessment.MOST_CONFIRMED,
+                (state, next) ->
+                        catalog.lookUp(List.of(state.name()), true, Priority.BACKGROUND, Scheduler.SECOND, reply -> {
+                            Entries entries = reply.answer();
+                            if (entries == null
+                                    || !isLeftOver(state, entries.first().location())) {
+                                assessment.count(state);
+                            }
+                            next.run();
+                        }),
+                done);
+    }
+
+    private boolean isLeftOver(CellState state, @Nullable Location listed) {
+        return listed == null
+                || listed.cell() != state.cell()
+                || (listed.generation() > state.generation() && !listed.nodes().contains(self));
+    }
+
     /** A granted promote may stay a vote for hours. Seats are left as decided, so that one member counts the cell. */
-    private CellState asVotedFor(CellState decided) {
+    static CellState asVotedFor(Replicas replicas, CellState decided) {
         Vote vote = replicas.pledge(decided).vote();
         CellState voted = vote == null ? decided : vote.value().applyTo(decided);
         return voted.generation() == decided.generation() ? voted : decided;

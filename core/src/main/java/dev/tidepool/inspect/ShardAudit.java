@@ -62,6 +62,12 @@ final class ShardAudit {
         return state != null;
     }
 
+    /** Whether the shard has been written since this audit took its entries. */
+    boolean isOvertaken() {
+        CellState now = parts.replicas().state(location.cell());
+        return state != null && now != null && now.slot() > state.slot();
+    }
+
     /** Looks only at the volumes in doubt. Gives null if it could not tell. */
     void run(Predicate<Page.Volume> inDoubt, Consumer<@Nullable List<Unseated>> done) {
         if (state == null) {

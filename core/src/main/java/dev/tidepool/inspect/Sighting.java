@@ -1,31 +1,44 @@
 package dev.tidepool.inspect;
 
+import dev.tidepool.inspect.Impact.Count;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All that one survey found, by node id.
  *
  * @param vitals of the nodes that answered
  * @param uncounted nodes that answered, but then did not count their cells
+ * @param listedVolumes by the catalog, or null unless a member of each shard answered
  */
-public record Sighting(List<Vitals> vitals, Opinion opinion, Impact impact, List<Integer> uncounted)
-        implements Writable {
+public record Sighting(
+        List<Vitals> vitals,
+        Opinion opinion,
+        Impact impact,
+        List<Integer> uncounted,
+        @Nullable Long listedVolumes) implements Writable {
+    long volumes() {
+        return listedVolumes == null ? impact.get(Count.VOLUMES) : listedVolumes;
+    }
+
     static Sighting read(WireReader in) {
-        return read(in, Vitals::read);
+        Sighting seen = read(in, Vitals::read);
+        return new Sighting(seen.vitals, seen.opinion, seen.impact, seen.uncounted, in.optional(WireReader::varint));
     }
 
     static Sighting read(WireReader in, Function<WireReader, Vitals> readVitals) {
-        return new Sighting(in.list(readVitals), Opinion.read(in), Impact.read(in), in.list(WireReader::int32));
+        return new Sighting(in.list(readVitals), Opinion.read(in), Impact.read(in), in.list(WireReader::int32), null);
     }
 
     @Override
     public void write(WireWriter out) {
         write(out, WireWriter::value);
+        out.optional(listedVolumes, WireWriter::varint);
     }
 
     void write(WireWriter out, BiConsumer<WireWriter, Vitals> writeVitals) {

@@ -1,16 +1,19 @@
 package dev.tidepool.inspect;
 
+import dev.tidepool.cell.Seat;
 import dev.tidepool.inspect.Impact.Count;
 import dev.tidepool.metrics.Histogram;
 import dev.tidepool.repair.Census;
 import dev.tidepool.roster.NodeVersion;
 import dev.tidepool.topology.NodeInfo;
+import dev.tidepool.witness.DiskCheck.Finding;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -18,12 +21,16 @@ import org.jspecify.annotations.Nullable;
  * The state of the cluster, by name. Its JSON is what {@code status --json} prints and the status page draws.
  *
  * @param seenFrom the node that made the survey, or null if the command made it itself
+ * @param healthy whether every node is fit and every cell whole. There may be advice even so
+ * @param headline the most pressing finding, in a few words
  * @param nodes in the order of zone, rack and name
  * @param cannotSee the limits of this report, in sentences
  */
 public record StatusReport(
         @Nullable String seenFrom,
         boolean healthy,
+        String headline,
+        List<Advice> advice,
         List<NodeStatus> nodes,
         Cells cells,
         Stuck stuck,
@@ -36,7 +43,7 @@ public record StatusReport(
     public enum Condition {
         UP,
         DRAINING,
-        /** It holds seats from before a reboot, which have yet to be renewed. */
+        /** It holds seats whose disk is not proven. {@link NodeStatus#disk} says why. */
         REBOOTED,
         /** It answers here, but it cannot reach most nodes, or they cannot reach it. */
         CUT_OFF,
@@ -53,7 +60,11 @@ public record StatusReport(
         DOWN
     }
 
-    /** {@code seats} is null if the node does not answer, and {@code version} if it never has. */
+    /**
+     * {@code seats} and {@code disk} are null if the node does not answer, and {@code version} if it never has.
+     *
+     * @param twin the address of a process that was lately refused this node's name
+     */
     public record NodeStatus(
             String node,
             String zone,
@@ -66,7 +77,13 @@ public record StatusReport(
             @Nullable Long seats,
             @Nullable String diskFault,
             @Nullable String shortage,
-            long setAsideBytes) {}
+            long setAsideBytes,
+            @Nullable Finding disk,
+            @Nullable String twin) {
+        public boolean answers() {
+            return seats != null;
+        }
+    }
 
     /**
      * The cells of volumes and of the catalog.
@@ -78,8 +95,9 @@ public record StatusReport(
     /**
      * What the cells without a quorum wait for.
      *
-     * @param command frees those that {@code needVouch} counts
-     * @param recoverCommand begins the recovery of those that {@code needRecovery} counts
+     * @param needVouch those in which enough members answer, but too few disks are proven
+     * @param command vouches for the disks that evidence cannot settle, if there are such
+     * @param recoverCommand begins the recovery of the cells that are lost, or are left only in copied folders
      */
     public record Stuck(
             long needNodes,
@@ -90,16 +108,39 @@ public record StatusReport(
             @Nullable String recoverCommand,
             List<String> examples) {}
 
+    /** What repair is doing about the cells that are short of members. */
+    public enum RepairState {
+        STOPPED,
+        NOTHING_TO_MEND,
+        /** Each of the cells lacks the quorum that a swap needs. */
+        NEEDS_A_QUORUM,
+        /** Fewer than seven nodes can take seats. */
+        NEEDS_MORE_NODES,
+        HOLDING_BACK,
+        UNDER_WAY,
+        WAITING
+    }
+
     /**
      * How repair is going.
      *
+     * @param holdEndsInS when it stops waiting for the held racks at the latest, if that is known
+     * @param usableNodes those that can take seats
      * @param cellsShort the cells with fewer than seven voting members
-     * @param queued cells to mend, or to check for a better place
+     * @param queued those of them that a node has lined up for a swap
      * @param swapped by the nodes that answer, since each started
      * @param divergent how often members held different states for one slot, which only a bug can cause
      */
     public record RepairProgress(
-            boolean stopped, long cellsShort, long queued, long swapped, List<String> heldRacks, long divergent) {}
+            RepairState state,
+            boolean stopped,
+            long cellsShort,
+            long queued,
+            long swapped,
+            List<String> heldRacks,
+            @Nullable Long holdEndsInS,
+            long usableNodes,
+            long divergent) {}
 
     /**
      * The waits of recent promotes, as their callers reported them.
@@ -122,15 +163,22 @@ public record StatusReport(
         List<Long> canLose = Count.BY_SLACK.stream().map(impact::get).toList();
         long withoutQuorum = impact.get(Count.STUCK_ALREADY);
         long total = withoutQuorum + canLose.stream().mapToLong(Long::longValue).sum();
+        UnprovenDisks unproven = unproven(nodes, roll.names(impact.unproven));
         var stuck = new Stuck(
                 impact.get(Count.NEEDS_NODES),
-                impact.get(Count.NEEDS_VOUCH),
+                impact.get(Count.NEEDS_PROOF),
                 impact.get(Count.NEEDS_RECOVERY),
                 roll.names(impact.awaited),
-                impact.toVouchFor.isEmpty() ? null : Words.vouchCommand(roll.names(impact.toVouchFor)),
-                impact.get(Count.NEEDS_RECOVERY) == 0 ? null : Words.RECOVER_COMMAND,
+                unproven.toVouchFor().isEmpty() ? null : Words.vouchCommand(unproven.toVouchFor()),
+                impact.get(Count.NEEDS_RECOVERY) == 0
+                                && unproven.toRecoverFrom().isEmpty()
+                        ? null
+                        : Words.RECOVER_COMMAND,
                 impact.examples());
         RepairProgress repair = repair(roll, sighting, nodes, total - impact.get(Count.SLACK_3));
+        UpgradeStatus upgrade = UpgradeStatus.of(roll, sighting);
+        List<Advice> advice = Advisor.on(nodes, stuck, unproven, repair, upgrade);
+        var cells = new Cells(total, sighting.volumes(), canLose, withoutQuorum);
         List<String> cannotSee = roll.blindSpots(sighting);
         boolean healthy = cannotSee.isEmpty()
                 && repair.cellsShort() == 0
@@ -140,13 +188,33 @@ public record StatusReport(
         return new StatusReport(
                 seenFrom,
                 healthy,
+                headline(healthy, cells, stuck, advice),
+                advice,
                 nodes,
-                new Cells(total, impact.get(Count.VOLUMES), canLose, withoutQuorum),
+                cells,
                 stuck,
                 repair,
                 failovers(sighting),
-                UpgradeStatus.of(roll, sighting),
+                upgrade,
                 cannotSee);
+    }
+
+    private static String headline(boolean healthy, Cells cells, Stuck stuck, List<Advice> advice) {
+        if (cells.withoutQuorum() > 0) {
+            return Words.count(cells.withoutQuorum(), "cell") + " cannot commit"
+                    + (stuck.needRecovery() == 0 ? "" : ", " + Words.number(stuck.needRecovery()) + " lost");
+        }
+        if (!healthy) {
+            return "Degraded, but every cell in sight can commit";
+        }
+        return advice.isEmpty() ? "All is well" : "Every cell is whole, but take note";
+    }
+
+    private static UnprovenDisks unproven(List<NodeStatus> nodes, List<String> names) {
+        var wanted = new HashSet<>(names);
+        return new UnprovenDisks(nodes.stream()
+                .filter(node -> wanted.contains(node.node()) && node.disk() != null)
+                .collect(Collectors.toMap(NodeStatus::node, node -> Objects.requireNonNull(node.disk()))));
     }
 
     private static List<NodeStatus> nodes(Roll roll, Sighting sighting) {
@@ -194,7 +262,9 @@ public record StatusReport(
                     vitals == null ? null : vitals.census().seats(),
                     fault,
                     vitals == null ? null : vitals.facts().text(Fact.SHORTAGE),
-                    vitals == null ? 0 : vitals.facts().number(Fact.SET_ASIDE_BYTES, 0)));
+                    vitals == null ? 0 : vitals.facts().number(Fact.SET_ASIDE_BYTES, 0),
+                    vitals == null ? null : vitals.disk(),
+                    vitals == null ? null : vitals.facts().text(Fact.TWIN)));
         }
         nodes.sort(Comparator.comparing(NodeStatus::zone)
                 .thenComparing(NodeStatus::rack)
@@ -209,8 +279,42 @@ public record StatusReport(
                 .map(NodeStatus::rack)
                 .distinct()
                 .toList();
+        List<Long> holdsLeft = sighting.vitals().stream()
+                .map(vitals -> vitals.facts().number(Fact.HOLD_LEFT, 0))
+                .filter(seconds -> seconds > 0)
+                .sorted()
+                .toList();
+        long usable = nodes.stream()
+                .filter(node -> !node.draining())
+                .filter(node -> node.condition() == Condition.UP || node.condition() == Condition.REBOOTED)
+                .count();
+        long queued = Math.min(cellsShort, census.waiting());
+        RepairState state;
+        if (roll.repairStopped()) {
+            state = RepairState.STOPPED;
+        } else if (cellsShort == 0) {
+            state = RepairState.NOTHING_TO_MEND;
+        } else if (cellsShort == sighting.impact().get(Count.STUCK_ALREADY)) {
+            state = RepairState.NEEDS_A_QUORUM;
+        } else if (usable < Seat.PER_CELL) {
+            state = RepairState.NEEDS_MORE_NODES;
+        } else if (!heldRacks.isEmpty()) {
+            state = RepairState.HOLDING_BACK;
+        } else {
+            state = queued > 0 ? RepairState.UNDER_WAY : RepairState.WAITING;
+        }
+        // The median, since a node that has just started began its own wait late.
+        Long holdEnds = heldRacks.isEmpty() || holdsLeft.isEmpty() ? null : holdsLeft.get(holdsLeft.size() / 2);
         return new RepairProgress(
-                roll.repairStopped(), cellsShort, census.waiting(), census.swapped(), heldRacks, census.divergent());
+                state,
+                roll.repairStopped(),
+                cellsShort,
+                queued,
+                census.swapped(),
+                heldRacks,
+                holdEnds,
+                usable,
+                census.divergent());
     }
 
     private static Failovers failovers(Sighting sighting) {

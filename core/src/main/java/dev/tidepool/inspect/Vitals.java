@@ -1,9 +1,12 @@
 package dev.tidepool.inspect;
 
+import dev.tidepool.health.Presence;
 import dev.tidepool.repair.Census;
+import dev.tidepool.store.Standing;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
+import dev.tidepool.witness.DiskCheck.Finding;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +32,24 @@ public record Vitals(
                 .filter(seats -> Presence.of(seats.standing()).isUnproven())
                 .mapToLong(OldSeats::count)
                 .sum();
+    }
+
+    /** A doubt lasts as long as the seats that it concerns: it can outlive a start, and ends with their renewal. */
+    public Finding disk() {
+        String found = facts.text(Fact.DISK);
+        if (found != null && (found.equals(Finding.ASKING.name()) || found.equals(Finding.OLD.name()))) {
+            return Finding.valueOf(found);
+        }
+        Standing worst = oldSeats.stream()
+                .map(OldSeats::standing)
+                .filter(standing -> standing != Standing.VOID)
+                .reduce(Standing.CURRENT, Standing::orWorse);
+        return switch (worst) {
+            case WITHHELD -> Finding.COPY;
+            case SUSPECT -> Finding.SUSPECT;
+            case UNWITNESSED -> Finding.UNWITNESSED;
+            case CURRENT, INTACT, VOID -> Finding.TRUSTED;
+        };
     }
 
     Vitals with(Facts others) {

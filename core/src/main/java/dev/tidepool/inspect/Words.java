@@ -14,7 +14,16 @@ public final class Words {
 
     /** Such as "1 cell" or "1,200 cells". */
     public static String count(long number, String noun) {
-        return String.format(Locale.ROOT, "%,d %s%s", number, noun, number == 1 ? "" : "s");
+        return number(number) + " " + noun + (number == 1 ? "" : "s");
+    }
+
+    public static String number(long number) {
+        return String.format(Locale.ROOT, "%,d", number);
+    }
+
+    /** Such as "45 s" or "9 min 10 s". */
+    static String duration(long seconds) {
+        return (seconds < 60 ? "" : seconds / 60 + " min ") + seconds % 60 + " s";
     }
 
     /** The first few names, and how many more there are. */

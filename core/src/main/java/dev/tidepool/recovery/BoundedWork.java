@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 
 /** Works on the items of a list, a bounded number at a time. */
-final class BoundedWork<T> {
+public final class BoundedWork<T> {
     private final Iterator<T> items;
     private final BiConsumer<T, Runnable> work;
     private final Runnable done;
@@ -19,7 +19,7 @@ final class BoundedWork<T> {
     }
 
     /** {@code work} runs its second argument once, later. */
-    static <T> void over(List<T> items, int width, BiConsumer<T, Runnable> work, Runnable done) {
+    public static <T> void over(List<T> items, int width, BiConsumer<T, Runnable> work, Runnable done) {
         var window = new BoundedWork<>(items, width, work, done);
         for (int lane = 0; lane < width; lane++) {
             window.next();

@@ -20,9 +20,11 @@ public final class Salvage {
     private static final int SEALS_AT_ONCE = 32;
 
     private final RollCall nodes;
+    private final CopiedSeats copied;
 
-    public Salvage(RollCall nodes) {
+    public Salvage(RollCall nodes, CopiedSeats copied) {
         this.nodes = nodes;
+        this.copied = copied;
     }
 
     /**
@@ -110,7 +112,7 @@ public final class Salvage {
             Consumer<Remnant> found,
             Runnable done) {
         Consumer<RemnantService.Finds> goOn = finds -> {
-            finds.remnants().forEach(found);
+            finds.remnants().stream().map(copied::strip).forEach(found);
             if (finds.cursor() == 0) {
                 done.run();
             } else {

@@ -57,7 +57,7 @@ public final class Wreck {
         return listed.cell();
     }
 
-    /** The members that still hold their seats. A rebooted one counts, since an operator can vouch for it. */
+    /** The members that still hold their seats. One whose disk is not proven counts, since it may yet be. */
     public int survivors() {
         int survivors = 0;
         for (int i = 0; i < holders.size(); i++) {

@@ -24,7 +24,11 @@ public final class DiskCheck {
     /** For a witness that is taken for dead. */
     private static final long ASK_LATE_NS = 5 * Scheduler.SECOND;
 
+    /** Machines that lose power together return within about this long of each other. */
+    private static final long BOOT_SPREAD_NS = 60 * Scheduler.SECOND;
+
     private final int self;
+    private final long startedNs;
     private final Store store;
     private final Rpc rpc;
     private final Health health;
@@ -74,6 +78,7 @@ public final class DiskCheck {
         this.health = health;
         this.trust = trust;
         self = replicas.node();
+        startedNs = rpc.scheduler().nowNs();
         witnessed = new WitnessService(store, dispatcher);
         ticker = new Ticker(store, rpc, roster, health, trust, witnessed);
         partners = new PartnerSync(store, replicas, health, rpc, dispatcher);
@@ -119,6 +124,19 @@ public final class DiskCheck {
 
     public Finding finding() {
         return finding;
+    }
+
+    /** Whether the finding is likely to improve by itself, so that an operator should wait. */
+    public boolean isUnderWay() {
+        if (finding == Finding.ASKING || !trust.awaitsProof()) {
+            return finding == Finding.ASKING;
+        }
+        boolean early = rpc.scheduler().nowNs() - startedNs < BOOT_SPREAD_NS;
+        long starting = evidence.awaited().stream()
+                .filter(witness ->
+                        isAlive(witness) && (early || !evidence.unheard().contains(witness)))
+                .count();
+        return !caughtUp || evidence.couldBeConfirmedBy(starting);
     }
 
     /** Whether seats are withheld because the folder is a copy that no witnesses confirmed. */

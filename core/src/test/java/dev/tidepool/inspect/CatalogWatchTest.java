@@ -6,6 +6,12 @@ import static dev.tidepool.inspect.InspectTest.status;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.cell.Action;
+import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Seat;
+import dev.tidepool.cell.VolumeRecord;
+import dev.tidepool.consensus.Consensus;
+import dev.tidepool.consensus.Install;
+import dev.tidepool.consensus.Offer;
 import dev.tidepool.creation.Creator;
 import dev.tidepool.creation.NewVolume;
 import dev.tidepool.driver.Outcome;
@@ -15,10 +21,13 @@ import dev.tidepool.repair.Pool;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.rpc.RequestCount;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Cells of which no seat is left stay in the counts, and nothing else is added to them. */
 class CatalogWatchTest {
@@ -136,6 +145,25 @@ class CatalogWatchTest {
         }
         assertThat(searches(pool)).isGreaterThan(100);
         assertThat(status(pool, pool.id(0)).repair().swapped()).isGreaterThan(100);
+    }
+
+    /** As after a lost race to create a name, or on members that missed a deletion. */
+    @ParameterizedTest
+    @ValueSource(ints = {7, 3})
+    void aLeftoverCellIsNeitherAVolumeNorALoss(int seatsLeft) {
+        var pool = new Pool(8, 7, 7, 1, 5);
+        long cell = 4_711;
+        var seats = new ArrayList<Seat>();
+        for (int node : all(pool)) {
+            Offer.Granted granted = pool.ask(node, Consensus.OFFER, new Offer(List.of(cell), List.of()));
+            seats.add(seats.size() < seatsLeft ? granted.seats().get(0).orElseThrow() : new Seat(node, 1, 1));
+        }
+        var install = new Install(List.of(CellState.first(cell, seats, "v0", new VolumeRecord(1, "s0", "s1"))));
+        all(pool).subList(0, seatsLeft).forEach(node -> pool.ask(node, Consensus.INSTALL, install));
+
+        StatusReport status = status(pool, pool.id(0));
+        assertThat(status.cells().volumes()).isEqualTo(5);
+        assertThat(status.stuck().needRecovery()).isZero();
     }
 
     @Test

@@ -134,7 +134,7 @@ class InspectTest {
         var pool = new Pool(5, 7, 7, 1, 20);
         pool.losePowerOutOfTouch(IntStream.range(0, 7).mapToObj(pool::id).toList());
         IntStream.range(0, 4).forEach(node -> pool.start(pool.id(node)));
-        pool.clock.runFor(10 * SECOND);
+        pool.clock.runFor(70 * SECOND); // For a minute the missing witnesses may just be booting.
         StatusReport.Stuck stuck = status(pool, pool.id(0)).stuck();
         assertThat(stuck.needVouch()).isEqualTo(pool.cells());
         assertThat(stuck.awaitedNodes()).containsExactlyInAnyOrder("n4", "n5", "n6");

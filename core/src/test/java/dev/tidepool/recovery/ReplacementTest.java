@@ -170,7 +170,7 @@ class ReplacementTest {
         }
         pool.change(removal);
         pool.clock.runFor(SECOND);
-        var salvage = new Salvage(new RollCall(recoveryRpc, roster));
+        var salvage = new Salvage(new RollCall(recoveryRpc, roster), new CopiedSeats());
         List<Wreck> wrecks =
                 pool.await(done -> salvage.examine(List.of(new Page.Volume("v0", first.location())), done));
         pool.await(done -> salvage.seal(wrecks, () -> done.accept(true)));

@@ -41,7 +41,7 @@ class SalvageTest {
     void silenceProvesNothing() {
         majority.forEach(pool::kill);
         RollCall nodes = rollCall();
-        examine(new Salvage(nodes));
+        examine(new Salvage(nodes, new CopiedSeats()));
         assertThat(nodes.silentNodes()).hasSize(Seat.MAJORITY);
     }
 
@@ -125,7 +125,8 @@ class SalvageTest {
         int searcher = -77;
         SimHost host = pool.network.start(searcher);
         RosterView roster = pool.at(survivor).node().roster().view();
-        var salvage = new Salvage(new RollCall(new Rpc(host, host, new SplittableRandom(1)), roster));
+        var salvage =
+                new Salvage(new RollCall(new Rpc(host, host, new SplittableRandom(1)), roster), new CopiedSeats());
         var wrecks = new ArrayList<Wreck>();
         pool.network.cut(party -> party == searcher, members::contains);
         salvage.examine(List.of(new Page.Volume(first.name(), first.location())), wrecks::addAll);
@@ -194,7 +195,7 @@ class SalvageTest {
     }
 
     private Salvage salvage() {
-        return new Salvage(rollCall());
+        return new Salvage(rollCall(), new CopiedSeats());
     }
 
     private RollCall rollCall() {

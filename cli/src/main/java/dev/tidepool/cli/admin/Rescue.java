@@ -8,12 +8,18 @@ import dev.tidepool.cli.console.CommandFailure;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.creation.Refounder;
 import dev.tidepool.gossip.Pull;
+import dev.tidepool.inspect.Inspector;
+import dev.tidepool.inspect.Vitals;
+import dev.tidepool.inspect.Words;
+import dev.tidepool.recovery.CopiedSeats;
 import dev.tidepool.recovery.RollCall;
 import dev.tidepool.recovery.Salvage;
 import dev.tidepool.recovery.ShardRebuild;
 import dev.tidepool.recovery.Turn;
 import dev.tidepool.recovery.Wreck;
 import dev.tidepool.roster.RosterChange;
+import dev.tidepool.store.Standing;
+import dev.tidepool.witness.DiskCheck.Finding;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -40,6 +46,7 @@ public final class Rescue implements AutoCloseable {
 
     private final Operator operator;
     private final RollCall nodes;
+    private final CopiedSeats copied = new CopiedSeats();
     private final Salvage salvage;
     private @Nullable Turn turn;
 
@@ -48,7 +55,7 @@ public final class Rescue implements AutoCloseable {
         this.operator = operator;
         operator.fetchRoster();
         nodes = operator.equip(RollCall::new);
-        salvage = new Salvage(nodes);
+        salvage = new Salvage(nodes, copied);
     }
 
     /** Shuts other recoveries out until this one is closed. Only what is found afterwards may be acted on. */
@@ -70,6 +77,33 @@ public final class Rescue implements AutoCloseable {
                 "give their roster",
                 ROSTER_PATIENCE,
                 given -> {});
+    }
+
+    /** Finds the nodes that run on unconfirmed copies, whose seats from now on count as lost. */
+    public List<String> findCopies() {
+        Map<Integer, Vitals> byNode =
+                operator.<Map<Integer, Vitals>>inspect(Inspector::vitals).join();
+        List<String> asking = named(byNode, Finding.ASKING);
+        if (!asking.isEmpty()) {
+            throw new CommandFailure(
+                    Exit.NOT_APPLIED,
+                    Words.some(asking)
+                            + " may yet prove their disks, which would need no recovery. Start any silent node,"
+                            + " and run this again once `tidepool status` shows none as asking");
+        }
+        byNode.forEach((node, vitals) -> vitals.oldSeats().stream()
+                .filter(seats -> seats.standing() == Standing.WITHHELD)
+                .forEach(seats -> copied.add(node, seats.incarnation())));
+        return named(byNode, Finding.COPY);
+    }
+
+    private List<String> named(Map<Integer, Vitals> byNode, Finding wanted) {
+        return operator.fromRoster(roster -> byNode.values().stream()
+                .filter(vitals -> vitals.disk() == wanted)
+                .map(vitals ->
+                        Objects.requireNonNull(roster.node(vitals.node())).name())
+                .sorted()
+                .toList());
     }
 
     public List<Wreck> examine(List<Page.Volume> volumes) {

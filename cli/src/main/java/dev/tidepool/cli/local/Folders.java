@@ -20,7 +20,7 @@ public final class Folders {
     }
 
     /** Makes {@code to} a copy of {@code from}, whatever it held. */
-    static void replace(Path to, Path from) throws IOException {
+    public static void replace(Path to, Path from) throws IOException {
         delete(to);
         for (Path path : walk(from)) {
             Files.copy(path, to.resolve(from.relativize(path)));

@@ -2,6 +2,7 @@ package dev.tidepool.server.monitor;
 
 import dev.tidepool.cell.Seat;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.inspect.Fact;
 import dev.tidepool.inspect.Impact.Count;
 import dev.tidepool.inspect.Roll;
 import dev.tidepool.limits.Resource;
@@ -12,6 +13,7 @@ import dev.tidepool.rpc.RequestCount;
 import dev.tidepool.server.log.LogQueue;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.transport.Traffic;
+import dev.tidepool.witness.DiskCheck.Finding;
 import io.prometheus.metrics.model.snapshots.Labels;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -57,6 +59,10 @@ final class Metrics {
                 "cut_off",
                 "Whether this node cannot reach most of the others.",
                 reading.vitals().cutOff());
+        out.flag(
+                "twin_refused",
+                "Whether another process was refused this node's name within the last hour.",
+                reading.vitals().facts().text(Fact.TWIN) != null);
         int down = reading.opinion().down().size();
         int held = reading.opinion().held().size();
         out.gauge(
@@ -137,6 +143,13 @@ final class Metrics {
                 "disk_fault",
                 "Whether the disk takes no writes.",
                 reading.vitals().diskFault() != null);
+        var findings = new HashMap<Labels, Integer>();
+        for (Finding finding : Finding.values()) {
+            findings.put(
+                    Labels.of("finding", label(finding)),
+                    finding == reading.vitals().disk() ? 1 : 0);
+        }
+        out.gauge("disk_finding", "1 for what is known of the age of this node's disk.", findings);
         out.gauge("set_aside_bytes", "The size of the void data that starts have kept.", reading.setAsideBytes());
         out.gauge("log_bytes", "The size of the log's files.", reading.logBytes());
     }
@@ -157,7 +170,7 @@ final class Metrics {
         out.gauge("replicas", "The cells that this node is a member of.", census.seats());
         out.gauge(
                 "suspect_replicas",
-                "Those from before a reboot, neither renewed nor vouched for.",
+                "Those on a disk that is not proven, until they are renewed.",
                 reading.vitals().suspectSeats());
         var cells = new HashMap<Labels, Long>();
         for (int healthy = 0; healthy <= Seat.PER_CELL; healthy++) {

@@ -34,7 +34,7 @@ public final class MonitorApi {
     private static final Duration PROBE_PATIENCE = Duration.ofSeconds(5);
 
     /** Longer than a survey in which every step times out. */
-    private static final Duration PATIENCE = Duration.ofSeconds(18);
+    private static final Duration PATIENCE = Duration.ofSeconds(19);
 
     /** All who ask within this long of a survey's start, or before its end, get the same bytes. */
     private static final Duration STATUS_SHARED = Duration.ofSeconds(1);

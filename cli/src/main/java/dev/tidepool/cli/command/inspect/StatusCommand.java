@@ -3,17 +3,21 @@ package dev.tidepool.cli.command.inspect;
 import dev.tidepool.cli.admin.Lookout;
 import dev.tidepool.cli.console.Console;
 import dev.tidepool.cli.console.Exit;
+import dev.tidepool.inspect.Advice;
 import dev.tidepool.inspect.StatusReport;
 import dev.tidepool.inspect.StatusReport.Condition;
 import dev.tidepool.inspect.StatusReport.NodeStatus;
 import dev.tidepool.inspect.UpgradeStatus;
 import dev.tidepool.inspect.Words;
+import dev.tidepool.witness.DiskCheck.Finding;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -54,7 +58,7 @@ public final class StatusCommand implements Callable<Integer> {
             repair(text, report.repair());
             failovers(text, report.failovers());
             upgrade(text, report.upgrade());
-            stuck(text, report.stuck());
+            report.advice().forEach(advice -> advise(text, advice));
             console.result(text.cannotSee(report.cannotSee()).toString(), report);
             return report.healthy() ? Exit.OK : Exit.UNHEALTHY;
         }
@@ -64,12 +68,16 @@ public final class StatusCommand implements Callable<Integer> {
         List<NodeStatus> nodes = report.nodes();
         List<NodeStatus> notable =
                 nodes.stream().filter(node -> node.condition() != Condition.UP).toList();
-        long full = nodes.stream()
-                .filter(node -> node.condition() == Condition.FULL)
-                .count();
-        text.line((report.healthy() ? "Healthy: " : "NOT HEALTHY: ") + (nodes.size() - notable.size() + full) + " of "
-                + nodes.size() + " nodes are up" + (full == 0 ? "" : ", " + full + " of them full")
-                + (report.seenFrom() == null ? "" : ", as seen from " + report.seenFrom()) + ".\n");
+        List<NodeStatus> running = nodes.stream().filter(NodeStatus::answers).toList();
+        var troubles = new TreeMap<Condition, Integer>();
+        notable.stream().filter(NodeStatus::answers).forEach(node -> troubles.merge(node.condition(), 1, Integer::sum));
+        String amongThem = troubles.entrySet().stream()
+                .map(trouble -> trouble.getValue() + " " + Text.word(trouble.getKey()))
+                .collect(Collectors.joining(", "));
+        text.line((report.healthy() ? "Healthy: " : "NOT HEALTHY: ") + running.size() + " of "
+                + nodes.size() + " nodes are up" + (troubles.isEmpty() ? "" : " (" + amongThem + ")")
+                + (report.seenFrom() == null ? "" : ", as seen from " + report.seenFrom()) + ". " + report.headline()
+                + ".\n");
         List<NodeStatus> shown = all || nodes.size() <= MAX_ROWS
                 ? nodes
                 : Stream.concat(
@@ -82,6 +90,9 @@ public final class StatusCommand implements Callable<Integer> {
                 new ArrayList<>(List.of(List.of("node", "zone", "rack", "address", "version", "condition", "seats")));
         for (NodeStatus node : shown) {
             String condition = Text.word(node.condition())
+                    + (node.disk() == null || node.disk() == Finding.TRUSTED
+                            ? ""
+                            : " (disk: " + Text.word(node.disk()) + ")")
                     + (node.diskFault() == null ? "" : " (" + node.diskFault() + ")")
                     + (node.shortage() == null ? "" : " (" + node.shortage() + ")");
             rows.add(List.of(
@@ -99,14 +110,6 @@ public final class StatusCommand implements Callable<Integer> {
         if (shown.size() < nodes.size()) {
             text.line("(--all lists the other " + Words.count(nodes.size() - shown.size(), "node") + ")");
         }
-        List<String> keepers = nodes.stream()
-                .filter(node -> node.setAsideBytes() > 0)
-                .map(NodeStatus::node)
-                .toList();
-        if (!keepers.isEmpty()) {
-            text.line("Void data is kept in the set-aside folders of " + Words.some(keepers)
-                    + ". Delete them once every cell is whole.");
-        }
     }
 
     private static void cells(Text text, StatusReport.Cells cells) {
@@ -116,15 +119,9 @@ public final class StatusCommand implements Callable<Integer> {
     }
 
     private static void repair(Text text, StatusReport.RepairProgress repair) {
-        text.line("\nRepair is " + (repair.stopped() ? "STOPPED" : "on") + ": "
+        text.line("\nRepair is " + (repair.stopped() ? "STOPPED" : "on (" + Text.word(repair.state()) + ")") + ": "
                 + Words.count(repair.cellsShort(), "cell") + " short of members, "
                 + repair.queued() + " queued, " + repair.swapped() + " swaps done.");
-        if (!repair.heldRacks().isEmpty()) {
-            text.line("It waits for the silent nodes in " + Words.some(repair.heldRacks()) + " to come back.");
-        }
-        if (repair.divergent() > 0) {
-            text.line("REPLICAS DISAGREE, which is a bug: look for \"Replicas disagree\" in the nodes' logs.");
-        }
     }
 
     private static void failovers(Text text, StatusReport.Failovers failovers) {
@@ -140,7 +137,6 @@ public final class StatusCommand implements Callable<Integer> {
                 .map(release -> release.getKey() + " on " + Words.count(release.getValue(), "node"))
                 .toList();
         text.line("Versions: " + String.join(", ", releases) + ". Protocol level " + upgrade.protocol() + " is on.");
-        upgrade.advice().forEach(text::line);
     }
 
     private static String wait(@Nullable Long atMostUs) {
@@ -150,22 +146,10 @@ public final class StatusCommand implements Callable<Integer> {
                         + BigDecimal.valueOf(atMostUs, 3).stripTrailingZeros().toPlainString() + " ms";
     }
 
-    private static void stuck(Text text, StatusReport.Stuck stuck) {
-        if (!stuck.awaitedNodes().isEmpty()) {
-            text.line("\nCells without a quorum wait for " + Words.some(stuck.awaitedNodes()) + ".");
-        }
-        if (!stuck.examples().isEmpty()) {
-            text.line("Among their volumes: " + String.join(", ", stuck.examples()) + ".");
-        }
-        if (stuck.command() != null) {
-            text.line("For " + Words.count(stuck.needVouch(), "cell")
-                    + ", enough members answer but too many have rebooted.");
-            text.line("If those nodes' disks were not restored or copied, this frees them:\n\n    " + stuck.command());
-        }
-        if (stuck.recoverCommand() != null) {
-            text.line("\nLOST: fewer than 4 seats are left of " + Words.count(stuck.needRecovery(), "cell")
-                    + ". Only a recovery, which may lose data, helps there.");
-            text.line("This lists them, and changes nothing:\n\n    " + stuck.recoverCommand());
+    private static void advise(Text text, Advice advice) {
+        text.line("\n" + advice.title()).indented(advice.text());
+        if (advice.command() != null) {
+            text.line("\n    " + advice.command());
         }
     }
 }

@@ -13,6 +13,10 @@ final class Text {
         return this;
     }
 
+    Text indented(String line) {
+        return line("  " + line);
+    }
+
     /** A number that lines up with those above and below it. */
     Text figure(long number, String meaning) {
         return line(String.format(Locale.ROOT, "%,12d  %s", number, meaning));
@@ -44,7 +48,7 @@ final class Text {
     Text cannotSee(List<String> sentences) {
         if (!sentences.isEmpty()) {
             line("\nWhat cannot be seen from here:");
-            sentences.forEach(sentence -> line("  " + sentence));
+            sentences.forEach(this::indented);
         }
         return this;
     }

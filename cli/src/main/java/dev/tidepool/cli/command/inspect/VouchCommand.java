@@ -15,11 +15,11 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "vouch",
-        header = "Give your word that rebooted nodes have the disks that they went down with.",
+        header = "Give your word for disks that no evidence can prove.",
         description = {
-            "A rebooted node cannot tell its own disk from an old copy, so a cell with 4 or more members rebooted or gone waits for all 7. `status` says when that is so, and for which nodes to vouch.",
+            "A rebooted node proves its disk by its witnesses, with no operator. That fails if it lost its network before its power, was among the last of a staggered shutdown, or its witnesses are gone. Even then its cells renew its seats by themselves, unless members are missing too. Only for what is left does `status` print this command. Starting the missing nodes is the better way out.",
             "",
-            "Your word covers every earlier reboot of the node, not only the last, and no later one. Do not give it if the data folder was ever restored from a backup or snapshot, or rolled back: two copies of a volume could then both become primary. A node refuses if it sees that its files were copied, restored or moved. It cannot see a snapshot of its whole disk.",
+            "Your word is that the node has the disk that it went down with, in every earlier reboot. Do not give it if the disk was ever restored or rolled back: two copies of a volume could then both become primary. Use `recover` for those, which takes new epochs. A node refuses if a witness has shown its disk to be old, or if its files are copies.",
             "",
             "Exits with 3 if a node was not vouched for, and with 4 if that is not known. It is safe to repeat."
         })
@@ -36,7 +36,7 @@ public final class VouchCommand implements Callable<Integer> {
     @Option(
             names = "--moved",
             description =
-                    "Also for a folder that was copied or moved here. Your word then is that it was copied after the node's last run there, and that the original is destroyed.")
+                    "Also for a folder that was moved here, and never for a backup. Your word then is that it was copied after the node's last run there, and that the original is destroyed.")
     private boolean moved;
 
     @Override
@@ -49,7 +49,8 @@ public final class VouchCommand implements Callable<Integer> {
                         case DONE -> "vouched for";
                         case SILENT -> "does not answer, and is not vouched for";
                         case RESTARTED -> "started again meanwhile; check its disk, and vouch again";
-                        case COPIED -> "is not vouched for: its folder was copied, restored or moved; see --moved";
+                        case COPIED ->
+                            "is not vouched for: its folder is a copy. If it is from a backup, use `recover`; if it was only moved, see --moved";
                         case OLD -> "is not vouched for: a witness has shown that its disk is old";
                         case UNKNOWN -> "did not confirm; its disk may be faulty";
                     }));

@@ -12,14 +12,15 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
         name = "what-if",
-        header = "Say whether a node, machine, rack or zone is safe to stop.",
+        header = "Say whether a node, machine, rack or zone is safe to stop or reboot.",
         description = {
             "The nodes count from their own cells, on top of all that is down already. A rack or zone takes its storage servers with it. Nothing is changed.",
-            "Exits with 0 if every volume would keep a copy and every cell a quorum, and otherwise with 5."
+            "Exits with 0 if every volume would keep a copy and every cell a quorum, and otherwise with 5. If a cell would be left with just 4 members, the first line says so."
         })
 public final class WhatIfCommand implements Callable<Integer> {
     @Mixin
@@ -34,6 +35,9 @@ public final class WhatIfCommand implements Callable<Integer> {
             description = "node:NAME, machine:NAME, rack:NAME or zone:NAME. Several are stopped together.")
     private List<String> parts = List.of();
 
+    @Option(names = "--keep-slack", description = "Also exit with 5 if any cell could then lose no further member.")
+    private boolean keepSlack;
+
     @Override
     public Integer call() throws IOException {
         List<Scope> stopping =
@@ -41,14 +45,13 @@ public final class WhatIfCommand implements Callable<Integer> {
         try (Lookout lookout = cluster.open()) {
             Forecast forecast = lookout.whatIf(stopping);
             console.result(text(forecast), forecast);
-            return forecast.safe() ? Exit.OK : Exit.UNHEALTHY;
+            return forecast.safe() && !(keepSlack && forecast.cellsWithoutSlack() > 0) ? Exit.OK : Exit.UNHEALTHY;
         }
     }
 
     private String text(Forecast forecast) {
         var text = new Text()
-                .line((forecast.safe() ? "Safe to stop " : "NOT SAFE to stop ") + String.join(" ", parts) + " ("
-                        + Words.count(forecast.stoppedNodes().size(), "node") + ").")
+                .line(verdict(forecast))
                 .line("\nOf " + Words.count(forecast.volumes(), "volume") + ":")
                 .figure(forecast.failOver(), "would lose a copy, and fail over")
                 .figure(forecast.cannotFailOver(), "would lose a copy, and could not fail over")
@@ -65,9 +68,23 @@ public final class WhatIfCommand implements Callable<Integer> {
             text.line("The counts include " + Words.count(forecast.cellsWithoutQuorumAlready(), "cell")
                     + " with no quorum even now; see `tidepool status`.");
         }
-        return text.line("\nOf the cells that would still commit:")
-                .slack(forecast.cellsCanLose())
-                .cannotSee(forecast.cannotSee())
-                .toString();
+        text.line("\nOf the cells that would still commit:").slack(forecast.cellsCanLose());
+        if (!forecast.onReturn().isEmpty()) {
+            text.line("\nIf this is a reboot:");
+            forecast.onReturn().forEach(text::indented);
+        }
+        return text.cannotSee(forecast.cannotSee()).toString();
+    }
+
+    private String verdict(Forecast forecast) {
+        String stop = "to stop " + String.join(" ", parts) + " ("
+                + Words.count(forecast.stoppedNodes().size(), "node") + ")";
+        if (!forecast.safe()) {
+            return "NOT SAFE " + stop + ".";
+        }
+        return forecast.cellsWithoutSlack() == 0
+                ? "Safe " + stop + "."
+                : "Safe " + stop + " only if nothing else fails: " + Words.count(forecast.cellsWithoutSlack(), "cell")
+                        + " would have NO SLACK.";
     }
 }

@@ -12,6 +12,7 @@ import dev.tidepool.cli.console.CommandFailure;
 import dev.tidepool.cli.console.Console;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.cli.console.Progress;
+import dev.tidepool.inspect.Words;
 import dev.tidepool.recovery.Image;
 import dev.tidepool.recovery.Wreck;
 import dev.tidepool.workload.format.BadInputException;
@@ -37,7 +38,7 @@ import picocli.CommandLine.Parameters;
         name = "recover",
         header = "Replace cells that have lost their majority for good. It can lose data.",
         description = {
-            "First `remove --lost` the nodes that are gone; every other node must answer. A cell with 4 surviving members is never touched. The survivors of the others stop voting, and a new cell takes over the newest state that any of them has. What only the lost members had confirmed is lost.",
+            "First `remove --lost` the nodes that are gone; every other node must answer. A cell with 4 surviving members is never touched. The survivors of the others stop voting, and a new cell takes over the newest state that any of them has. What only the lost members had confirmed is lost. A member on an old disk, or on a copied folder that no witness confirms, is no survivor, but its state is used. So this also revives a cluster that was restored from files.",
             "",
             "Recover the catalog before the volumes. Only one recovery can run at a time; after one that was killed, give --take-over. Exits with 5 while something stays lost.",
             "",
@@ -87,6 +88,11 @@ public final class RecoverCommand implements Callable<Integer> {
                 var rescue = new Rescue(operator)) {
             if (named || acceptLoss) {
                 rescue.takeTurn(takeOver);
+            }
+            List<String> onCopies = rescue.findCopies();
+            if (!onCopies.isEmpty()) {
+                console.note(Words.some(onCopies) + " run on copied folders, so their seats count as lost."
+                        + " All that happened after the copies were made may be missing, failovers included.");
             }
             NavigableMap<Integer, Wreck> lostShards = rescue.lostShards();
             if (part == Part.CATALOG) {

@@ -1,4 +1,4 @@
-package dev.tidepool.inspect;
+package dev.tidepool.health;
 
 import dev.tidepool.store.Standing;
 
@@ -18,11 +18,11 @@ public enum Presence {
     LOST;
 
     /** Whether it runs, and would count in full if an operator vouched for its disk. */
-    boolean isUnproven() {
+    public boolean isUnproven() {
         return this == SUSPECT || this == UNWITNESSED || this == WITHHELD;
     }
 
-    static Presence of(Standing standing) {
+    public static Presence of(Standing standing) {
         return switch (standing) {
             case CURRENT, INTACT -> VOTING;
             case SUSPECT -> SUSPECT;

@@ -1,0 +1,52 @@
+package dev.tidepool.health;
+
+import dev.tidepool.cell.Seat;
+import dev.tidepool.consensus.Quorum;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * The one rule for how a cell is doing, which status, what-if, explain and repair's census all go by.
+ *
+ * @param members in the order of the cell's seats
+ */
+public record CellHealth(List<Presence> members) {
+    public int count(Presence presence) {
+        return Collections.frequency(members, presence);
+    }
+
+    public Prognosis prognosis() {
+        int suspects = count(Presence.SUSPECT);
+        int unwitnessed = count(Presence.UNWITNESSED);
+        int answers = count(Presence.VOTING) + suspects + unwitnessed;
+        if (Quorum.reached(answers, suspects, unwitnessed)) {
+            return Prognosis.COMMITS;
+        }
+        answers += count(Presence.WITHHELD);
+        if (answers >= Seat.MAJORITY) {
+            return Prognosis.NEEDS_PROOF;
+        }
+        return answers + count(Presence.ABSENT) >= Seat.MAJORITY ? Prognosis.NEEDS_NODES : Prognosis.NEEDS_RECOVERY;
+    }
+
+    public boolean commits() {
+        return prognosis() == Prognosis.COMMITS;
+    }
+
+    /** How many more members, whichever they are, a cell that commits can lose. */
+    public int slack() {
+        int unwitnessed = Math.max(0, count(Presence.UNWITNESSED) - 1);
+        return Math.max(0, count(Presence.VOTING) + unwitnessed - Seat.MAJORITY);
+    }
+
+    /**
+     * The position of the member that counts the cell, or -1. It is the first that votes, or else the first that runs: a
+     * node that has just rebooted may be behind.
+     */
+    public int counter() {
+        int voting = members.indexOf(Presence.VOTING);
+        return voting >= 0
+                ? voting
+                : members.stream().map(Presence::isUnproven).toList().indexOf(true);
+    }
+}

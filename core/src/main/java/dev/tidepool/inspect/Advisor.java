@@ -1,0 +1,150 @@
+package dev.tidepool.inspect;
+
+import dev.tidepool.cell.Seat;
+import dev.tidepool.inspect.StatusReport.Condition;
+import dev.tidepool.inspect.StatusReport.NodeStatus;
+import dev.tidepool.inspect.StatusReport.RepairProgress;
+import dev.tidepool.inspect.StatusReport.Stuck;
+import dev.tidepool.witness.DiskCheck.Finding;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** Puts what a survey found into {@link Advice}. */
+final class Advisor {
+    private final List<NodeStatus> nodes;
+    private final List<Advice> advice = new ArrayList<>();
+
+    private Advisor(List<NodeStatus> nodes) {
+        this.nodes = nodes;
+    }
+
+    static List<Advice> on(
+            List<NodeStatus> nodes, Stuck stuck, UnprovenDisks unproven, RepairProgress repair, UpgradeStatus upgrade) {
+        var advisor = new Advisor(nodes);
+        advisor.cells(stuck, unproven);
+        advisor.repair(repair);
+        advisor.disks(unproven);
+        advisor.nodes();
+        if (!upgrade.advice().isEmpty()) {
+            advisor.advice.add(Advice.warning("Upgrade.", String.join(" ", upgrade.advice())));
+        }
+        advisor.advice.sort(Comparator.comparing(Advice::level));
+        return advisor.advice;
+    }
+
+    private void cells(Stuck stuck, UnprovenDisks unproven) {
+        if (!stuck.awaitedNodes().isEmpty()) {
+            advice.add(Advice.urgent(
+                    "Cells without a quorum wait for " + Words.some(stuck.awaitedNodes()) + ".",
+                    "Start those nodes on their own disks, or mend the network to them."));
+        }
+        advice.addAll(unproven.advice());
+        if (stuck.needRecovery() > 0) {
+            advice.add(Advice.urgent(
+                            "LOST: fewer than 4 seats are left of " + Words.count(stuck.needRecovery(), "cell") + ".",
+                            "Only a recovery, which may lose data, helps there. This lists them, and changes nothing:")
+                    .run(Words.RECOVER_COMMAND));
+        }
+        if (!stuck.examples().isEmpty()) {
+            advice.add(Advice.urgent(
+                    "Among the volumes that cannot commit: " + Words.some(stuck.examples()) + ".",
+                    "`tidepool explain VOLUME` shows the members of one."));
+        }
+    }
+
+    private void repair(RepairProgress repair) {
+        if (repair.divergent() > 0) {
+            advice.add(Advice.urgent(
+                            "REPLICAS DISAGREE, which is a bug.",
+                            "Look for \"Replicas disagree\" in the nodes' logs, keep their data folders, and stop repair:")
+                    .run("tidepool repair stop"));
+        }
+        if (repair.stopped()) {
+            advice.add(Advice.warning("Repair is stopped.", "No lost member is replaced until it is started:")
+                    .run("tidepool repair start"));
+        }
+        if (!repair.heldRacks().isEmpty()) {
+            Long seconds = repair.holdEndsInS();
+            advice.add(Advice.warning(
+                    "Repair waits " + (seconds == null ? "" : "up to " + Words.duration(seconds) + " more ")
+                            + "for the silent nodes in " + Words.some(repair.heldRacks()) + ".",
+                    "Check their power and switches, and stop nothing else meanwhile. If they will not return, "
+                            + "`tidepool hold 0` has them replaced now; set it back afterwards."));
+        }
+        if (repair.state() == StatusReport.RepairState.NEEDS_MORE_NODES) {
+            advice.add(Advice.warning(
+                    "Repair cannot finish: a cell needs 7 nodes, and only " + repair.usableNodes() + " can take seats.",
+                    "Bring nodes back, or add " + Words.count(Seat.PER_CELL - repair.usableNodes(), "node") + "."));
+        }
+    }
+
+    /** What stuck cells need has been said, and is not to be contradicted by the advice for cells that commit. */
+    private void disks(UnprovenDisks unproven) {
+        Predicate<NodeStatus> unsaid = node -> !unproven.findings().containsKey(node.node());
+        warn(
+                node -> node.disk() == Finding.ASKING,
+                "Still asking witnesses about the disk",
+                "A node does so at each start. It ends by itself, seconds after its witnesses are up.");
+        warn(
+                unsaid.and(node -> node.disk() == Finding.UNWITNESSED),
+                "Went down out of touch with the witnesses",
+                "Such a member counts in a quorum of 5, not of 4, until repair has renewed its seat. Stop nothing else until then.");
+        warn(
+                unsaid.and(node -> node.disk() == Finding.SUSPECT),
+                "Too few witnesses speak for the disk",
+                "Such a member counts only where all 7 answer, until its witnesses confirm it or repair has renewed its seat. Start any silent node.");
+        warn(
+                unsaid.and(node -> node.disk() == Finding.COPY),
+                "Running on a copied folder that no witness confirms",
+                "The seats in it do not vote, and repair replaces them. Do not restore data folders: an empty one is as good.");
+        warn(
+                node -> node.disk() == Finding.OLD,
+                "Started on an old disk",
+                "It was restored from a snapshot, or it lost writes that it had synced. Its seats are void, and repair replaces them. "
+                        + "If nobody restored it, check the disk's write cache. This notice ends at the node's next start.");
+    }
+
+    private void nodes() {
+        List<String> twins = nodes.stream()
+                .filter(node -> node.twin() != null)
+                .map(node -> node.node() + " from " + node.twin())
+                .toList();
+        if (!twins.isEmpty()) {
+            advice.add(Advice.warning(
+                    "A second process was refused a running node's name: " + Words.some(twins) + ".",
+                    "No harm was done. If it belongs to another cluster, give that one a cluster file of its own. "
+                            + "If it is a replacement, stop the old node first. This notice lasts an hour."));
+        }
+        warn(
+                Condition.DOWN,
+                "Down",
+                "Repair gives the seats to other nodes. Start the node again, or `tidepool remove --lost` it.");
+        warn(
+                Condition.CUT_OFF,
+                "Out of touch with most nodes",
+                "`tidepool status --from NODE` shows that side of the cut.");
+        warn(
+                Condition.DISK_FAULT,
+                "The disk is failing",
+                "Free some space, or restart the node on an empty folder of a new disk.");
+        warn(
+                node -> node.setAsideBytes() > 0,
+                "Void data is kept in set-aside folders",
+                "Delete them once every cell is whole.");
+        warn(Condition.FULL, "Refusing growth", "Give the node more of what it lacks, or add nodes. Failovers go on.");
+    }
+
+    private void warn(Condition condition, String title, String text) {
+        warn(node -> node.condition() == condition, title, text);
+    }
+
+    private void warn(Predicate<NodeStatus> concerned, String title, String text) {
+        List<String> names =
+                nodes.stream().filter(concerned).map(NodeStatus::node).sorted().toList();
+        if (!names.isEmpty()) {
+            advice.add(Advice.warning(title + ": " + Words.some(names) + ".", text));
+        }
+    }
+}

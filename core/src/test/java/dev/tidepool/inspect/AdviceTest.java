@@ -1,0 +1,129 @@
+package dev.tidepool.inspect;
+
+import static dev.tidepool.env.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidepool.inspect.StatusReport.NodeStatus;
+import dev.tidepool.inspect.StatusReport.RepairState;
+import dev.tidepool.repair.Pool;
+import dev.tidepool.roster.RosterChange;
+import dev.tidepool.witness.DiskCheck.Finding;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** What status tells an operator to do, and what it must not. */
+class AdviceTest {
+    private Pool pool = new Pool(1, 7, 7, 1, 5);
+
+    @Test
+    void noVouchIsAdvisedWhileWitnessesMayBeStarting() {
+        pool = new Pool(2, 40, 10, 1, 5);
+        List<Integer> first = pool.members(0).subList(0, 4);
+        ids(0, 40).forEach(pool::losePower);
+        first.forEach(pool::start);
+        pool.clock.runFor(5 * SECOND);
+
+        StatusReport early = InspectTest.status(pool, first.get(0));
+        assertThat(early.stuck().needVouch()).isPositive();
+        assertThat(early.stuck().command()).isNull();
+        assertThat(early.advice())
+                .noneMatch(
+                        advice -> advice.command() != null && advice.command().contains("vouch"));
+        assertThat(early.nodes()).extracting(NodeStatus::disk).contains(Finding.ASKING);
+
+        ids(0, 40).stream().filter(node -> !first.contains(node)).forEach(pool::start);
+        pool.clock.runFor(10 * SECOND);
+        assertThat(status().headline()).isEqualTo("All is well");
+    }
+
+    @Test
+    void aClusterRestoredFromFilesIsToldToRecoverAndNotToVouch() {
+        ids(0, 7).forEach(pool::losePower);
+        ids(0, 7).forEach(node -> pool.start(node, true));
+        pool.clock.runFor(5 * SECOND);
+
+        StatusReport status = status();
+        assertThat(status.nodes()).extracting(NodeStatus::disk).containsOnly(Finding.COPY);
+        assertThat(status.stuck().command()).isNull();
+        assertThat(status.advice()).extracting(Advice::command).containsOnly(Words.RECOVER_COMMAND, null);
+        assertThat(InspectTest.explain(pool, pool.id(0), "v0").command()).isEqualTo(Words.RECOVER_COMMAND);
+    }
+
+    @Test
+    void anOldDiskIsStillToldOfOnceItsSeatsAreReplaced() {
+        int node = pool.id(3);
+        Map<String, byte[]> image = pool.storage(node).disk().snapshot();
+        pool.clock.runFor(5 * SECOND);
+        pool.losePower(node);
+        pool.storage(node).disk().restore(image);
+        pool.start(node);
+        pool.clock.runFor(30 * SECOND);
+
+        assertThat(status().healthy()).isTrue();
+        assertThat(titles()).containsExactly("Started on an old disk: n3.");
+    }
+
+    @Test
+    void aRefusedTwinIsShown() {
+        pool.startTwin(3, null);
+        pool.clock.runFor(5 * SECOND);
+        assertThat(titles()).anyMatch(title -> title.contains("refused a running node's name: n3 from "));
+    }
+
+    @Test
+    void unwitnessedNodesAreNamedButNeedNoVouchWhileTheirCellsCommit() {
+        pool.change(new RosterChange().stopRepair(true));
+        pool.losePowerOutOfTouch(ids(5, 7));
+        ids(5, 7).forEach(pool::start);
+        pool.clock.runFor(5 * SECOND);
+
+        assertThat(status().stuck().command()).isNull();
+        assertThat(titles()).contains("Went down out of touch with the witnesses: n5, n6.");
+    }
+
+    @Test
+    void withRepairStoppedNotAllIsWell() {
+        pool.change(new RosterChange().stopRepair(true));
+        pool.clock.runFor(SECOND);
+
+        assertThat(status().headline()).isNotEqualTo("All is well");
+        assertThat(status().advice()).extracting(Advice::command).containsExactly("tidepool repair start");
+    }
+
+    @Test
+    void aDeadRackHasATimeForItsHoldAndThenARepairThatCannotFinish() {
+        pool = new Pool(3, 9, 3, 1, 5);
+        pool.change(new RosterChange().holdRepair(600));
+        pool.idsIn(1).forEach(pool::kill);
+        pool.clock.runFor(100 * SECOND);
+        assertThat(status().repair().holdEndsInS()).isBetween(490L, 510L);
+        assertThat(titles()).anyMatch(title -> title.startsWith("Repair waits up to 8 min"));
+
+        pool.clock.runFor(520 * SECOND);
+        assertThat(status().repair().state()).isEqualTo(RepairState.NEEDS_MORE_NODES);
+        assertThat(titles()).contains("Repair cannot finish: a cell needs 7 nodes, and only 6 can take seats.");
+    }
+
+    @Test
+    void aForecastCountsTheCellsThatItLeavesWithoutSlack() {
+        ids(5, 7).forEach(pool::kill);
+        Forecast forecast = InspectTest.whatIf(pool, "node:n4");
+        assertThat(forecast.safe()).isTrue();
+        assertThat(forecast.cellsWithoutSlack()).isEqualTo(pool.cells());
+    }
+
+    private StatusReport status() {
+        pool.clock.runFor(3 * SECOND); // A node keeps its last survey for a moment.
+        return InspectTest.status(pool, pool.id(0));
+    }
+
+    private List<String> titles() {
+        return status().advice().stream().map(Advice::title).toList();
+    }
+
+    private List<Integer> ids(int from, int to) {
+        return IntStream.range(from, to).mapToObj(pool::id).toList();
+    }
+}

@@ -101,7 +101,7 @@ final class Audit {
             Location listed = catalog.get(state.cell());
             String flaw;
             if (!state.isSystem() && listed == null) {
-                flaw = awaitsLostRival(state, catalog, disasters) ? null : leftOver(cluster, state);
+                flaw = awaitsLostRival(cluster, state, catalog, disasters) ? null : leftOver(cluster, state);
             } else if (!canBeSaved(state, disasters)) {
                 flaw = null;
             } else if (state.deleted()) {
@@ -118,16 +118,28 @@ final class Audit {
         return null;
     }
 
-    /** A cell with fewer than 4 proven seats, and one missing, is meant to wait until someone vouches. */
-    boolean needsOperator(Cluster cluster) {
+    /** The newest states of the catalog's shards, and of the cells that they list. */
+    List<CellState> namedCells() {
         Set<Long> named = catalog().keySet();
         return chronicle.newestOfAll().stream()
                 .filter(state -> state.isSystem() || named.contains(state.cell()))
+                .toList();
+    }
+
+    boolean isEveryCellWhole(Cluster cluster, Disasters disasters) {
+        return namedCells().stream().allMatch(state -> badSeat(cluster, disasters, state) == null);
+    }
+
+    /** A cell waits for someone to vouch only if a seat is missing, under 4 are proven, and under 5 are known to witnesses. */
+    boolean needsOperator(Cluster cluster) {
+        return namedCells().stream()
                 .map(state -> standings(cluster, newestKnown(cluster, state)))
-                .anyMatch(seats -> seats.contains(Standing.VOID)
-                        && Collections.frequency(seats, Standing.CURRENT)
-                                        + Collections.frequency(seats, Standing.INTACT)
-                                < Seat.MAJORITY);
+                .anyMatch(seats -> {
+                    long proven = seats.stream().filter(Standing::isProven).count();
+                    return seats.contains(Standing.VOID)
+                            && proven < Seat.MAJORITY
+                            && proven + Collections.frequency(seats, Standing.UNWITNESSED) <= Seat.MAJORITY;
+                });
     }
 
     /** If a power cut erased all word of a swap, it is the seats before it that must find it again. */
@@ -155,11 +167,12 @@ final class Audit {
     }
 
     /** A cell that lost the race for its name is kept for as long as the winner cannot answer. */
-    private boolean awaitsLostRival(CellState state, Map<Long, Location> catalog, Disasters disasters) {
+    private boolean awaitsLostRival(Cluster cluster, CellState state, Map<Long, Location> catalog, Disasters disasters) {
         return !state.deleted()
                 && catalog.keySet().stream()
                         .map(chronicle::newest)
-                        .anyMatch(rival -> rival.name().equals(state.name()) && !canBeSaved(rival, disasters));
+                        .filter(rival -> rival.name().equals(state.name()) && !canBeSaved(rival, disasters))
+                        .anyMatch(rival -> badSeat(cluster, disasters, rival) != null);
     }
 
     private static @Nullable String leftOver(Cluster cluster, CellState state) {

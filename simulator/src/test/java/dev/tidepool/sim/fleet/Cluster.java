@@ -89,6 +89,7 @@ final class Cluster {
         member.node.refusal().tell(cause -> {
             throw new Violation("refused: " + cause);
         });
+        member.node.diskCheck().onFinding(finding -> world.reach("disk: " + finding));
         inspector.accept(member.node.replicas());
         return member.node.replicas().trust();
     }

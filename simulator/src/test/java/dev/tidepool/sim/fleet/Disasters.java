@@ -25,6 +25,9 @@ final class Disasters {
     /** Nodes that die for good or lose their disk. One more could leave a cell with no majority of disks. */
     private static final int MAX_LOST = 3;
 
+    /** How long after a fault has ended every witness has saved a fresh tick. */
+    private static final long HEARD_AGAIN_NS = 3 * Scheduler.SECOND;
+
     private static final List<Method<?, ?>> SWAP_STEPS =
             List.of(Consensus.OFFER, Consensus.PREPARE, Consensus.ACCEPT, Consensus.DECIDE, Consensus.INSTALL);
 
@@ -36,6 +39,8 @@ final class Disasters {
     private final Set<Integer> dead = new HashSet<>();
 
     private boolean ended;
+    private long troubledUntilNs;
+    private boolean evidenceHidden;
 
     Disasters(World world, Cluster cluster) {
         this.world = world;
@@ -57,6 +62,16 @@ final class Disasters {
     /** Calls off the second deaths that still wait for a swap. */
     void end() {
         ended = true;
+    }
+
+    /** Notes that some nodes may not hear others for this long. */
+    private void troubleFor(long durationNs) {
+        troubledUntilNs = Math.max(troubledUntilNs, world.clock.nowNs() + durationNs + HEARD_AGAIN_NS);
+    }
+
+    /** Whether a node may have lost power while it was out of touch with its witnesses. */
+    boolean mayHaveHiddenEvidence() {
+        return evidenceHidden;
     }
 
     /** Takes the machine's disk from the budget, if there is room. */
@@ -107,6 +122,7 @@ final class Disasters {
             machine.destroy();
         } else {
             machine.kill();
+            troubleFor(durationNs);
             world.clock.after(durationNs, machine::start);
         }
     }
@@ -115,6 +131,7 @@ final class Disasters {
         String silent = domain.apply(world.pick(cluster.infos).site());
         world.trace.note("DISASTER %s goes silent", silent);
         world.reach("disaster: a rack or zone goes silent");
+        troubleFor(durationNs);
         world.clock.after(
                 durationNs,
                 world.wires.isolate(party -> cluster.isNode(party)
@@ -149,6 +166,8 @@ final class Disasters {
 
     private void cutAllPower(long durationNs) {
         world.reach("disaster: all lose power");
+        evidenceHidden |= world.clock.nowNs() < troubledUntilNs;
+        troubleFor(durationNs);
         for (Machine machine : cluster.machines) {
             machine.losePower();
             world.clock.after(world.random.nextLong(durationNs), machine::start);

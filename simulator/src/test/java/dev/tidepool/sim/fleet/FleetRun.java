@@ -40,6 +40,7 @@ public final class FleetRun implements Nemesis.Targets {
     private final Disasters disasters;
     private final Traffic traffic;
     private List<Long> cells = List.of();
+    private boolean nemesisStruck;
 
     private FleetRun(World world, Cluster.Size size, HealthSettings health, RepairSettings repair) {
         this.world = world;
@@ -68,6 +69,10 @@ public final class FleetRun implements Nemesis.Targets {
         var run = new FleetRun(world, size, health, repair);
         run.open(world.pick(List.of(0, 0, 1, 2)));
         run.storm(world.anyScale(4 * SECOND, 20 * SECOND));
+        run.recover();
+        if (world.chance(0.5)) {
+            run.blackOut();
+        }
         run.close();
     }
 
@@ -81,6 +86,7 @@ public final class FleetRun implements Nemesis.Targets {
         world.runFor(5 * SECOND);
         run.disasters.silence(Site::rack, 5 * SECOND);
         world.runFor(6 * SECOND);
+        run.recover();
         run.close();
     }
 
@@ -105,6 +111,7 @@ public final class FleetRun implements Nemesis.Targets {
     private void storm(long stormNs) {
         var nemesis = new Nemesis(world, cluster.machines, this, stormNs / 3);
         if (world.chance(0.6)) {
+            nemesisStruck = true;
             nemesis.begin(stormNs / world.anyScale(2, 20));
         }
         traffic.begin(cells, stormNs / world.anyScale(30, 200));
@@ -132,17 +139,41 @@ public final class FleetRun implements Nemesis.Targets {
         return disasters.mayLose(machine);
     }
 
-    private void close() {
+    /** Members that lose touch at the very moment of an image confirm it, which is the design's stated limit. */
+    @Override
+    public long exposableAfterNs() {
+        return 2 * SECOND;
+    }
+
+    private void recover() {
         world.trace.note("RECOVERY");
         traffic.end();
         disasters.end();
-        if (!isInOrderWithin(RECOVERY_NS / 10) && audit.needsOperator(cluster)) {
+        boolean evidenceMayLack = nemesisStruck || disasters.mayHaveHiddenEvidence();
+        if (!isInOrderWithin(RECOVERY_NS / 10) && evidenceMayLack && audit.needsOperator(cluster)) {
             world.reach("recovery: an operator vouched");
             cluster.machines.forEach(Machine::vouch);
         }
+        requireOrder();
+    }
+
+    private void blackOut() {
+        if (audit.isEveryCellWhole(cluster, disasters)) {
+            var blackout = new Blackout(world, cluster);
+            blackout.strike(audit.namedCells());
+            readBack();
+            blackout.end();
+            requireOrder();
+        }
+    }
+
+    private void requireOrder() {
         if (!isInOrderWithin(RECOVERY_NS)) {
             throw new Violation("never put right: " + audit.flaw(cluster, disasters));
         }
+    }
+
+    private void close() {
         readBack();
         births.check(audit.catalog().keySet());
         testimony.verify();
@@ -164,7 +195,7 @@ public final class FleetRun implements Nemesis.Targets {
         Volumes library = cluster.newLibrary(world.pick(SHORTCUTS));
         for (long cell : world.pick(MAX_READ_BACK, cells)) {
             String name = chronicle.newest(cell).name();
-            for (Question question : Question.closing(name)) {
+            for (Question question : Question.closing(name + "@" + world.clock.nowNs())) {
                 Testimony.Case opened = testimony.open(cell, question);
                 Outcome outcome = world.await(
                         "a request",

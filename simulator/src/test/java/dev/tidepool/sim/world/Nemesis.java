@@ -37,6 +37,11 @@ public final class Nemesis {
 
         /** Whether the machine's disk may be emptied, restored or damaged. */
         boolean mayLoseDisk(Machine machine);
+
+        /** How long members must stay in touch after an image is taken, for witnesses to be able to expose it. */
+        default long exposableAfterNs() {
+            return 0;
+        }
     }
 
     /** Draws the run's mix of faults. */
@@ -225,6 +230,14 @@ public final class Nemesis {
         List<Machine> members = world.pick(Seat.PER_CELL, targets.members());
         int forgetful = world.pick(List.of(1, 2, MAX_ROLLED_BACK, MAX_ROLLED_BACK));
         members.subList(0, forgetful).forEach(Machine::backUp);
+        world.clock.after(targets.exposableAfterNs(), () -> {
+            if (active) {
+                forgetWrites(members, forgetful);
+            }
+        });
+    }
+
+    private void forgetWrites(List<Machine> members, int forgetful) {
         Runnable bringBack = world.wires.isolate(among(members.subList(Seat.MAJORITY, Seat.PER_CELL)));
         endings.add(bringBack);
         Consumer<Machine> forget = world.chance(0.7) ? this::rollBack : this::loseDisk;

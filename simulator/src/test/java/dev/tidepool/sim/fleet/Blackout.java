@@ -1,0 +1,93 @@
+package dev.tidepool.sim.fleet;
+
+import static dev.tidepool.env.Scheduler.SECOND;
+
+import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Seat;
+import dev.tidepool.sim.world.Machine;
+import dev.tidepool.sim.world.Violation;
+import dev.tidepool.sim.world.World;
+import dev.tidepool.store.Standing;
+import java.util.List;
+
+/** A power cut in a cluster that is in order, which evidence alone must settle whatever past the disks have had. */
+final class Blackout {
+    private static final int MOST_LOST = Seat.PER_CELL - Seat.MAJORITY;
+
+    /** Lets all nodes be heard by their witnesses, and makes the disk images old enough to be exposed. */
+    private static final long CALM_NS = 3 * SECOND;
+
+    private static final long BOOTS_WITHIN_NS = 2 * SECOND;
+    private static final long COUNTS_WITHIN_NS = 5 * SECOND;
+
+    private final World world;
+    private final Cluster cluster;
+    private final List<Machine> running;
+    private final List<Machine> exposable;
+    private final List<Machine> lost;
+
+    /** Whether the lost nodes fall silent before their images are taken, so that no witness can expose those. */
+    private final boolean outOfTouch;
+
+    Blackout(World world, Cluster cluster) {
+        this.world = world;
+        this.cluster = cluster;
+        running = cluster.machines.stream().filter(Machine::isUp).toList();
+        // A disk that went back in the storm may only now be exposed, by a witness that its image did not list.
+        exposable = running.stream().filter(Machine::wasRolledBack).toList();
+        lost = world.pick(world.random.nextInt(MOST_LOST + 1 - exposable.size()), running);
+        outOfTouch = world.chance(0.3);
+    }
+
+    /** Any nodes or all reboot. Up to three others stay away, or return on an empty or old disk. */
+    void strike(List<CellState> cells) {
+        world.trace.note("BLACKOUT");
+        world.runFor(CALM_NS);
+        if (outOfTouch) {
+            lost.forEach(machine -> world.clock.after(2 * CALM_NS, world.wires.isolate(party -> party == machine.id)));
+            world.runFor(CALM_NS);
+        }
+        lost.forEach(Machine::backUp);
+        world.runFor(CALM_NS);
+        double share = world.pick(List.of(0.5, 1.0, 1.0));
+        for (Machine machine : running) {
+            if (lost.contains(machine)) {
+                machine.losePower();
+                world.clock.after(world.random.nextLong(BOOTS_WITHIN_NS), () -> returnWithoutItsDisk(machine));
+            } else if (world.chance(share)) {
+                machine.losePower();
+                world.clock.after(world.random.nextLong(BOOTS_WITHIN_NS), machine::start);
+            }
+        }
+        world.runFor(BOOTS_WITHIN_NS + COUNTS_WITHIN_NS);
+        cells.forEach(cell -> cell.membership().seats().forEach(seat -> check(cell, seat)));
+    }
+
+    /** The nodes that stayed away come back. */
+    void end() {
+        lost.forEach(Machine::start);
+    }
+
+    private void returnWithoutItsDisk(Machine machine) {
+        switch (world.random.nextInt(3)) {
+            case 0 -> machine.wipe();
+            case 1 -> machine.restore(true);
+            default -> world.reach("blackout: a node stays away");
+        }
+    }
+
+    private void check(CellState cell, Seat seat) {
+        Machine machine = cluster.machine(seat.node());
+        if (machine.isUp()) {
+            Standing standing = cluster.node(machine.id).replicas().trust().standing(seat.incarnation(), seat.serial());
+            boolean distrusted = outOfTouch ? !standing.isProven() : standing == Standing.VOID;
+            boolean settled = standing.isProven() || (exposable.contains(machine) && standing == Standing.VOID);
+            Violation.unless(
+                    lost.contains(machine) ? distrusted : settled,
+                    "after the blackout %s is %s, in %s",
+                    seat,
+                    standing,
+                    cell);
+        }
+    }
+}

@@ -39,8 +39,15 @@ class SimulatorTest {
     @Test
     void wholeNodesKeepEveryPromiseAndHeal() throws InterruptedException {
         var situations = new ArrayList<>(List.of(
-                "creation: EXISTS", "tidied: a deleted cell", "tidied: a forwarding pointer", "disaster: a drain",
- "disk: TRUSTED", "disk: UNWITNESSED", "disk: SUSPECT", "disk: OLD", "blackout: a node stays away"));
+                "creation: EXISTS",
+                "tidied: a deleted cell",
+                "tidied: a forwarding pointer",
+                "disaster: a drain",
+                "disk: TRUSTED",
+                "disk: UNWITNESSED",
+                "disk: SUSPECT",
+                "disk: OLD",
+                "blackout: a node stays away"));
         for (String role : List.of("driver", "newcomer", "survivor")) {
             for (String step : List.of("offer", "query", "accept", "decide", "install")) {
                 situations.add("second death: the " + role + ", at the " + step);

@@ -145,6 +145,11 @@ public final class KernelFaults {
         require(refused, "no write was refused with a full disk");
         var calls = new ArrayList<Call>(askBothCopies(Op.PROMOTE, ""));
         requireAnswers(calls);
+        long granted = calls.stream()
+                .map(call -> call.row().join())
+                .filter(row -> row.outcome() == Outcome.OK && row.gotEpoch() > row.epoch())
+                .count();
+        require(granted == VOLUMES_PER_CUT, "with a full disk, only " + granted + " volumes got a new epoch");
         boolean stalled = false;
         for (int round = 0; round < MAX_FILLING_ROUNDS && !stalled; round++) {
             List<Call> batch = askBothCopies(Op.ATTACH, "");

@@ -120,6 +120,10 @@ class AccessTest extends ServedCluster {
                 assertThat(stalled.get(i).getInputStream().read()).isEqualTo('H');
             }
             assertThat(guarded.get("/healthz").summary()).isEqualTo("200 ok");
+            // The room was full, so the probe took the place of the request that had waited longest.
+            stalled.get(0).setSoTimeout(5_000);
+            assertThat(new String(stalled.get(0).getInputStream().readAllBytes(), StandardCharsets.UTF_8))
+                    .doesNotContain("200");
             assertThat(guarded.token(mint(Caller.Role.SERVER, "west"))
                             .post("promote", PROMOTE)
                             .summary())

@@ -167,7 +167,8 @@ final class Audit {
     }
 
     /** A cell that lost the race for its name is kept for as long as the winner cannot answer. */
-    private boolean awaitsLostRival(Cluster cluster, CellState state, Map<Long, Location> catalog, Disasters disasters) {
+    private boolean awaitsLostRival(
+            Cluster cluster, CellState state, Map<Long, Location> catalog, Disasters disasters) {
         return !state.deleted()
                 && catalog.keySet().stream()
                         .map(chronicle::newest)

@@ -46,7 +46,8 @@ final class Reboots {
     /** A zone's nodes lose their network and then their power. All but two boot while the zone is still cut off. */
     void switchesFirst(Span span) {
         String name = nodes.get(0).zone();
-        List<Node> zone = nodes.stream().filter(node -> node.zone().equals(name)).toList();
+        List<Node> zone =
+                nodes.stream().filter(node -> node.zone().equals(name)).toList();
         double offMs = span.fromMs() + Math.min(OUT_OF_TOUCH_MS, span.lengthMs() / 2);
         for (Node node : zone) {
             script.fault(span.fromMs(), FaultAction.CUT, "node:" + node.name(), "all", Fault.ALL_PERCENT);

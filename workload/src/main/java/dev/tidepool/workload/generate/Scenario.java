@@ -102,7 +102,10 @@ record Scenario(String name, String summary, Consumer<Script> author) {
             reboot("power-loss-empty", "every node loses power, and three return empty", Reboots::threeReturnEmpty),
             reboot("power-loss-old", "three nodes lose power, and return on old images", Reboots::threeReturnOld),
             reboot("rolling-death", "a node dies while the others reboot in turns", Reboots::deathWhileRolling),
-            reboot("switches-first", "a zone loses its network, then its power, and boots cut off", Reboots::switchesFirst),
+            reboot(
+                    "switches-first",
+                    "a zone loses its network, then its power, and boots cut off",
+                    Reboots::switchesFirst),
             trial("reused-names", "names are deleted and created again while packets are lost", Trial::reusedNames),
             trial("chaos-names", "chaos, while names are deleted and created again", Trial::chaosWithReusedNames),
             trial("chaos", "random faults for --duration-ms, with repeated failovers and attaches", Trial::chaos));
@@ -124,8 +127,11 @@ record Scenario(String name, String summary, Consumer<Script> author) {
     }
 
     private static Scenario reboot(String name, String summary, BiConsumer<Reboots, Span> faults) {
-        return new Scenario(name, summary, script -> new Trial(script)
-                .under((episodes, span) -> faults.accept(new Reboots(script, episodes), span)));
+        return new Scenario(
+                name,
+                summary,
+                script -> new Trial(script)
+                        .under((episodes, span) -> faults.accept(new Reboots(script, episodes), span)));
     }
 
     private static void muteThenDeaf(Episodes faults, Span span) {

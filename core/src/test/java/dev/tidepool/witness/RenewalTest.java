@@ -1,0 +1,91 @@
+package dev.tidepool.witness;
+
+import static dev.tidepool.env.Scheduler.MS;
+import static dev.tidepool.env.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidepool.cell.Seat;
+import dev.tidepool.cell.Transaction;
+import dev.tidepool.driver.Outcome;
+import dev.tidepool.repair.Pool;
+import dev.tidepool.roster.RosterChange;
+import dev.tidepool.store.Standing;
+import dev.tidepool.store.Trust;
+import dev.tidepool.topology.NodeInfo;
+import dev.tidepool.wire.Bytes;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Reboots that no witness confirms. Below the second protocol level there are none, so every seat is then suspect. */
+class RenewalTest {
+    private static final Bytes KEY = Bytes.utf8("k");
+    private static final Bytes VALUE = Bytes.utf8("confirmed");
+
+    @Test
+    void suspectCellsNameTheMissingNodeAndAreRepairedOnceAnOperatorVouches() {
+        Pool pool = Pool.heldAtV1(6, 12, 6, 100);
+        for (int volume = 0; volume < 100; volume++) {
+            pool.answer(volume, Transaction.cas(KEY, Bytes.EMPTY, VALUE));
+        }
+        all(pool).forEach(pool::losePower);
+        all(pool).subList(0, 11).forEach(pool::start);
+        pool.clock.runFor(30 * SECOND);
+        assertThat(pool.census().awaitedNodes()).containsExactly(pool.id(11));
+        assertThat(pool.whole()).isFalse();
+
+        pool.running.keySet().forEach(node -> trust(pool, node).vouch());
+        pool.becomesWholeWithin(15 * SECOND);
+        assertThat(pool.census().awaitedNodes()).isEmpty();
+        for (int volume = 0; volume < 100; volume++) {
+            assertThat(pool.answer(volume, Transaction.get(KEY)).result().values())
+                    .containsExactly(VALUE);
+        }
+    }
+
+    @Test
+    void suspectCellsThatWaitForAMissingNodeDoNotHoldUpTheRenewalOfOthers() {
+        Pool pool = Pool.heldAtV1(2, 12, 6, 12_000);
+        int missing = pool.id(5);
+        long without = pool.cells() - pool.at(missing).node().repair().census().seats();
+        all(pool).forEach(pool::losePower);
+        all(pool).forEach(pool::start);
+        pool.clock.runFor(45 * MS);
+        pool.kill(missing);
+        pool.within(5 * SECOND, () -> pool.census().swapped() >= without);
+    }
+
+    @Test
+    void anUnwitnessedSeatIsWholeOnlyOnceItIsRenewed() {
+        var pool = new Pool(5, 7, 7, 1, 20);
+        pool.losePowerOutOfTouch(List.of(pool.id(4)));
+        pool.start(pool.id(4));
+        pool.becomesWholeWithin(5 * SECOND);
+        assertThat(pool.census().swapped()).isEqualTo(pool.cells());
+    }
+
+    /** A vouch says that the disk is the latest, and nothing about promises that were never synced. */
+    @Test
+    void aCopyThatIsVouchedForIsIntactButNotCurrent() {
+        var pool = new Pool(9, 7, 7, 1, 1);
+        pool.change(new RosterChange().stopRepair(true));
+        pool.clock.runFor(SECOND);
+        Seat seat = pool.newest(pool.routes.get(0).cell()).membership().seatOf(pool.id(1));
+        pool.losePowerOutOfTouch(all(pool));
+        all(pool).forEach(node -> pool.start(node, true));
+        pool.clock.runFor(SECOND);
+        assertThat(pool.run(0, Transaction.READ)).isInstanceOf(Outcome.NotApplied.class);
+
+        all(pool).forEach(node -> trust(pool, node).vouch());
+        assertThat(trust(pool, seat.node()).standing(seat.incarnation(), seat.serial()))
+                .isEqualTo(Standing.INTACT);
+        pool.answer(0, Transaction.READ);
+    }
+
+    private static Trust trust(Pool pool, int node) {
+        return pool.at(node).node().replicas().trust();
+    }
+
+    private static List<Integer> all(Pool pool) {
+        return pool.infos.stream().map(NodeInfo::id).toList();
+    }
+}

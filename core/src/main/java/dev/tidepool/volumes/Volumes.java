@@ -4,6 +4,7 @@ import dev.tidepool.catalog.CatalogClient;
 import dev.tidepool.catalog.Contacts;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Location;
 import dev.tidepool.driver.Driver;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.ProtocolMode;
@@ -119,6 +120,11 @@ public final class Volumes {
     /** The cached route, or null. It asks nobody. */
     public @Nullable Route route(String name) {
         return routes.get(name);
+    }
+
+    /** Caches a location that the catalog has given for this name at some time, as if it had just been looked up. */
+    public void adopt(String name, Location location) {
+        resolver.adopt(name, location);
     }
 
     /** Says that this party holds a copy of the volume, whose route is then never evicted. It asks nobody. */

@@ -27,6 +27,7 @@ public final class Gateway implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Gateway.class);
 
     private final Routes routes = new Routes();
+    private final NodeBackend backend;
     private final HttpServer server;
     private final String url;
 
@@ -65,7 +66,7 @@ public final class Gateway implements AutoCloseable {
         if (tls == null && config.needsTls()) {
             tls = Authority.read(config.clusterFile()).serverFor(config.host());
         }
-        NodeBackend backend = process.loop().call(() -> new NodeBackend(process));
+        backend = process.loop().call(() -> new NodeBackend(process));
         ClusterClock clock = backend.clock();
         new VolumeApi(backend, Quota.forMany()).addTo(routes);
         new MonitorApi(process).addTo(routes);
@@ -91,6 +92,11 @@ public final class Gateway implements AutoCloseable {
 
     public Routes routes() {
         return routes;
+    }
+
+    /** How many volumes it can serve with no catalog. */
+    int indexedCells() {
+        return backend.loop().call(backend.ownCells::size);
     }
 
     @Override

@@ -6,6 +6,8 @@ import dev.tidepool.creation.Creator;
 import dev.tidepool.creation.NewVolume;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
+import dev.tidepool.cell.Location;
+import dev.tidepool.index.NameIndex;
 import dev.tidepool.node.Node;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.server.NodeProcess;
@@ -21,11 +23,13 @@ final class NodeBackend implements Backend {
     private final Node node;
     private final ClusterClock clock;
     private final Creator creator;
+    final NameIndex ownCells;
 
     NodeBackend(NodeProcess process) {
         loop = process.loop();
         node = process.node();
         clock = new ClusterClock(node.rpc(), node.roster().view()::nodeIds, NodeProcess::wallClockUs);
+        ownCells = new NameIndex(node, process.store());
         creator = new Creator(node.rpc(), node.roster().view());
     }
 
@@ -51,6 +55,10 @@ final class NodeBackend implements Backend {
 
     @Override
     public void submit(String volume, Request request, Consumer<Outcome> done) {
+        Location own = node.volumes().route(volume) == null ? ownCells.find(volume) : null;
+        if (own != null) {
+            node.volumes().adopt(volume, own);
+        }
         node.volumes().submit(volume, request, done);
     }
 

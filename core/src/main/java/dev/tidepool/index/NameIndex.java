@@ -1,0 +1,178 @@
+package dev.tidepool.index;
+
+import dev.tidepool.catalog.CatalogClient;
+import dev.tidepool.catalog.Entries;
+import dev.tidepool.catalog.Shards;
+import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Location;
+import dev.tidepool.env.Scheduler;
+import dev.tidepool.member.Replica;
+import dev.tidepool.member.Replicas;
+import dev.tidepool.node.Node;
+import dev.tidepool.roster.RosterView;
+import dev.tidepool.rpc.Priority;
+import dev.tidepool.store.Store;
+import dev.tidepool.store.Table;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Asks the catalog about each of a node's cells once, in the background, and remembers those that it names. */
+public final class NameIndex implements Replicas.Listener {
+    private static final int ROWS_PER_SCAN = 256;
+    private static final int NAMES_PER_LOOK_UP = 64;
+
+    /** Several, so that a silent shard does not hold the others up. */
+    private static final int MAX_LOOK_UPS = 4;
+
+    private static final long LOOK_UP_NS = Scheduler.SECOND;
+
+    /** Between scans, and after each look-up. */
+    private static final long PAUSE_NS = 5 * Scheduler.MS;
+
+    /** A creator claims the name just after its cell's members have the state. The wait doubles with each try. */
+    private static final long CLAIM_NS = 200 * Scheduler.MS;
+
+    private static final int MAX_DOUBLINGS = 7;
+
+    private final Store store;
+    private final Replicas replicas;
+    private final RosterView roster;
+    private final CatalogClient catalog;
+    private final Scheduler scheduler;
+    private final CellsByName named = new CellsByName();
+    private final Map<Integer, List<Unconfirmed>> byShard = new LinkedHashMap<>();
+    private boolean scanning = true;
+    private int lookUps;
+
+    private record Unconfirmed(long cell, int tries) {}
+
+    public NameIndex(Node node, Store store) {
+        this.store = store;
+        replicas = node.replicas();
+        roster = node.roster().view();
+        catalog = node.catalog().client();
+        scheduler = node.rpc().scheduler();
+        replicas.listen(this);
+        scan(0);
+    }
+
+    /** Where a cell is that has had this name. Like any cached location, it may be stale. */
+    public @Nullable Location find(String name) {
+        for (long cell : named.candidates(name)) {
+            CellState state = replicas.state(cell);
+            if (state != null && state.name().equals(name) && isInUse(state)) {
+                return state.location();
+            }
+        }
+        return null;
+    }
+
+    public int size() {
+        return named.size();
+    }
+
+    @Override
+    public void learned(Replica before, Replica after) {
+        CellState state = after.state();
+        if (before.state() == null && state != null) {
+            confirmLater(List.of(new Unconfirmed(state.cell(), 0)));
+        }
+    }
+
+    @Override
+    public void dropped(long cell, Replica before) {
+        CellState state = before.state();
+        if (state != null) {
+            named.remove(state.name(), cell);
+        }
+    }
+
+    /** Nothing is asked until the end, so that each shard is asked about all its cells at once. */
+    private void scan(long cursor) {
+        if (Shards.count(roster) == 0) {
+            scheduler.after(CLAIM_NS, () -> scan(cursor));
+            return;
+        }
+        long next = store.scan(Table.REPLICAS, cursor, ROWS_PER_SCAN, (cell, row) -> enqueue(new Unconfirmed(cell, 0)));
+        scanning = next != 0;
+        if (scanning) {
+            scheduler.after(PAUSE_NS, () -> scan(next));
+        }
+        askMore();
+    }
+
+    private void confirmLater(List<Unconfirmed> cells) {
+        scheduler.after(CLAIM_NS << Math.min(cells.get(0).tries(), MAX_DOUBLINGS), () -> {
+            cells.forEach(this::enqueue);
+            scheduler.soon(this::askMore);
+        });
+    }
+
+    /** While the roster has no catalog the scan has not begun, and it will find the cell. */
+    private void enqueue(Unconfirmed each) {
+        CellState state = replicas.state(each.cell());
+        int shards = Shards.count(roster);
+        if (state != null && isInUse(state) && shards > 0) {
+            byShard.computeIfAbsent(Shards.keyOf(state.name()) % shards, shard -> new ArrayList<>())
+                    .add(each);
+        }
+    }
+
+    private void askMore() {
+        while (!scanning && lookUps < MAX_LOOK_UPS && !byShard.isEmpty()) {
+            Map.Entry<Integer, List<Unconfirmed>> shard =
+                    byShard.entrySet().iterator().next();
+            List<Unconfirmed> waiting = shard.getValue();
+            List<Unconfirmed> batch = waiting.subList(Math.max(0, waiting.size() - NAMES_PER_LOOK_UP), waiting.size());
+            ask(batch);
+            batch.clear();
+            if (waiting.isEmpty()) {
+                byShard.remove(shard.getKey());
+            }
+        }
+    }
+
+    private void ask(List<Unconfirmed> batch) {
+        var asked = new ArrayList<Unconfirmed>();
+        var names = new ArrayList<String>();
+        for (Unconfirmed each : batch) {
+            CellState state = replicas.state(each.cell());
+            if (state != null) {
+                asked.add(each);
+                names.add(state.name());
+            }
+        }
+        if (asked.isEmpty()) {
+            return;
+        }
+        lookUps++;
+        catalog.lookUp(names, false, Priority.BACKGROUND, LOOK_UP_NS, reply -> {
+            take(asked, names, reply.answer());
+            scheduler.after(PAUSE_NS, () -> {
+                lookUps--;
+                askMore();
+            });
+        });
+    }
+
+    private void take(List<Unconfirmed> asked, List<String> names, @Nullable Entries entries) {
+        var again = new LinkedHashMap<Integer, List<Unconfirmed>>();
+        for (int i = 0; i < asked.size(); i++) {
+            Unconfirmed each = asked.get(i);
+            if (entries == null || !entries.list().get(i).names(each.cell())) {
+                again.computeIfAbsent(each.tries(), tries -> new ArrayList<>())
+                        .add(new Unconfirmed(each.cell(), each.tries() + 1));
+            } else if (store.get(Table.REPLICAS, each.cell()) != null) {
+                named.add(names.get(i), each.cell());
+            }
+        }
+        again.values().forEach(this::confirmLater);
+    }
+
+    private static boolean isInUse(CellState state) {
+        return !state.isSystem() && !state.deleted() && !state.membership().isSealed();
+    }
+}

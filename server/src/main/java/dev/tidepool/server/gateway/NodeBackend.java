@@ -1,12 +1,12 @@
 package dev.tidepool.server.gateway;
 
+import dev.tidepool.cell.Location;
 import dev.tidepool.clock.ClusterClock;
 import dev.tidepool.creation.Creation;
 import dev.tidepool.creation.Creator;
 import dev.tidepool.creation.NewVolume;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
-import dev.tidepool.cell.Location;
 import dev.tidepool.index.NameIndex;
 import dev.tidepool.node.Node;
 import dev.tidepool.rpc.Rpc;

@@ -3,6 +3,7 @@ package dev.tidepool.client;
 import dev.tidepool.roster.NodeDirectory;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.topology.NodeInfo;
+import dev.tidepool.transport.AccessFile;
 import dev.tidepool.transport.AddressBook;
 import dev.tidepool.transport.ClusterFile;
 import dev.tidepool.transport.EventLoop;
@@ -25,13 +26,13 @@ public final class ClientLoop implements AutoCloseable {
     private final Set<Pending> clients = ConcurrentHashMap.newKeySet();
     private final CompletableFuture<Void> ready = new CompletableFuture<>();
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
-    private final ClusterFile cluster;
+    private final AccessFile cluster;
     private final EventLoop loop;
     private final Transport transport;
     private final Rpc rpc;
     private final NodeDirectory directory;
 
-    private ClientLoop(ClusterFile cluster, InetSocketAddress bind) throws IOException {
+    private ClientLoop(AccessFile cluster, InetSocketAddress bind) throws IOException {
         this.cluster = cluster;
         loop = EventLoop.start("tidepool-client", this::failed);
         AddressBook addresses = AddressBook.of(cluster);
@@ -48,11 +49,11 @@ public final class ClientLoop implements AutoCloseable {
     }
 
     /** Returns at once, and fetches the list of nodes in the background. */
-    public static ClientLoop open(ClusterFile cluster) throws IOException {
+    public static ClientLoop open(AccessFile cluster) throws IOException {
         return open(cluster, new InetSocketAddress(0));
     }
 
-    public static ClientLoop open(ClusterFile cluster, InetSocketAddress bind) throws IOException {
+    public static ClientLoop open(AccessFile cluster, InetSocketAddress bind) throws IOException {
         var opened = new ClientLoop(cluster, bind);
         opened.loop.execute(() -> opened.directory.start(() -> opened.ready.completeAsync(() -> null)));
         return opened;
@@ -68,7 +69,7 @@ public final class ClientLoop implements AutoCloseable {
         return stopped.copy();
     }
 
-    public ClusterFile cluster() {
+    public AccessFile cluster() {
         return cluster;
     }
 

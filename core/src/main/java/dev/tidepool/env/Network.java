@@ -1,5 +1,8 @@
 package dev.tidepool.env;
 
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
 /**
  * One party's authenticated, unreliable messaging. A message arrives whole or not at all, perhaps late, twice or out
  * of order. Nobody changes a message's array after handing it over.
@@ -16,6 +19,14 @@ public interface Network {
 
     void onReply(ReplyListener listener);
 
+    /** Sets who hears that a node could not authenticate a request. Nothing vouches for that word. */
+    default void onRejection(IntConsumer listener) {}
+
+    /** Those of the credential that this party asks under, or null if it has the cluster key. */
+    default @Nullable Claims claims() {
+        return null;
+    }
+
     /** Hears requests. */
     interface RequestListener {
         void heard(Caller caller, byte[] request);
@@ -30,6 +41,11 @@ public interface Network {
     interface Caller {
         /** The same for all requests of one run of one party. */
         long id();
+
+        /** Those of the credential that the request was sealed under, or null for the cluster key. */
+        default @Nullable Claims claims() {
+            return null;
+        }
 
         void reply(byte[] reply);
     }

@@ -1,5 +1,6 @@
 package dev.tidepool.rpc;
 
+import dev.tidepool.env.Claims;
 import dev.tidepool.env.Invariant;
 import dev.tidepool.env.Network;
 import dev.tidepool.env.Scheduler;
@@ -16,6 +17,7 @@ import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** The answering side of a node: queues requests by priority, refuses what it cannot serve soon, runs the rest. */
 public final class Dispatcher {
@@ -52,6 +54,7 @@ public final class Dispatcher {
     private final Lane[] lanes = {heartbeats, failovers, sequels, clients, background};
     private final Admission admission = new Admission();
     private final Runnable drain = this::drain;
+    CredentialCheck credentials = claims -> null;
     private Runnable onFailover = () -> {};
     private LongSupplier backgroundDelayNs = () -> 0;
     private boolean draining;
@@ -78,6 +81,10 @@ public final class Dispatcher {
     public <Q extends Writable, R extends Writable> void serveSequels(
             Method<Q, R> method, BiConsumer<Q, Responder<R>> handler) {
         add(new Service<>(method, handler, request -> Admission.NO_SUBJECT, true, new EnumMap<>(Priority.class)));
+    }
+
+    public void checkCredentialsWith(CredentialCheck check) {
+        credentials = check;
     }
 
     /** The listener is run for every failover request that arrives, so that other work can make way. */
@@ -120,13 +127,16 @@ public final class Dispatcher {
             Service<?, ?> service = services.get(in.int8());
             Priority priority = in.oneOf(Priority.ALL);
             long exchange = in.int64();
-            if (priority == Priority.FAILOVER) {
+            Denial denial = objectionTo(caller.claims(), service, priority);
+            if (priority == Priority.FAILOVER && denial == null) {
                 onFailover.run();
             }
             RequestCount.Counter counter = (service == null ? unknownMethods : service.counters())
                     .computeIfAbsent(priority, first -> new RequestCount.Counter());
             counter.received++;
-            if (service == null) {
+            if (denial != null) {
+                new Responder<Nothing>(this, caller, priority, exchange, counter).deny(denial);
+            } else if (service == null) {
                 new Responder<Nothing>(this, caller, priority, exchange, counter).notUnderstood();
             } else {
                 admit(service, new Responder<>(this, caller, priority, exchange, counter), in, message.length);
@@ -134,6 +144,16 @@ public final class Dispatcher {
         } catch (MalformedException e) {
             // Without a whole envelope there is no exchange to answer.
         }
+    }
+
+    private @Nullable Denial objectionTo(@Nullable Claims claims, @Nullable Service<?, ?> service, Priority priority) {
+        if (claims == null) {
+            return null;
+        }
+        Denial stale = credentials.objectionTo(claims);
+        boolean open = priority != Priority.HEARTBEAT
+                && (service == null || service.method().isOpenTo(claims.role()));
+        return stale != null || open ? stale : Denial.FORBIDDEN;
     }
 
     private <Q extends Writable, R extends Writable> void admit(

@@ -20,6 +20,9 @@ final class Envelope {
     /** The node is short of a resource. This comes before the real reply, and a party that cannot read it loses nothing. */
     static final int SHORTAGE = 4;
 
+    /** Holds a {@link Denial}. Only a caller with a credential gets it. */
+    static final int DENIED = 5;
+
     private Envelope() {}
 
     static byte[] request(Method<?, ?> method, Priority priority, long exchange, Writable body) {

@@ -1,8 +1,10 @@
 package dev.tidepool.rpc;
 
+import dev.tidepool.env.Claims;
 import dev.tidepool.env.Network;
 import dev.tidepool.limits.Shortage;
 import dev.tidepool.wire.Writable;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The way back to whoever sent a request. It may be kept and used later. */
@@ -28,6 +30,17 @@ public final class Responder<R extends Writable> {
 
     public Priority priority() {
         return priority;
+    }
+
+    /** Those of the asker's credential, or null if it has the cluster key. */
+    public @Nullable Claims claims() {
+        return caller.claims();
+    }
+
+    /** Tells an asker with a credential what it may not do. */
+    public void deny(Denial why) {
+        dispatcher.credentials.denied(Objects.requireNonNull(claims()), why);
+        send(Envelope.DENIED, out -> out.varint(Denial.ALL.indexOf(why)));
     }
 
     public void answer(R reply) {

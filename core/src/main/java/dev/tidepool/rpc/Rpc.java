@@ -1,5 +1,6 @@
 package dev.tidepool.rpc;
 
+import dev.tidepool.env.Claims;
 import dev.tidepool.env.Network;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.limits.Shortage;
@@ -24,6 +25,7 @@ public final class Rpc {
     private final RandomGenerator random;
     private final Congestion congestion;
     private final Shortages shortages;
+    private final Refusals refusals;
     private final Map<Long, Exchange<?, ?>> open = new HashMap<>();
     private IntPredicate silent = node -> false;
 
@@ -33,7 +35,9 @@ public final class Rpc {
         this.random = random;
         this.congestion = new Congestion(scheduler);
         this.shortages = new Shortages(scheduler);
+        this.refusals = new Refusals(scheduler);
         network.onReply(this::heard);
+        network.onRejection(node -> refusals.heard(Denial.UNKNOWN_KEY));
     }
 
     public Scheduler scheduler() {
@@ -50,6 +54,15 @@ public final class Rpc {
 
     public Shortages shortages() {
         return shortages;
+    }
+
+    public Refusals refusals() {
+        return refusals;
+    }
+
+    /** Those of this party's credential, or null if it has the cluster key. */
+    public @Nullable Claims claims() {
+        return network.claims();
     }
 
     /** Tells which nodes {@link Exchange#spareSilentNodes} leaves out. */
@@ -137,10 +150,14 @@ public final class Rpc {
                 shortages.heard(node, in.whole(Shortage::read));
                 return;
             }
+            Denial denial = kind == Envelope.DENIED ? in.oneOf(Denial.ALL) : null;
+            if (denial != null && denial.isOfCredential()) {
+                refusals.heard(denial);
+            }
             if (exchange == null) {
                 return;
             }
-            delivery = exchange.parse(node, kind, in);
+            delivery = denial != null ? () -> exchange.listener.denied(node, denial) : exchange.parse(node, kind, in);
         } catch (MalformedException e) {
             return; // As good as lost: the asker carries on with the other nodes.
         }
@@ -156,6 +173,9 @@ public final class Rpc {
 
         /** The node did nothing, as its release lacks the method or cannot read the request. */
         default void notUnderstood(int node) {}
+
+        /** The node did not do what this party's credential asked. */
+        default void denied(int node, Denial why) {}
     }
 
     /** Requests that share one id, and their replies. */

@@ -156,7 +156,7 @@ public final class NodeProcess implements AutoCloseable {
 
     /** The ring in use now, which may be newer than that of {@link #cluster}. */
     public KeyRing keys() {
-        return keys.keys();
+        return ((ClusterFile) keys.inUse()).keys();
     }
 
     /** Completes with the cause if the node finds that it must not run. Its loop is then closed. */

@@ -59,7 +59,7 @@ public final class AddressBook implements AutoCloseable {
     }
 
     /** A book that starts with the cluster's seeds. */
-    public static AddressBook of(ClusterFile cluster) {
+    public static AddressBook of(AccessFile cluster) {
         var book = new AddressBook();
         cluster.seeds().forEach(seed -> book.put(seed.id(), seed.address()));
         return book;

@@ -1,5 +1,6 @@
 package dev.tidepool.transport;
 
+import dev.tidepool.env.Claims;
 import dev.tidepool.env.Invariant;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.transport.Traffic.Count;
@@ -9,6 +10,8 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +29,12 @@ final class Inbox {
     private final byte[] payload = new byte[Header.MAX_PACKET_BYTES];
     private final long[] lastRequestNsByKey = new long[KeyRing.MAX_ID + 1];
     private @Nullable Party node;
+
+    /** A credential that is refused anyway must not hold up the retiring of its key. */
+    Predicate<Claims> isGood = claims -> true;
+
+    /** Hears of each client's request that could not be authenticated. Its claims may be made up. */
+    BiConsumer<@Nullable Claims, InetSocketAddress> onRejection = (claims, source) -> {};
 
     Inbox(Scheduler scheduler, Sealer sealer, Traffic traffic, Detours detours) {
         this.scheduler = scheduler;
@@ -69,17 +78,26 @@ final class Inbox {
             traffic.add(Count.MISDIRECTED);
             return;
         }
+        if (Header.isRejection(packet)) {
+            party.rejectedBy(header.sender());
+            return;
+        }
+        Claims claims = header.claims();
         SessionKey key = header.reply()
                 ? party.keyFor(header.session(), header.keyId())
-                : sealer.keyOf(header.session(), header.keyId(), callers.keyOf(header.session()));
+                : sealer.keyOf(header.session(), header.keyId(), claims, callers.keyOf(header.session(), claims));
         int length = key == null ? -1 : sealer.open(key, packet.array(), packet.limit(), payload);
         if (key == null || length < 0) {
             traffic.add(Count.UNAUTHENTIC);
+            if (!header.reply() && header.sender() == Party.CLIENT) {
+                party.reject(header, source);
+                onRejection.accept(claims, source);
+            }
             return;
         }
-        if (!header.reply() && !callers.admit(header.session(), key, Header.counter(packet))) {
+        if (!header.reply() && !callers.admit(header.session(), claims, key, Header.counter(packet))) {
             traffic.add(Count.REPLAYED);
-            if (callers.isBehindWindow(header.session(), Header.counter(packet))) {
+            if (callers.isBehindWindow(header.session(), claims, Header.counter(packet))) {
                 party.refuseAsTooOld(header, key, source);
             }
             return;
@@ -88,7 +106,7 @@ final class Inbox {
             party.fellBehindIn(header.session());
             return;
         }
-        if (!header.reply()) {
+        if (!header.reply() && (claims == null || isGood.test(claims))) {
             lastRequestNsByKey[header.keyId()] = scheduler.nowNs();
         }
         int verdict = Detours.verdict(party, header.sender(), LinkFilter.Direction.INBOUND);

@@ -44,6 +44,10 @@ public record KeyRing(int activeId, Map<Integer, Bytes> keys) {
         return new KeyRing(activeId, more);
     }
 
+    public Bytes activeKey() {
+        return Objects.requireNonNull(keys.get(activeId));
+    }
+
     /** The id of the key that follows the active one in a rotation. */
     public int successorId() {
         return (activeId + 1) % (MAX_ID + 1);

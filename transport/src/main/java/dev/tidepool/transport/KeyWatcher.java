@@ -7,7 +7,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
-/** Rereads a cluster file off the loop and hands its key ring to a socket, so that keys rotate without a restart. */
+/** Rereads a cluster file or a credential off the loop and hands it to a socket, so that neither needs a restart to change. */
 public final class KeyWatcher implements AutoCloseable {
     public static final int EVERY_SECONDS = 2;
 
@@ -19,12 +19,12 @@ public final class KeyWatcher implements AutoCloseable {
     private final Path file;
     private final Transport transport;
     private final Consumer<String> log;
-    private volatile ClusterFile inUse;
+    private volatile AccessFile inUse;
     private String lastNews = "";
 
     /** {@code log} hears once of each change, and of each reason to keep the old keys. */
     @SuppressWarnings("FutureReturnValueIgnored") // It ends only with the loop or this watcher.
-    public KeyWatcher(Path file, ClusterFile inUse, Transport transport, Consumer<String> log) {
+    public KeyWatcher(Path file, AccessFile inUse, Transport transport, Consumer<String> log) {
         this.file = file;
         this.inUse = inUse;
         this.transport = transport;
@@ -32,20 +32,23 @@ public final class KeyWatcher implements AutoCloseable {
         thread.scheduleWithFixedDelay(this::reread, EVERY_SECONDS, EVERY_SECONDS, TimeUnit.SECONDS);
     }
 
-    /** The ring that the socket uses now. */
-    public KeyRing keys() {
-        return inUse.keys();
+    /** What the socket uses now. It is of the kind that the watcher began with. */
+    public AccessFile inUse() {
+        return inUse;
     }
 
     private void reread() {
         try {
-            ClusterFile read = ClusterFile.read(file);
+            AccessFile read = AccessFile.read(file);
             if (read.clusterId() != inUse.clusterId()) {
                 tell("Keeping the old keys: " + file + " is now of another cluster");
-            } else if (!read.keys().equals(inUse.keys())) {
-                transport.useKeys(read.keys());
+            } else if (read.getClass() != inUse.getClass()) {
+                tell(
+                        "Keeping the old keys: a cluster file and a credential cannot replace each other without a restart");
+            } else if (!read.secrets().equals(inUse.secrets())) {
+                transport.use(read);
                 inUse = read;
-                tell("Now using " + read.keys());
+                tell("Now using " + read.secrets());
             }
         } catch (IOException e) {
             tell("Keeping the old keys: " + e);

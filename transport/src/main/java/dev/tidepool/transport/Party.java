@@ -1,11 +1,13 @@
 package dev.tidepool.transport;
 
+import dev.tidepool.env.Claims;
 import dev.tidepool.env.Network;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.transport.Traffic.Count;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.Objects;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One client's or node's {@link Network}: a session of its own on a socket that it may share. Loop thread only. */
@@ -27,11 +29,19 @@ public final class Party implements Network {
     private long formerSession;
     private long nextRenewalNs;
     private @Nullable SessionKey key;
+    private final @Nullable Credential own;
+
+    /** The credential that the session's key is from. */
+    private @Nullable Credential keyedBy;
+
+    private @Nullable SessionKey formerKey;
+    private IntConsumer rejections = sender -> {};
     private boolean enrolled;
     private RequestListener requests = (caller, request) -> {};
     private ReplyListener replies = (sender, reply) -> {};
 
-    Party(Transport transport, int node, @Nullable LinkFilter filter) {
+    Party(Transport transport, int node, @Nullable LinkFilter filter, @Nullable Credential own) {
+        this.own = own;
         this.transport = transport;
         this.node = node;
         this.filter = filter;
@@ -56,10 +66,36 @@ public final class Party implements Network {
             enrolled = true;
             transport.inbox.enrol(session, this);
         }
-        int keyId = transport.sealer.activeKeyId();
-        key = Objects.requireNonNull(keyFor(session, keyId));
-        var header = new Header(false, false, keyId, session, node, destination);
+        Credential credential = credential();
+        int keyId = credential == null ? transport.sealer.activeKeyId() : credential.keyId();
+        key = credential == null ? Objects.requireNonNull(keyFor(session, keyId)) : keyUnder(credential);
+        var header = new Header(false, false, keyId, session, node, destination, claims());
         transport.send(new Addressee(this, header, key, address), request);
+    }
+
+    /** A renewed credential takes a new session, so that replies under the old one can still be opened. */
+    @SuppressWarnings("ReferenceEquality") // Asked for every message, and a renewal always brings another object.
+    private SessionKey keyUnder(Credential credential) {
+        if (keyedBy != credential && key != null) {
+            beginSession();
+        }
+        keyedBy = credential;
+        return key != null ? key : transport.sealer.keyOf(session, credential);
+    }
+
+    private @Nullable Credential credential() {
+        return own != null ? own : transport.credential;
+    }
+
+    @Override
+    public @Nullable Claims claims() {
+        Credential credential = credential();
+        return credential == null ? null : credential.claims();
+    }
+
+    @Override
+    public void onRejection(IntConsumer listener) {
+        rejections = listener;
     }
 
     @Override
@@ -81,6 +117,9 @@ public final class Party implements Network {
 
     @Nullable
     SessionKey keyFor(long ofSession, int keyId) {
+        if (keyedBy != null) {
+            return ofSession == session ? key : formerKey;
+        }
         return transport.sealer.keyOf(ofSession, keyId, ofSession == session ? key : null);
     }
 
@@ -94,11 +133,16 @@ public final class Party implements Network {
             return;
         }
         nextRenewalNs = nowNs + LEAST_RENEWAL_GAP_NS;
+        beginSession();
+    }
+
+    private void beginSession() {
         if (formerSession != session) {
             transport.inbox.withdraw(formerSession);
         }
         formerSession = session;
         session = transport.random.nextLong();
+        formerKey = key;
         key = null;
         transport.inbox.enrol(session, this);
     }
@@ -106,6 +150,15 @@ public final class Party implements Network {
     /** Tells the sender of a request that its packet was too old. A reply that holds no message says so. */
     void refuseAsTooOld(Header request, SessionKey sealedWith, InetSocketAddress source) {
         transport.sendEmpty(new Addressee(this, request.ofReply(), sealedWith, source));
+    }
+
+    /** Tells a client why it will get no answer, so that it can tell its user. */
+    void reject(Header request, InetSocketAddress source) {
+        transport.sendRejection(request, source);
+    }
+
+    void rejectedBy(int sender) {
+        rejections.accept(sender);
     }
 
     void writeWithNextNonce(Header header, int noncePrefix, ByteBuffer packet) {
@@ -124,6 +177,11 @@ public final class Party implements Network {
         @Override
         public long id() {
             return back.header().session();
+        }
+
+        @Override
+        public @Nullable Claims claims() {
+            return back.header().claims();
         }
 
         @Override

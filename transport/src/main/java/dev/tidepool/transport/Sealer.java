@@ -1,5 +1,6 @@
 package dev.tidepool.transport;
 
+import dev.tidepool.env.Claims;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.util.HashMap;
@@ -8,40 +9,35 @@ import javax.crypto.AEADBadTagException;
 import javax.crypto.Cipher;
 import javax.crypto.Mac;
 import javax.crypto.spec.GCMParameterSpec;
-import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
 
 /** Derives session keys, and seals and opens packets with AES-GCM. One thread at a time. */
 final class Sealer {
-    private static final String HMAC = "HmacSHA256";
-
     private final long clusterId;
     private final Cipher cipher;
     private final Map<Integer, Mac> derivers = new HashMap<>();
+    private final Mac ofCredential = Hmac.keyed(new byte[1]);
     private int activeKeyId;
     private int ringsSeen;
 
     Sealer(long clusterId, KeyRing ring) {
+        this(clusterId);
+        use(ring);
+    }
+
+    /** With no ring, it has keys only for credentials. */
+    Sealer(long clusterId) {
         this.clusterId = clusterId;
         try {
             cipher = Cipher.getInstance("AES/GCM/NoPadding");
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException(e);
         }
-        use(ring);
     }
 
     void use(KeyRing ring) {
         derivers.clear();
-        ring.keys().forEach((id, key) -> {
-            try {
-                Mac mac = Mac.getInstance(HMAC);
-                mac.init(new SecretKeySpec(key.toArray(), HMAC));
-                derivers.put(id, mac);
-            } catch (GeneralSecurityException e) {
-                throw new IllegalStateException(e);
-            }
-        });
+        ring.keys().forEach((id, key) -> derivers.put(id, Hmac.keyed(key.toArray())));
         activeKeyId = ring.activeId();
         ringsSeen++;
     }
@@ -58,6 +54,12 @@ final class Sealer {
     /** Returns the cached key if it is still right, else derives one; null if the ring has no such key. */
     @Nullable
     SessionKey keyOf(long session, int keyId, @Nullable SessionKey cached) {
+        return keyOf(session, keyId, null, cached);
+    }
+
+    /** The same for a caller that may have a credential. The cached key must be of the same claims. */
+    @Nullable
+    SessionKey keyOf(long session, int keyId, @Nullable Claims claims, @Nullable SessionKey cached) {
         if (cached != null && cached.origin() == origin(keyId)) {
             return cached;
         }
@@ -65,6 +67,17 @@ final class Sealer {
         if (mac == null) {
             return null;
         }
+        return derive(
+                claims == null ? mac : Hmac.rekeyed(ofCredential, mac.doFinal(Credential.context(clusterId, claims))),
+                session,
+                keyId);
+    }
+
+    SessionKey keyOf(long session, Credential own) {
+        return derive(Hmac.rekeyed(ofCredential, own.secret().toArray()), session, own.keyId());
+    }
+
+    private SessionKey derive(Mac mac, long session, int keyId) {
         byte[] context = ByteBuffer.allocate(2 * Long.BYTES)
                 .putLong(clusterId)
                 .putLong(session)
@@ -77,7 +90,8 @@ final class Sealer {
     int seal(SessionKey key, byte[] payload, int payloadBytes, byte[] packet) {
         try {
             begin(Cipher.ENCRYPT_MODE, key, packet);
-            return Header.BYTES + cipher.doFinal(payload, 0, payloadBytes, packet, Header.BYTES);
+            int at = Header.bytesIn(packet);
+            return at + cipher.doFinal(payload, 0, payloadBytes, packet, at);
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException(e);
         }
@@ -87,7 +101,8 @@ final class Sealer {
     int open(SessionKey key, byte[] packet, int packetBytes, byte[] payload) {
         try {
             begin(Cipher.DECRYPT_MODE, key, packet);
-            return cipher.doFinal(packet, Header.BYTES, packetBytes - Header.BYTES, payload, 0);
+            int at = Header.bytesIn(packet);
+            return cipher.doFinal(packet, at, packetBytes - at, payload, 0);
         } catch (AEADBadTagException e) {
             return -1;
         } catch (GeneralSecurityException e) {
@@ -98,7 +113,7 @@ final class Sealer {
     private void begin(int mode, SessionKey key, byte[] packet) throws GeneralSecurityException {
         var nonce = new GCMParameterSpec(Header.TAG_BYTES * Byte.SIZE, packet, Header.NONCE_AT, Header.NONCE_BYTES);
         cipher.init(mode, key, nonce);
-        // The nonce needs no place here: with another one the tag is wrong anyway.
+        // The nonce and the claims need no place here: with others the tag is wrong anyway.
         cipher.updateAAD(packet, 0, Header.NONCE_AT);
     }
 }

@@ -1,12 +1,16 @@
 package dev.tidepool.transport;
 
+import dev.tidepool.env.Claims;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What a node remembers of its callers: each one's key, and the highest counters heard from it. It is one flat array
- * of 96-byte rows that grows with use, to 12 MiB at most. Forgetting a caller costs one key derivation and its
+ * of 112-byte rows that grows with use, to 14 MiB at most. Forgetting a caller costs one key derivation and its
  * protection from replays, which no answer depends on.
+ *
+ * <p>A caller is a session together with its claims. Whoever borrows another's session id thus gets a row of its own,
+ * and a key that one credential has left here opens nothing under another, or under none.
  *
  * <p>A caller counts its packets to all nodes together, so any one node sees large gaps, and a bitmap of recent
  * counters would take mild reordering for a replay. A row therefore lists the highest counters themselves.
@@ -30,8 +34,13 @@ final class SessionTable {
 
     private static final int NEWEST = 4;
 
+    /** The caller's claims, or 0 and {@link Claims#NO_TERMS} for the cluster key. */
+    private static final int HOLDER = 5;
+
+    private static final int TERMS = 6;
+
     /** How far each earlier counter is behind the newest, ascending, two to a long. */
-    private static final int GAPS = 5;
+    private static final int GAPS = 7;
 
     private static final int ROW = GAPS + WINDOW / 2;
 
@@ -43,22 +52,24 @@ final class SessionTable {
     private int clock;
 
     @Nullable
-    SessionKey keyOf(long session) {
-        int row = rowFor(session);
-        return holds(row, session)
+    SessionKey keyOf(long session, @Nullable Claims claims) {
+        int row = rowFor(session, claims);
+        return holds(row, session, claims)
                 ? new SessionKey(table[row + KEY_HIGH], table[row + KEY_LOW], (int) table[row + USE])
                 : null;
     }
 
     /** Records an authentic packet, and returns whether it is new. */
-    boolean admit(long session, SessionKey key, long counter) {
+    boolean admit(long session, @Nullable Claims claims, SessionKey key, long counter) {
         if (2 * size >= rows() && rows() < MAX_ROWS) {
             grow();
         }
-        int row = rowFor(session);
-        if (!holds(row, session)) {
+        int row = rowFor(session, claims);
+        if (!holds(row, session, claims)) {
             size += table[row + USE] == 0 ? 1 : 0;
             table[row + SESSION] = session;
+            table[row + HOLDER] = holderOf(claims);
+            table[row + TERMS] = termsOf(claims);
             table[row + NEWEST] = counter;
             Arrays.fill(table, row + GAPS, row + ROW, ((long) FAR << 32) | FAR);
         } else if (!slide(row, counter)) {
@@ -71,8 +82,8 @@ final class SessionTable {
     }
 
     /** Whether a packet that was not admitted is older than all that are remembered, and so no mere duplicate. */
-    boolean isBehindWindow(long session, long counter) {
-        int row = rowFor(session);
+    boolean isBehindWindow(long session, @Nullable Claims claims, long counter) {
+        int row = rowFor(session, claims);
         return counter - table[row + NEWEST] < -gap(row, WINDOW - 1);
     }
 
@@ -112,12 +123,12 @@ final class SessionTable {
     }
 
     /** The session's row, or the one that it would take. Session ids are random, so they need no hashing. */
-    private int rowFor(long session) {
+    private int rowFor(long session, @Nullable Claims claims) {
         int mask = rows() - 1;
         int quietest = ((int) session & mask) * ROW;
         for (int i = 0; i < NEIGHBOURS; i++) {
             int row = (((int) session + i) & mask) * ROW;
-            if (table[row + USE] == 0 || table[row + SESSION] == session) {
+            if (table[row + USE] == 0 || holds(row, session, claims)) {
                 return row;
             }
             if (silence(row) > silence(quietest)) {
@@ -131,8 +142,19 @@ final class SessionTable {
         return Integer.toUnsignedLong(clock - (int) (table[row + USE] >>> 32));
     }
 
-    private boolean holds(int row, long session) {
-        return table[row + USE] != 0 && table[row + SESSION] == session;
+    private boolean holds(int row, long session, @Nullable Claims claims) {
+        return table[row + USE] != 0
+                && table[row + SESSION] == session
+                && table[row + HOLDER] == holderOf(claims)
+                && table[row + TERMS] == termsOf(claims);
+    }
+
+    private static long holderOf(@Nullable Claims claims) {
+        return claims == null ? 0 : claims.holder();
+    }
+
+    private static long termsOf(@Nullable Claims claims) {
+        return claims == null ? Claims.NO_TERMS : claims.terms();
     }
 
     private int rows() {
@@ -144,7 +166,9 @@ final class SessionTable {
         table = new long[2 * old.length];
         for (int row = 0; row < old.length; row += ROW) {
             if (old[row + USE] != 0) {
-                System.arraycopy(old, row, table, rowFor(old[row + SESSION]), ROW);
+                Claims claims =
+                        old[row + TERMS] == Claims.NO_TERMS ? null : new Claims(old[row + HOLDER], old[row + TERMS]);
+                System.arraycopy(old, row, table, rowFor(old[row + SESSION], claims), ROW);
             }
         }
     }

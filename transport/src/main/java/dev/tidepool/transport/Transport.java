@@ -1,5 +1,6 @@
 package dev.tidepool.transport;
 
+import dev.tidepool.env.Claims;
 import dev.tidepool.env.Network;
 import dev.tidepool.transport.Traffic.Count;
 import java.io.IOException;
@@ -8,6 +9,8 @@ import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
 import java.nio.channels.DatagramChannel;
 import java.nio.channels.UnsupportedAddressTypeException;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,20 +49,25 @@ public final class Transport {
 
     private int noncePrefix;
 
-    private Transport(EventLoop loop, DatagramChannel channel, ClusterFile cluster, AddressBook addresses)
+    /** What parties without one of their own ask under. Null if the socket has the cluster's keys. */
+    @Nullable
+    Credential credential;
+
+    private Transport(EventLoop loop, DatagramChannel channel, AccessFile cluster, AddressBook addresses)
             throws IOException {
         this.loop = loop;
         this.channel = channel;
         this.localAddress = (InetSocketAddress) channel.getLocalAddress();
         this.receiveBufferBytes = channel.getOption(StandardSocketOptions.SO_RCVBUF);
         this.addresses = addresses;
-        this.sealer = new Sealer(cluster.clusterId(), cluster.keys());
+        this.sealer = new Sealer(cluster.clusterId());
+        take(cluster);
         this.detours = new Detours(loop, traffic);
         this.inbox = new Inbox(loop, sealer, traffic, detours);
     }
 
     /** Binds a socket. Clients pass {@code new InetSocketAddress(0)}. Sockets may share an address book. */
-    public static Transport open(EventLoop loop, InetSocketAddress bind, ClusterFile cluster, AddressBook addresses)
+    public static Transport open(EventLoop loop, InetSocketAddress bind, AccessFile cluster, AddressBook addresses)
             throws IOException {
         if (bind.isUnresolved()) {
             throw new IOException("cannot listen on " + bind.getHostString() + ": unknown host");
@@ -80,19 +88,38 @@ public final class Transport {
 
     /** A new party that only asks. */
     public Party client(@Nullable LinkFilter filter) {
-        return new Party(this, Party.CLIENT, filter);
+        return client(filter, null);
+    }
+
+    /** The same, under a credential of its own if one is given. */
+    public Party client(@Nullable LinkFilter filter, @Nullable Credential own) {
+        return new Party(this, Party.CLIENT, filter, own);
     }
 
     /** The party that hears this socket's requests. */
     public Party node(int id, @Nullable LinkFilter filter) {
-        var party = new Party(this, id, filter);
+        var party = new Party(this, id, filter, null);
         loop.runAndWait(() -> inbox.serve(party));
         return party;
     }
 
-    /** From now on, seals with the ring's active key and accepts only the ring's keys. */
-    public void useKeys(KeyRing ring) {
-        loop.runAndWait(() -> sealer.use(ring));
+    /** From now on, seals with the file's credential or active key, and accepts only the file's keys. */
+    public void use(AccessFile file) {
+        loop.runAndWait(() -> take(file));
+    }
+
+    private void take(AccessFile file) {
+        if (file instanceof CredentialFile held) {
+            credential = held.credential();
+        } else {
+            sealer.use(((ClusterFile) file).keys());
+        }
+    }
+
+    /** Tells which credentials count for {@link #quietNs}, and who hears of rejected clients. Loop thread only. */
+    public void watchCallers(Predicate<Claims> isGood, BiConsumer<@Nullable Claims, InetSocketAddress> onRejection) {
+        inbox.isGood = isGood;
+        inbox.onRejection = onRejection;
     }
 
     /** How long no request has come under this key, at most the age of the socket. Loop thread only. */
@@ -156,9 +183,17 @@ public final class Transport {
     private void transmit(Addressee addressee, byte[] payload, int length) {
         addressee.from().writeWithNextNonce(addressee.header(), noncePrefix, outgoing.clear());
         int packetBytes = sealer.seal(addressee.key(), payload, length, outgoing.array());
-        direct.clear().put(outgoing.array(), 0, packetBytes).flip();
+        emit(direct.clear().put(outgoing.array(), 0, packetBytes).flip(), addressee.to());
+    }
+
+    void sendRejection(Header request, InetSocketAddress source) {
+        request.writeRejection(direct.clear());
+        emit(direct.flip(), source);
+    }
+
+    private void emit(ByteBuffer packet, InetSocketAddress to) {
         try {
-            traffic.add(channel.send(direct, addressee.to()) > 0 ? Count.SENT : Count.UNSENT);
+            traffic.add(channel.send(packet, to) > 0 ? Count.SENT : Count.UNSENT);
         } catch (IOException | UnsupportedAddressTypeException e) {
             traffic.add(Count.UNSENT); // No route to one node is a loss like any other.
         }

@@ -2,15 +2,19 @@ package dev.tidepool.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidepool.env.Claims;
 import dev.tidepool.env.Network;
+import dev.tidepool.env.Role;
 import dev.tidepool.transport.Traffic.Count;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -28,6 +32,9 @@ class InboxTest {
     private final Sealer sealer = new Sealer(cluster.clusterId(), cluster.keys());
     private final SplittableRandom random = new SplittableRandom(1);
     private final List<byte[]> heard = new ArrayList<>();
+    private final List<Optional<Claims>> heardFrom = new ArrayList<>();
+    private final Credential east = Credential.issue(cluster, Role.SERVER, "east", 0, Instant.ofEpochSecond(60));
+    private final Credential west = Credential.issue(cluster, Role.SERVER, "west", 0, Instant.ofEpochSecond(60));
     private EventLoop loop;
     private Transport transport;
 
@@ -35,7 +42,10 @@ class InboxTest {
     void start() throws IOException {
         loop = EventLoop.start("test", failure -> {});
         transport = Transport.open(loop, LOOPBACK, cluster, new AddressBook());
-        transport.node(NODE, null).onRequest((caller, request) -> heard.add(request));
+        transport.node(NODE, null).onRequest((caller, request) -> {
+            heard.add(request);
+            heardFrom.add(Optional.ofNullable(caller.claims()));
+        });
     }
 
     @AfterEach
@@ -105,6 +115,52 @@ class InboxTest {
         assertThat(fragments.heldBytes()).isBetween(Fragments.MAX_HELD_BYTES / 2, Fragments.MAX_HELD_BYTES);
     }
 
+    @Test
+    void credentialOpensOnlyUnderItsOwnClaims() {
+        byte[] good = sealAs(east, claiming(east.claims()), 1);
+        accept(good); // The node now has the session's key at hand.
+        for (int bit = 0; bit < good.length * Byte.SIZE; bit++) {
+            byte[] bad = sealAs(east, claiming(east.claims()), 2 + bit);
+            bad[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
+            accept(bad);
+        }
+        accept(sealAs(east, REQUEST, 1_000));
+        accept(sealAs(east, claiming(west.claims()), 1_001));
+        accept(sealAs(east, claiming(Claims.of(Role.SERVER, "east", 1, 60)), 1_002));
+        accept(sealAs(east, claiming(Claims.of(Role.SERVER, "east", 0, 120)), 1_003));
+        accept(sealAs(east, claiming(new Claims(0, 2)), 1_004));
+        accept(sealAs(east, new Header(false, false, 1, 42, /* sender= */ 9, NODE, east.claims()), 1_005));
+        assertThat(heardFrom).containsExactly(Optional.of(east.claims()));
+    }
+
+    @Test
+    void borrowedSessionIdDisturbsNobodyAndOpensNothing() {
+        accept(sealAs(west, claiming(west.claims()), 1));
+        accept(seal(REQUEST, 1, ONE_MESSAGE));
+        for (int i = 0; i <= SessionTable.WINDOW; i++) {
+            accept(sealAs(east, claiming(east.claims()), 1_000_000 + i));
+        }
+        heardFrom.clear();
+        byte[] ofWest = sealAs(west, claiming(west.claims()), 2);
+        byte[] ofOperator = seal(REQUEST, 2, ONE_MESSAGE);
+        accept(ofWest);
+        accept(ofOperator);
+
+        assertThat(heardFrom).containsExactly(Optional.of(west.claims()), Optional.empty());
+        for (byte[] packet : List.of(ofWest, ofOperator)) {
+            assertThat(sealer.open(sealer.keyOf(42, east), packet, packet.length, new byte[100]))
+                    .isNegative();
+        }
+    }
+
+    private static Header claiming(Claims claims) {
+        return new Header(false, false, 1, REQUEST.session(), 0, NODE, claims);
+    }
+
+    private byte[] sealAs(Credential credential, Header header, long counter) {
+        return seal(header, counter, ONE_MESSAGE, sealer.keyOf(header.session(), credential));
+    }
+
     private byte[] noise(int mostBytes) {
         var bytes = new byte[random.nextInt(mostBytes + 1)];
         random.nextBytes(bytes);
@@ -112,9 +168,12 @@ class InboxTest {
     }
 
     private byte[] seal(Header header, long counter, byte[] payload) {
+        return seal(header, counter, payload, sealer.keyOf(header.session(), header.keyId(), null));
+    }
+
+    private byte[] seal(Header header, long counter, byte[] payload, SessionKey key) {
         var packet = ByteBuffer.allocate(Header.MAX_PACKET_BYTES);
         header.write(packet, 0, counter);
-        SessionKey key = sealer.keyOf(header.session(), header.keyId(), null);
         return Arrays.copyOf(packet.array(), sealer.seal(key, payload, payload.length, packet.array()));
     }
 

@@ -1,13 +1,16 @@
 package dev.tidepool.transport;
 
 import com.sun.management.ThreadMXBean;
+import dev.tidepool.env.Claims;
 import dev.tidepool.env.Network;
+import dev.tidepool.env.Role;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.channels.DatagramChannel;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -27,13 +30,14 @@ public final class PacketCost {
     private PacketCost() {}
 
     public static void main(String[] unused) throws IOException {
-        echoes();
+        echoes(false);
+        echoes(true);
         sealing();
         bareSocket();
     }
 
     /** Every request comes from another session than the last. The first rounds show a cold JVM. */
-    private static void echoes() throws IOException {
+    private static void echoes(boolean credentials) throws IOException {
         try (var book = new AddressBook();
                 var nodeLoop = EventLoop.start("node", Throwable::printStackTrace);
                 var clientLoop = EventLoop.start("clients", Throwable::printStackTrace)) {
@@ -43,12 +47,18 @@ public final class PacketCost {
             Transport socket = Transport.open(clientLoop, ANY_PORT, CLUSTER, book);
             var parties = new ArrayList<Party>();
             for (int i = 0; i < SESSIONS; i++) {
-                parties.add(socket.client(null));
+                parties.add(socket.client(
+                        null, credentials ? Credential.issue(CLUSTER, Role.SERVER, "s" + i, 0, Instant.EPOCH) : null));
             }
             for (int count : new int[] {1_000, 4_000, 15_000, 80_000, 400_000, 400_000}) {
                 Usage before = nodeLoop.call(Usage::now);
                 clientLoop.call(() -> new Round(parties, count).start()).join();
-                nodeLoop.call(Usage::now).print("node hears and answers, next " + count, before, count);
+                nodeLoop.call(Usage::now)
+                        .print(
+                                (credentials ? "the same with credentials, next " : "node hears and answers, next ")
+                                        + count,
+                                before,
+                                count);
             }
         }
     }
@@ -60,6 +70,8 @@ public final class PacketCost {
         var header = new Header(false, false, 1, 0, 0, 1);
         List<SessionKey> keys = List.of(sealer.keyOf(1, 1, null), sealer.keyOf(2, 1, null));
         measure("derive a key", i -> sealer.keyOf(i, 1, null));
+        Claims claims = Claims.of(Role.SERVER, "server", 0, 0);
+        measure("derive a credential's key", i -> sealer.keyOf(i, 1, claims, null));
         for (int distinct = 1; distinct <= 2; distinct++) {
             int modulus = distinct;
             measure("seal and open, keys in turn: " + distinct, i -> {

@@ -23,18 +23,18 @@ class SessionTableTest {
             if (fresh && full) {
                 highest.pollFirst();
             }
-            assertThat(table.admit(5, KEY, Long.MAX_VALUE - 1_000_000 + counter))
+            assertThat(table.admit(5, null, KEY, Long.MAX_VALUE - 1_000_000 + counter))
                     .isEqualTo(fresh);
         }
     }
 
     @Test
     void holdsTheLatest65536CallersHoweverManyCameBefore() {
-        random.longs(500_000).forEach(session -> table.admit(session, KEY, 0));
+        random.longs(500_000).forEach(session -> table.admit(session, null, KEY, 0));
         long[] latest = random.longs(65_536).toArray();
-        Arrays.stream(latest).forEach(session -> table.admit(session, KEY, 0));
+        Arrays.stream(latest).forEach(session -> table.admit(session, null, KEY, 0));
         assertThat(Arrays.stream(latest)
-                        .filter(session -> !KEY.equals(table.keyOf(session)))
+                        .filter(session -> !KEY.equals(table.keyOf(session, null)))
                         .count())
                 .isLessThan(10);
     }

@@ -5,11 +5,13 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.env.Network;
+import dev.tidepool.env.Role;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.transport.Traffic.Count;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.time.Instant;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.BlockingQueue;
@@ -118,14 +120,38 @@ class TransportTest {
         KeyRing both = cluster.keys().withNewKey(2);
         for (KeyRing step : List.of(both, both.activating(2), both.activating(2).without(1))) {
             for (Transport side : List.of(server, clients)) {
-                side.useKeys(step);
+                side.use(cluster.withKeys(step));
                 loop.execute(() -> client.send(NODE, new byte[] {1}));
                 assertThat(replies.poll(30, SECONDS)).isNotNull();
             }
         }
-        clients.useKeys(both);
+        clients.use(cluster.withKeys(both));
         loop.execute(() -> client.send(NODE, new byte[] {1}));
         awaitOne(Count.UNAUTHENTIC);
+    }
+
+    @Test
+    void credentialIsRenewedWithRepliesUnderWayAndIsToldOfARetiredKey() throws Exception {
+        Transport socket = Transport.open(loop, ANY_PORT, credentialUntil(60), book);
+        Party client = listening(socket.client(null));
+        var rejectedBy = new LinkedBlockingQueue<Integer>();
+        client.onRejection(rejectedBy::add);
+        loop.execute(() -> {
+            client.send(NODE, new byte[Outbox.MAX_WHOLE_BYTES]);
+            socket.use(credentialUntil(120));
+            client.send(NODE, new byte[20_000]);
+        });
+        assertThat(replies.take().length + replies.take().length).isEqualTo(Outbox.MAX_WHOLE_BYTES + 20_000);
+
+        server.use(cluster.withKeys(cluster.keys().withNewKey(2).activating(2).without(1)));
+        loop.execute(() -> client.send(NODE, new byte[] {1}));
+        assertThat(rejectedBy.take()).isEqualTo(NODE);
+        assertThat(replies).isEmpty();
+    }
+
+    private CredentialFile credentialUntil(long seconds) {
+        return CredentialFile.of(
+                cluster, Credential.issue(cluster, Role.SERVER, "east", 0, Instant.ofEpochSecond(seconds)));
     }
 
     @Test

@@ -1,0 +1,38 @@
+package dev.tidepool.rpc;
+
+import dev.tidepool.env.Scheduler;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** What nodes have lately said against one party's credential or key. */
+public final class Refusals {
+    /** A refusal is news again after this long without one. */
+    private static final long NEWS_AFTER_NS = 60 * Scheduler.SECOND;
+
+    private final Scheduler scheduler;
+    private Consumer<Denial> listener = why -> {};
+    private @Nullable Denial last;
+    private long lastNs;
+
+    Refusals(Scheduler scheduler) {
+        this.scheduler = scheduler;
+    }
+
+    /** The listener hears the first refusal of each run of like ones. */
+    public void onNews(Consumer<Denial> listener) {
+        this.listener = listener;
+    }
+
+    public boolean anySince(long sinceNs) {
+        return last != null && lastNs - sinceNs >= 0;
+    }
+
+    void heard(Denial why) {
+        boolean news = why != last || scheduler.nowNs() - lastNs > NEWS_AFTER_NS;
+        last = why;
+        lastNs = scheduler.nowNs();
+        if (news) {
+            listener.accept(why);
+        }
+    }
+}

@@ -1,0 +1,55 @@
+package dev.tidepool.transport;
+
+import dev.tidepool.env.Claims;
+import dev.tidepool.env.Role;
+import dev.tidepool.wire.Bytes;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+
+/**
+ * A storage server's or host's own secret. Any node derives it again from the claims in a packet, so it needs no
+ * handshake, and the cluster key cannot be found from it.
+ *
+ * @param keyId of the cluster key that it was derived from, and ends with
+ */
+public record Credential(String name, Claims claims, int keyId, Bytes secret) {
+    private static final int SECRET_BYTES = 32;
+
+    /** Sets this apart from all else that is derived from a cluster key. */
+    private static final byte[] PURPOSE = "tidepool credential".getBytes(StandardCharsets.US_ASCII);
+
+    public Credential {
+        if (keyId < 0 || keyId > KeyRing.MAX_ID || secret.size() != SECRET_BYTES) {
+            throw new IllegalArgumentException("a credential has a key id from 0 to 255, and a secret of 32 bytes");
+        }
+    }
+
+    /** Derives one from the cluster's active key. Nodes below protocol level 2 do not read its packets. */
+    public static Credential issue(ClusterFile cluster, Role role, String name, long generation, Instant expiry) {
+        Claims claims = Claims.of(role, name, generation, expiry.getEpochSecond());
+        KeyRing ring = cluster.keys();
+        byte[] secret = Hmac.of(ring.activeKey().toArray(), context(cluster.clusterId(), claims));
+        return new Credential(name, claims, ring.activeId(), Bytes.wrap(secret));
+    }
+
+    static byte[] context(long clusterId, Claims claims) {
+        return ByteBuffer.allocate(PURPOSE.length + Long.BYTES + Claims.BYTES)
+                .put(PURPOSE)
+                .putLong(clusterId)
+                .putLong(claims.holder())
+                .putLong(claims.terms())
+                .array();
+    }
+
+    public Instant expiry() {
+        return Instant.ofEpochSecond(claims.expirySeconds());
+    }
+
+    /** Shows no secret. */
+    @Override
+    public String toString() {
+        return "the credential of " + claims.role().label() + " " + name + ", under key " + keyId + ", until "
+                + expiry();
+    }
+}

@@ -1,0 +1,77 @@
+package dev.tidepool.transport;
+
+import dev.tidepool.env.Claims;
+import dev.tidepool.env.Role;
+import dev.tidepool.transport.ClusterFile.Seed;
+import dev.tidepool.wire.Bytes;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.List;
+
+/** What a storage server or host has in place of the cluster file. */
+public record CredentialFile(long clusterId, Credential credential, List<Seed> seeds) implements AccessFile {
+    static final String ROLE = "role";
+
+    public CredentialFile {
+        if (seeds.isEmpty()) {
+            throw new IllegalArgumentException("a credential needs at least one seed node");
+        }
+        seeds = List.copyOf(seeds);
+    }
+
+    public static CredentialFile of(ClusterFile cluster, Credential credential) {
+        return new CredentialFile(cluster.clusterId(), credential, cluster.seeds());
+    }
+
+    /** The storage server's name, or the reader's label. */
+    public String name() {
+        return credential.name();
+    }
+
+    @Override
+    public CredentialFile withSeeds(List<Seed> newSeeds) {
+        return new CredentialFile(clusterId, credential, newSeeds);
+    }
+
+    @Override
+    public Credential secrets() {
+        return credential;
+    }
+
+    /** Writes or replaces the file in one step, with mode 0600. */
+    public void write(Path file) throws IOException {
+        Claims claims = credential.claims();
+        String own = ROLE + "=" + claims.role().label() + "\n"
+                + "name=" + AccessFields.escaped(name()) + "\n"
+                + "generation=" + claims.generation() + "\n"
+                + "expires=" + credential.expiry() + "\n"
+                + "key=" + credential.keyId() + "\n"
+                + "secret="
+                + Base64.getEncoder().encodeToString(credential.secret().toArray()) + "\n";
+        AccessFields.write(file, "A Tidepool credential. Keep it secret. Only the seeds may be edited.", this, own);
+    }
+
+    static CredentialFile parse(AccessFields fields) {
+        Role role = Arrays.stream(Role.values())
+                .filter(each -> each.label().equals(fields.get(ROLE)))
+                .findAny()
+                .orElseThrow(() -> new IllegalArgumentException("the role must be server or reader"));
+        Instant expiry;
+        try {
+            expiry = Instant.parse(fields.get("expires"));
+        } catch (DateTimeParseException e) {
+            throw new IllegalArgumentException("'expires' is not a time", e);
+        }
+        String name = fields.verbatim("name");
+        var credential = new Credential(
+                name,
+                Claims.of(role, name, Long.parseLong(fields.get("generation")), expiry.getEpochSecond()),
+                Integer.parseInt(fields.get("key")),
+                Bytes.wrap(Base64.getDecoder().decode(fields.get("secret"))));
+        return new CredentialFile(fields.clusterId(), credential, fields.seeds());
+    }
+}

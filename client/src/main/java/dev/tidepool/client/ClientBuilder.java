@@ -3,7 +3,8 @@ package dev.tidepool.client;
 import dev.tidepool.client.rehearsal.Rehearsal;
 import dev.tidepool.driver.Route;
 import dev.tidepool.topology.Site;
-import dev.tidepool.transport.ClusterFile;
+import dev.tidepool.transport.AccessFile;
+import dev.tidepool.transport.Credential;
 import dev.tidepool.transport.LinkFilter;
 import dev.tidepool.volumes.Volumes;
 import java.io.IOException;
@@ -43,7 +44,16 @@ public final class ClientBuilder {
 
     private InetSocketAddress bind = new InetSocketAddress(0);
 
+    @Nullable
+    Credential credential;
+
     ClientBuilder() {}
+
+    /** For a client on a shared loop: it asks under this credential, and not under what the loop was opened with. */
+    public ClientBuilder credential(Credential credential) {
+        this.credential = credential;
+        return this;
+    }
 
     /** The local address of the client's UDP socket. By default it is any free port, on every interface. */
     public ClientBuilder bind(InetSocketAddress local) {
@@ -108,13 +118,13 @@ public final class ClientBuilder {
         return this;
     }
 
-    /** Opens a client that follows the file's keys as they rotate. It does not wait for the cluster. */
-    public TidepoolClient open(Path clusterFile) throws IOException {
-        return openAlone(ClusterFile.read(clusterFile), clusterFile);
+    /** Opens a client on a credential or the cluster file, which it rereads as it changes. It does not wait for the cluster. */
+    public TidepoolClient open(Path file) throws IOException {
+        return openAlone(AccessFile.read(file), file);
     }
 
     /** Opens a client whose keys are fixed. It does not wait for the cluster. */
-    public TidepoolClient open(ClusterFile cluster) throws IOException {
+    public TidepoolClient open(AccessFile cluster) throws IOException {
         return openAlone(cluster, null);
     }
 
@@ -124,7 +134,7 @@ public final class ClientBuilder {
                 .holding(saved(shared.cluster()).routes());
     }
 
-    private TidepoolClient openAlone(ClusterFile cluster, @Nullable Path clusterFile) throws IOException {
+    private TidepoolClient openAlone(AccessFile cluster, @Nullable Path clusterFile) throws IOException {
         SavedLocations saved = saved(cluster);
         if (rehearse) {
             var unused = Rehearsal.once(Rehearsal.VOLUMES_FOR_A_CLIENT);
@@ -133,7 +143,7 @@ public final class ClientBuilder {
                 .holding(saved.routes());
     }
 
-    private SavedLocations saved(ClusterFile cluster) {
+    private SavedLocations saved(AccessFile cluster) {
         return locationsFile == null ? SavedLocations.NONE : SavedLocations.load(locationsFile, cluster.clusterId());
     }
 

@@ -3,7 +3,7 @@ package dev.tidepool.client;
 import dev.tidepool.cell.Location;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.driver.Route;
-import dev.tidepool.transport.ClusterFile;
+import dev.tidepool.transport.AccessFile;
 import dev.tidepool.transport.ClusterFile.Seed;
 import dev.tidepool.wire.MalformedException;
 import dev.tidepool.wire.WireReader;
@@ -37,7 +37,7 @@ record SavedLocations(List<Seed> nodes, List<Route> routes) {
     }
 
     /** The cluster with the saved nodes among its seeds. Where both name a node, the cluster file is believed. */
-    ClusterFile widen(ClusterFile cluster) {
+    AccessFile widen(AccessFile cluster) {
         var byName = new HashMap<String, Seed>();
         nodes.forEach(node -> byName.put(node.name(), node));
         cluster.seeds().forEach(seed -> byName.put(seed.name(), seed));

@@ -50,7 +50,7 @@ public final class TidepoolClient implements Operations<CompletableFuture<Reply>
         timeoutNs = options.timeout.toNanos();
         refreshNs = options.refreshEvery.toNanos();
         callbacks = options.callbacks;
-        party = home.transport().client(options.filter);
+        party = home.transport().client(options.filter, options.credential);
         scheduler = new Stoppable(home.eventLoop());
         rpc = new Rpc(party, scheduler, home.rpc().random());
         volumes = new Volumes(rpc, Contacts.of(home.directory(), options.site));

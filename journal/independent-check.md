@@ -340,3 +340,115 @@ These also ran at `4f7994b`, and no judge found a wrong answer. All but the firs
 | `old-disks`; `empty-disks` | 548 and 602 unanswered. 1 and 46 cells were still short of members at the end |
 | `kill-all` | **569 of 9,028 unanswered**, and no promote. The nodes took about 10 s to start, and some still failed 17 s after the restart |
 | `chaos 180 49024` | 47,388 operations, with 2 `unknown` on the six; the replay's 66,870 all answered |
+
+# The fifth check, for 0.4.0
+
+A model that had written none of the code checked the return from power cuts, and the mistakes that operators make. It tested
+`28c4a24`, and `ff910c5` for six later replays and the last scripts. It fixed nothing in the product, so this page says what was true then.
+
+**With true disks and one process for each name, no answer was wrong. Old disks gave wrong answers inside the model's limit,
+and a copy of a hung node gave one outside it. Four stories left cells stuck that had four good disks.**
+
+## What ran
+
+- 38 replays of workloads written by script, with 262,900 operations on 1,500 volumes and 7, 12 or 36 nodes. `verify` judged
+  each, and so did a second judge of 20 lines that looks for two primaries, falling epochs and stale reads. They agreed on all.
+- Six named workloads with new seeds, which all verified. Five are new: `power-loss-dead`, `power-loss-empty`, `power-loss-old`,
+  `rolling-death` and `switches-first`.
+- 6,000 new `fleet` seeds, and some hundreds of short stories on simulated nodes.
+- The kernel suite, and scripts on real nodes for twins, restored folders, `chmod`, a fast clock, a stalled log, a full heap, an
+  unmounted disk and nodes that must not run. All passed. So did 50 promotes beside 1,100 idle connections.
+
+The 32-core machine was shared, at a load of 15 to 125, and a restarted JVM took 2 to 13 s to answer anything. Each figure
+is one run, and **the limit of 5 s was not shown on real processes**. Nodes ran without their rehearsal, except in two runs.
+
+## Power cuts on real processes
+
+Times count from the restart. "Up" is when every restarted process answered a census. "Answered" is the last answer to a promote
+that was sent in the first 2 s.
+
+| Case | Nodes | Up, s | Answered, s | Result |
+| --- | --- | --- | --- | --- |
+| All reboot, and 3 stay down | 7; 12 | 4.8; 5.3 | 6.8; 6.1 | Every promote answered. In a longer run 12 nodes were whole at 65 s, after the minute's grace |
+| The same | 36 | 12.8 | 11.9 | **349 of 1,500 promotes timed out** while the JVMs started. An earlier run answered all, by 9.6 s |
+| All reboot, and 3 return empty | 7; 12 | 3.3; 4.8 | 4.4; 5.1 | All answered, and whole at 5.3 and 7.3 s. On 36 nodes, answered by 10.4 s and whole at 16 s |
+| A zone reboots | 36 | 3.8 | 4.0 | Whole at 3.8 s, with no swap |
+| A rack dies 5 s after the restart | 12; 36 | | | Every promote answered, also with repair stopped on 12 nodes |
+| A node dies during a rolling reboot | 12 | | | Every operation answered |
+| A zone boots cut off, with 2 missing | 36 | 2.8 | 3.8 | Every operation answered |
+| Its switches went 3 s earlier; 14 s earlier | 36 | 5.8; 11.3 | 6.9; 11.0 | Every promote answered; 19 of 500 timed out during the start |
+| No mark, and `chmod` and `chown` on the files | 7 | 3.3 | 4.8 | All answered, with no swap |
+| Machines stop one by one, and 3 stay down | 7; 12 | | | **1,500 and 173 of 1,500 volumes never answered** |
+
+At a load above 100, a run on 12 nodes lost 871 promotes to a start of 13 s. One of the two runs with the rehearsal lost 665,
+although its nodes were up at 3.3 s: they fell silent again for some 7 s. The cause was not isolated.
+
+`stop-control` also drops the witnesses' messages, because their codes lie in its range. A reboot under it left every seat
+suspect, and a rack's death then left 1,249 promotes unanswered.
+
+## Old disks on real processes
+
+Three members miss a write, and four hold it. Some of those four go back to a block-level image, and the rest are cut off.
+
+| Old disks | Nodes | The three that missed the write were cut off | Result |
+| --- | --- | --- | --- |
+| 1; 3 | 7; 7, 12 and 36 | 2 s after the image | No wrong answer |
+| 1 | 7 | 3 s before the image | No wrong answer |
+| 1; 3 | 7 | at the moment of the image | **738; 459 answers named a second primary** |
+| 2 | 7 | 3 s before the image | **303 answers named a second primary** |
+| A zone, with its uplink | 36 | | No wrong answer. Its 500 volumes were left for `recover` |
+| A zone, cut off as it boots | 36 | | **161 answers named a second primary** |
+| 3 that lost their last 0.3 s | 7 | | No wrong answer |
+
+The wrong answers are inside the [model's limit](../model/README.md#when-an-old-disk-can-give-a-wrong-answer), and the rule of 0.3.0,
+which waited for all seven, covered up to three such disks. Two unwitnessed disks need no coincidence in time. Simulated
+clusters of 9, 12 and 24 nodes gave no wrong answer in the same stories, since a witness outside the cell spoke.
+
+## Faults found
+
+| Story | What happens | Cause, by reading |
+| --- | --- | --- |
+| A node hangs, a copy of its folder is started elsewhere and votes, and the first machine wakes. On real processes | **One epoch went to two primaries**, once the three other holders were down | The first process takes its name back and counts in full. Witnesses know of the copy's ticks, but are asked only at a start |
+| All 7 boot on file copies and cast no vote. The real disks are put back one at a time | **All 7 real disks are void** | A copy that gives up on a proof starts to tick in the same history |
+| Of 7 nodes, 3 return whole and 3 empty. One of the whole ones restarts before the fourth arrives, after the grace | No cell answers, with all 7 running | Giving up starts the ticks, and any later start then makes the doubt permanent |
+| Of 12 nodes, 3 are dead, and power fails again 1.3 s after the boot | In 3 of 6 seeds a node is unwitnessed for good, and its cells with the 3 dead are stuck | Probably the ticks at a start, which come faster than witnesses save |
+| Of 18 nodes, 3 of one zone died long ago. After a power cut 3 more are missing | In 1 of 4 seeds, 4 of 30 cells are stuck | A dead node in the zone is preferred as a witness to a live one outside |
+| After a full power cut, only a cell's 4 members have booted, among 12 or 40 nodes | The cell waits | Their witnesses are other nodes |
+| A witness that was taken for dead boots | A true disk was still suspect 5 s later, in 1 of 2,000 seeds | The witness is not credible when first asked, and is next asked after 5 s |
+| An old disk goes unseen, and its seats are renewed | Its next reboot voids them all, in 3 of 2,000 seeds | Probably a witness that the image did not list |
+| An idle zone's disks lose their last 0.3 s | 8 of 12 disks are void, and so are the zone's cells | A lost tick is as bad as a lost vote |
+
+The fourth stuck story is the shutdown one by one, above. A node also logs that its seats count whenever nothing awaits proof,
+even if its older seats stay suspect.
+
+## The simulator
+
+The 2,000 seeds from 910,001 were clean before any change, and 9 of them needed an operator. Three things were then added.
+
+- An operator may vouch only if the nemesis ran, or power failed during another disaster. That is looser than asking what
+  each witness really heard.
+- Half of the seeds end with a blackout, which allows no operator. It takes up to 3 disks away, empties them or puts them back,
+  and checks every seat 5 s after the last boot.
+- Four bugs are planted in the witnesses. They are caught by seed 34. Counting an unwitnessed disk in full went unseen for
+  150 s, until the blackout also took images of nodes that were out of touch.
+
+In the 2,000 seeds from 920,001, one decided two values for a slot. It was inside the limit: the amnesia fault cut three members
+off at the very moment of its image. In `fleet` runs that fault now waits 2 s first. Other rollbacks are unrestricted, so a rare
+seed may still meet the limit. The 2,000 seeds from 930,001 had only the late witness above. They reached 74,001 findings of a trusted disk, 8,282 of
+a suspect one, 1,390 old and 882 unwitnessed, and 10 needed an operator. The simulator has no file copies or twins.
+
+## Tests that had been changed
+
+| Test | As strict as before? |
+| --- | --- |
+| `MendingTest` | No: the case that waits for a missing node and is repaired after a `vouch` was gone. `RenewalTest` has it again, on suspect seats |
+| `RaceTest` | No: unwitnessed seats do not wait for one missing node, so that case proved nothing. It too is in `RenewalTest` |
+| `InspectTest` | No: a vouched copy had only to be proven. `RenewalTest` requires that it is intact and not current |
+| `StarvationTest`, `StocktakeTest`, `SalvageTest`, `Scrutineer` | Yes |
+| `CrowdedPool` | The same swaps are needed, with a quorum of 5 and not 7 |
+| `Pool.isLive`, `Audit`'s standing | Looser by design, since a proven seat needs no renewal. `RenewalTest` shows that an unwitnessed one still does |
+| `DiskStoreTest` | `FolderOriginTest` has its cases, except the change of host, which no longer makes a copy |
+| `AccessTest` | No: it no longer showed that the room was full. It now requires that the oldest stalled request is closed |
+| `KernelFaults` | Stricter about puts, but a refused promote passed. Every volume must now get a new epoch |
+| `CreationTest`, `RetriesTest` | Yes. Both require an exact answer, and the earlier answers are still tested elsewhere |
+| `Audit.awaitsLostRival` | No: it excused a rival that only might be lost. The rival must now lack a seat |

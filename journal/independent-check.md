@@ -344,7 +344,7 @@ These also ran at `4f7994b`, and no judge found a wrong answer. All but the firs
 # The fifth check, for 0.4.0
 
 A model that had written none of the code checked the return from power cuts, and the mistakes that operators make. It tested
-`28c4a24`, and `ff910c5` for six later replays and the last scripts. It fixed nothing in the product, so this page says what was true then.
+`28c4a24`, and `ff910c5` for the later replays and scripts. It fixed nothing in the product, so this page says what was true then.
 
 **With true disks and one process for each name, no answer was wrong. Old disks gave wrong answers inside the model's limit,
 and a copy of a hung node gave one outside it. Four stories left cells stuck that had four good disks.**
@@ -442,7 +442,7 @@ a suspect one, 1,390 old and 882 unwitnessed, and 10 needed an operator. The sim
 | Test | As strict as before? |
 | --- | --- |
 | `MendingTest` | No: the case that waits for a missing node and is repaired after a `vouch` was gone. `RenewalTest` has it again, on suspect seats |
-| `RaceTest` | No: unwitnessed seats do not wait for one missing node, so that case proved nothing. It too is in `RenewalTest` |
+| `RaceTest` | No: unwitnessed seats do not wait for one missing node, so that case no longer met a waiting cell. It too is in `RenewalTest` |
 | `InspectTest` | No: a vouched copy had only to be proven. `RenewalTest` requires that it is intact and not current |
 | `StarvationTest`, `StocktakeTest`, `SalvageTest`, `Scrutineer` | Yes |
 | `CrowdedPool` | The same swaps are needed, with a quorum of 5 and not 7 |

@@ -41,6 +41,25 @@ byte chosen;
 
 hidden byte i;
 
+/* With OWNERS: at most one driver may keep the lowest ballot of the next slot. Two drivers claim the takeover. */
+#ifdef OWNERS
+byte owners;
+byte castFor[2];
+inline own() { owners++; assert(owners == 1) }
+inline countCast(m, d) {
+  if
+  :: !HAS(castFor[d], m) && COUNT(castFor[d]) == MAJORITY - 1 -> own()
+  :: else
+  fi;
+  castFor[d] = castFor[d] | BIT(m)
+}
+#ifdef ADOPTED_VALUE_OWNS
+#define MADE_ITS_VALUE(b) true
+#else
+#define MADE_ITS_VALUE(b) (ballot[b].value == b)
+#endif
+#endif
+
 #define COPY(to, from) to.behind = from.behind; to.promise = from.promise; to.vote = from.vote
 #define SYNC(m) COPY(disk[m], live[m])
 
@@ -103,7 +122,7 @@ inline castVote(m, b) {
 #endif
 }
 
-/* A Query names only the cell, so a member that is behind promises too. That reply is not counted. */
+/* A Prepare names only the cell, so a member that is behind promises too. That reply is not counted. */
 inline queryBehind(m, b) { d_step { ADMITS(m, b) && live[m].behind -> makePromise(m, b) } }
 
 inline query(m, b) {
@@ -127,7 +146,7 @@ inline propose(b) {
   }
 }
 
-/* A vote reaches someone, in the reply to an Accept or to any Query. */
+/* A vote reaches someone, in the reply to an Accept or to any Prepare. */
 inline reveal(m) {
   i = live[m].vote;
   if
@@ -138,6 +157,12 @@ inline reveal(m) {
       assert(chosen == NONE || chosen == ballot[i].value);
       chosen = ballot[i].value;
       ballot[i].won = true;
+#ifdef OWNERS
+      if
+      :: i != TAKEOVER && MADE_ITS_VALUE(i) -> own()
+      :: else
+      fi;
+#endif
       clearTally(i)
     :: else
     fi
@@ -151,8 +176,20 @@ inline accept(m, b) {
   d_step { ADMITS(m, b) && !live[m].behind && ballot[b].value != NONE -> castVote(m, b); reveal(m) }
 }
 
-/* The vote that a takeover Query casts. Its promise is a `query` step that may follow. */
+/* The vote that a takeover Prepare casts. Its promise is a `query` step that may follow. */
+#ifdef OWNERS
+inline takeOverFor(m, d) {
+  if
+  :: d_step { MAY_TAKE_OVER(m) -> castVote(m, TAKEOVER); reveal(m); countCast(m, d) }
+#ifdef ANY_TAKEOVER_VOTE_OWNS
+  :: d_step { live[m].vote == TAKEOVER -> countCast(m, d) }
+#endif
+  fi
+}
+inline takeOver(m) { if :: takeOverFor(m, 0) :: takeOverFor(m, 1) fi }
+#else
 inline takeOver(m) { d_step { MAY_TAKE_OVER(m) -> castVote(m, TAKEOVER); reveal(m) } }
+#endif
 
 inline learn(m, carry) {
   d_step {

@@ -32,26 +32,67 @@ public record CellState(
 
     public static final int MAX_SYSTEM_KEY_BYTES = 192 * 1024;
 
+    /** What the encoding holds in the place of the flag {@code deleted}. */
+    private static final int DELETED = 1;
+
+    private static final int OUTLINE = 2;
+
     /** Slot 0, which is decided by its creator alone: nobody else knows the cell yet. */
     public static CellState first(long cell, List<Seat> seats, String name, VolumeRecord record) {
         return new CellState(cell, 0, new Membership(0, seats), name, record, 0, false, Keys.NONE, Receipts.NONE);
     }
 
     public static CellState read(WireReader in) {
+        CellState state = readOrOutline(in);
+        WireReader.require(!state.isOutline(), "an outline is no state");
+        return state;
+    }
+
+    /** Only a member's reply may hold an outline. */
+    public static CellState readOrOutline(WireReader in) {
         long cell = in.int64();
         long slot = in.varint();
         Membership membership = Membership.read(in);
         String name = in.text();
         VolumeRecord record = VolumeRecord.read(in);
-        return new CellState(
-                cell, slot, membership, name, record, in.varint(), in.bool(), Keys.read(in), Receipts.read(in, record));
+        long takeovers = in.varint();
+        int form = in.upTo(OUTLINE);
+        Keys keys = form == OUTLINE ? Keys.OMITTED : Keys.read(in);
+        Receipts receipts = form == OUTLINE ? new Receipts(in.varint(), List.of()) : Receipts.read(in, record);
+        return new CellState(cell, slot, membership, name, record, takeovers, form == DELETED, keys, receipts);
     }
 
     @Override
     public void write(WireWriter out) {
-        out.int64(cell).varint(slot).value(membership).text(name).value(record);
-        out.varint(takeovers).bool(deleted).value(keys);
+        writeHead(out).bool(deleted).value(keys);
         receipts.write(out, record);
+    }
+
+    /** Writes the outline of a state that is not deleted. */
+    public void writeOutline(WireWriter out) {
+        writeHead(out).varint(OUTLINE).varint(outline().receipts.horizon());
+    }
+
+    private WireWriter writeHead(WireWriter out) {
+        return out.int64(cell)
+                .varint(slot)
+                .value(membership)
+                .text(name)
+                .value(record)
+                .varint(takeovers);
+    }
+
+    /**
+     * All that a new promote or attach needs: no keys, and in place of the receipts a horizon above all their stamps.
+     * {@link #write} refuses it, so it is never carried to a member or stored.
+     */
+    public CellState outline() {
+        var dropped = new Receipts(receipts.nextStamp() - 1, List.of());
+        return new CellState(cell, slot, membership, name, record, takeovers, deleted, Keys.OMITTED, dropped);
+    }
+
+    public boolean isOutline() {
+        return keys.isOmitted();
     }
 
     public long generation() {

@@ -1,5 +1,6 @@
 package dev.tidepool.cell;
 
+import dev.tidepool.env.Invariant;
 import dev.tidepool.wire.Bytes;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Keys implements Writable {
     public static final Keys NONE = new Keys(new byte[0]);
+
+    /** Stands for the keys in an {@linkplain CellState#outline outline}. It can be neither read nor encoded. */
+    static final Keys OMITTED = new Keys(new byte[0]);
 
     private final byte[] pairs;
 
@@ -34,6 +38,7 @@ public final class Keys implements Writable {
 
     @Override
     public void write(WireWriter out) {
+        Invariant.check(!isOmitted(), "an outline was about to be sent or stored as a state");
         out.varint(pairs.length).raw(pairs, 0, pairs.length);
     }
 
@@ -42,7 +47,7 @@ public final class Keys implements Writable {
     }
 
     public Bytes get(Bytes key) {
-        var in = new WireReader(pairs);
+        WireReader in = reader();
         byte[] wanted = key.toArray();
         seek(in, wanted);
         return in.hasMore() && compareKey(in, wanted) == 0 ? in.bytes() : Bytes.EMPTY;
@@ -50,7 +55,7 @@ public final class Keys implements Writable {
 
     /** Visits the pairs in key order. */
     public void forEach(BiConsumer<Bytes, Bytes> visitor) {
-        for (var in = new WireReader(pairs); in.hasMore(); ) {
+        for (WireReader in = reader(); in.hasMore(); ) {
             visitor.accept(in.bytes(), in.bytes());
         }
     }
@@ -58,7 +63,7 @@ public final class Keys implements Writable {
     /** Sets each key to its value, and removes those whose value is empty. */
     public Keys with(SortedMap<Bytes, Bytes> changes) {
         var out = new WireWriter(pairs.length + 64);
-        var in = new WireReader(pairs);
+        WireReader in = reader();
         changes.forEach((key, value) -> {
             byte[] wanted = key.toArray();
             int from = in.position();
@@ -76,6 +81,16 @@ public final class Keys implements Writable {
         });
         return new Keys(
                 out.raw(pairs, in.position(), pairs.length - in.position()).toArray());
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    boolean isOmitted() {
+        return this == OMITTED;
+    }
+
+    private WireReader reader() {
+        Invariant.check(!isOmitted(), "the keys of an outline were read");
+        return new WireReader(pairs);
     }
 
     /** Moves to the first pair whose key is not below the given one. */
@@ -101,7 +116,7 @@ public final class Keys implements Writable {
 
     @Override
     public boolean equals(@Nullable Object other) {
-        return other instanceof Keys that && Arrays.equals(pairs, that.pairs);
+        return other instanceof Keys that && isOmitted() == that.isOmitted() && Arrays.equals(pairs, that.pairs);
     }
 
     @Override
@@ -111,6 +126,9 @@ public final class Keys implements Writable {
 
     @Override
     public String toString() {
+        if (isOmitted()) {
+            return "(omitted)";
+        }
         var shown = new TreeMap<Bytes, Bytes>();
         forEach(shown::put);
         return shown.toString();

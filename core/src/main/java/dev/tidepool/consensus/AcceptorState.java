@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param vote in that slot; its value is left empty in the answer to an {@link Accept}
  * @param unwitnessed of a suspect seat: its witnesses know of no loss, so a quorum need allow for only one such disk
  * @param hearsay another member's higher vote, which this seat may have cast and lost. It is no vote toward a decision
+ * @param castTakeover this very request made the member vote for the takeover, which it does only once
  */
 public record AcceptorState(
         long slot,
@@ -28,7 +29,8 @@ public record AcceptorState(
         Ballot promised,
         @Nullable Vote vote,
         boolean unwitnessed,
-        @Nullable Vote hearsay)
+        @Nullable Vote hearsay,
+        boolean castTakeover)
         implements Writable {
 
     public static final AcceptorState NO_SUCH_CELL = new AcceptorState(-1, null, null, false, Ballot.NONE, null);
@@ -43,7 +45,7 @@ public record AcceptorState(
             boolean suspect,
             Ballot promised,
             @Nullable Vote vote) {
-        this(slot, state, seat, suspect, promised, vote, false, null);
+        this(slot, state, seat, suspect, promised, vote, false, null, false);
     }
 
     /** An unwitnessed seat's answer as a client of 0.3.0 can read it, which members send as well. */
@@ -56,7 +58,7 @@ public record AcceptorState(
         return Vote.higher(vote, hearsay);
     }
 
-    /** The last two fields are sent only if they say something, since a client of 0.3.0 drops a reply that has them. */
+    /** The last three fields are sent only if they say something, since a client of 0.3.0 drops a reply that has them. */
     public static AcceptorState read(WireReader in) {
         return new Reader().apply(in);
     }
@@ -70,7 +72,8 @@ public record AcceptorState(
                 Ballot.read(in),
                 in.optional(Vote::read),
                 in.hasMore() && in.bool(),
-                in.hasMore() ? in.optional(Vote::read) : null);
+                in.hasMore() ? in.optional(Vote::read) : null,
+                in.hasMore() && in.bool());
         WireReader.require(status.slot >= -1 && status.slot < MAX_SLOT, "a slot is out of range");
         WireReader.require(status.state == null || status.state.slot() == status.slot, "a state is of another slot");
         WireReader.require(
@@ -87,8 +90,11 @@ public record AcceptorState(
     public void write(WireWriter out, @Nullable Writable encodedState) {
         out.varint(slot + 1).optional(encodedState, WireWriter::value).optional(seat, WireWriter::value);
         out.bool(suspect).value(promised).optional(vote, WireWriter::value);
-        if (unwitnessed || hearsay != null) {
+        if (unwitnessed || hearsay != null || castTakeover) {
             out.bool(unwitnessed).optional(hearsay, WireWriter::value);
+        }
+        if (castTakeover) {
+            out.bool(true);
         }
     }
 
@@ -109,7 +115,7 @@ public record AcceptorState(
                 return last;
             }
             int from = in.position();
-            CellState state = in.optional(CellState::read);
+            CellState state = in.optional(CellState::readOrOutline);
             if (state != null) {
                 last = state;
                 lastIn = in;

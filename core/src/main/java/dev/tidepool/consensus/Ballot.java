@@ -20,12 +20,18 @@ public record Ballot(long round, long random) implements Comparable<Ballot>, Wri
     /** The lowest ballot. It needs no first phase, because its only value is a constant. */
     public static final Ballot TAKEOVER = new Ballot(0, 2);
 
+    /**
+     * The lowest ballot of a slot that follows a promote, where no takeover can be voted for. It needs no first phase,
+     * because only the one driver that made the promote's slot uses it, and only once.
+     */
+    public static final Ballot KEPT = new Ballot(1, 0);
+
     public static final Ballot TOP_LIGHT = new Ballot(FIRST_DURABLE_ROUND - 1, Long.MAX_VALUE - 1);
 
     /** Far enough from the end of the range that outbidding cannot overflow. */
     private static final long MAX_ROUND = 1L << 62;
 
-    /** An urgent ballot is a promote's. Other drivers give way to it. */
+    /** An urgent ballot is a promote's or an attach's. Other drivers give way to it. */
     public static Ballot draw(long round, boolean urgent, RandomGenerator random) {
         Invariant.check(round > 0, "a drawn ballot must outrank the takeover");
         return new Ballot(round, (random.nextLong(Long.MAX_VALUE - 1) & ~1L) | (urgent ? 1 : 0));
@@ -55,6 +61,11 @@ public record Ballot(long round, long random) implements Comparable<Ballot>, Wri
 
     public boolean isLight() {
         return round < FIRST_DURABLE_ROUND;
+    }
+
+    /** A light ballot's durable twin, which belongs to the same driver. */
+    public Ballot lifted() {
+        return isLight() ? new Ballot(round + FIRST_DURABLE_ROUND, random) : this;
     }
 
     public boolean isUrgent() {

@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param lastEpoch a member past this epoch promises nothing, so that a deposed copy cannot disturb the primary
  * @param claimant a server that asks to take over, as the secondary of {@code lastEpoch}
  * @param carried a decided state, for a member that is behind
+ * @param recordOnly it is for a promote or an attach. The reply may then hold an {@linkplain CellState#outline outline},
+ *     promise the {@linkplain Ballot#lifted lifted} ballot, and say who cast the takeover. 0.3.0 does not understand it
  */
 public record Prepare(
         long cell,
@@ -20,8 +22,19 @@ public record Prepare(
         Ballot ballot,
         long lastEpoch,
         @Nullable String claimant,
-        @Nullable CellState carried)
+        @Nullable CellState carried,
+        boolean recordOnly)
         implements Writable {
+
+    public Prepare(
+            long cell,
+            long knownSlot,
+            Ballot ballot,
+            long lastEpoch,
+            @Nullable String claimant,
+            @Nullable CellState carried) {
+        this(cell, knownSlot, ballot, lastEpoch, claimant, carried, false);
+    }
 
     public static Prepare read(WireReader in) {
         return new Prepare(
@@ -30,12 +43,16 @@ public record Prepare(
                 Ballot.read(in),
                 in.varint(),
                 in.optional(WireReader::text),
-                in.optional(CellState::read));
+                in.optional(CellState::read),
+                in.hasMore() && in.bool());
     }
 
     @Override
     public void write(WireWriter out) {
         out.int64(cell).varint(knownSlot + 1).value(ballot).varint(lastEpoch);
         out.optional(claimant, WireWriter::text).optional(carried, WireWriter::value);
+        if (recordOnly) {
+            out.bool(true);
+        }
     }
 }

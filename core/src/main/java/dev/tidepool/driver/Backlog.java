@@ -49,6 +49,7 @@ final class Backlog {
 
     void add(Operation operation) {
         operation.effortAtStart = spent;
+        operation.startNs = scheduler.nowNs();
         boolean urgent = operation.request.priority() == Priority.FAILOVER;
         if (waiting.size() >= MAX_WAITING + (urgent ? PROMOTE_RESERVE : 0)) {
             hintAlone(operation, FULL_RETRY_NS);
@@ -95,6 +96,19 @@ final class Backlog {
             }
         }
         return last;
+    }
+
+    /** How long the first operation has waited. */
+    long ageNs() {
+        return scheduler.nowNs() - waiting.get(0).startNs;
+    }
+
+    /** Whether the first operation is an attach that would take effect on this state. */
+    boolean startsWithAttachTo(CellState state) {
+        Operation first = waiting.get(0);
+        return first.action instanceof Action.Attach
+                && first.canUse(state)
+                && !first.action.applyTo(state).unchangedFrom(state);
     }
 
     void beginPrepare() {
@@ -151,7 +165,9 @@ final class Backlog {
         int kept = 0;
         for (int i = 0; i < waiting.size(); i++) {
             Operation operation = waiting.get(i);
-            if (!settleByReceipt(operation, state) && !settleAsRead(operation, state, behindWrite)) {
+            boolean settled = operation.canUse(state)
+                    && (settleByReceipt(operation, state) || settleAsRead(operation, state, behindWrite));
+            if (!settled) {
                 behindWrite |= !operation.action.readOnly();
                 waiting.set(kept++, operation);
             }
@@ -196,7 +212,7 @@ final class Backlog {
         CellState state = before;
         for (Iterator<Operation> each = waiting.iterator(); each.hasNext(); ) {
             Operation operation = each.next();
-            if (operation.action.readOnly()) {
+            if (operation.action.readOnly() || !operation.canUse(before)) {
                 continue;
             }
             Effect effect = operation.action.applyTo(state);
@@ -221,6 +237,9 @@ final class Backlog {
                 break;
             }
             if (!operation.action.readOnly()) {
+                if (!operation.canUse(before)) {
+                    break;
+                }
                 Effect effect = operation.action.applyTo(state);
                 state = effect.state();
                 bytes += operation.sizeBytes + effect.result().valueBytes();
@@ -283,7 +302,7 @@ final class Backlog {
             case FULL -> Shortages.KEPT_NS;
             default -> 0;
         };
-        if (operation.isProposed() || operation.mayHaveTakenOver(route.state())) {
+        if (operation.isProposed() || operation.mayHaveTakenOver(route.stateOrOutline())) {
             finish(operation, new Outcome.Unknown(reason, effort));
         } else if (operation.inPlay()) {
             finish(operation, new Outcome.Unknown(reason, hintNs, effort));

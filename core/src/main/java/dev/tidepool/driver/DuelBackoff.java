@@ -4,52 +4,99 @@ import dev.tidepool.consensus.Ballot;
 import dev.tidepool.env.Scheduler;
 import java.util.random.RandomGenerator;
 
-/** Picks a proposer's ballots, and how long it stands back when it is outbid. */
+/**
+ * Picks a proposer's ballots, and how long it stands back when it is outbid. An ordinary ballot's round is the time that
+ * its work has waited, so writers of one cell are served oldest first, and each can tell from the ballot that beat it how
+ * far off its own turn is.
+ */
 final class DuelBackoff {
-    /** A promote's ballot jumps this far, to outrank ordinary ones at the first try. */
-    private static final long URGENT_LEAD = 1024;
+    private static final long NS_PER_ROUND = Scheduler.MS;
+
+    /** Above any ordinary round, so that an attach goes before the writers at its first try. */
+    private static final long ATTACH_LEAD = 1 << 15;
+
+    private static final long PROMOTE_LEAD = 2 * ATTACH_LEAD;
 
     /** Time for a promote to finish the slot it found open and then its own. */
     private static final long GIVE_WAY_NS = 20 * Scheduler.MS;
 
-    /** Bounds the pause at 32 phases. */
+    /** Bounds an urgent proposer's pause at 32 phases. */
     private static final int MAX_DOUBLINGS = 5;
 
-    /** A driver with a command in play must look again before the cell has dropped that command's receipt. */
-    private static final int MAX_DOUBLINGS_IF_PROPOSED = 1;
-
     private static final long MAX_PHASE_NS = 100 * Scheduler.MS;
+    private static final long MAX_TURN_NS = Scheduler.SECOND;
+
+    /** A writer sleeps for this share of the time until its turn, since the line may move faster than it has. */
+    private static final double LEAST_SHARE = 0.6;
+
+    private static final double MOST_SHARE = 0.9;
 
     private final RandomGenerator random;
-    private long highestRound;
+
+    /** The first durable round, once light ballots are known not to do. */
+    private long leastRound;
+
+    private long roundToBeat;
+    private long urgentRound;
+    private Ballot lastRival = Ballot.NONE;
     private int collisions;
 
     DuelBackoff(RandomGenerator random, ProtocolMode mode) {
         this.random = random;
-        this.highestRound = mode == ProtocolMode.NONE ? Ballot.FIRST_DURABLE_ROUND : 0;
+        this.leastRound = mode == ProtocolMode.NONE ? Ballot.FIRST_DURABLE_ROUND : 0;
     }
 
-    Ballot nextBallot(boolean urgent) {
-        if (urgent) {
-            // Members carry an urgent promise into the next slot, so the next one must outrank it.
-            highestRound += URGENT_LEAD;
-            return Ballot.draw(highestRound, true, random);
-        }
-        return Ballot.draw(highestRound + 1, false, random);
+    Ballot ordinaryBallot(long waitedNs) {
+        long bySeniority = leastRound + Math.min(waitedNs / NS_PER_ROUND, ATTACH_LEAD / 2);
+        return Ballot.draw(Math.max(bySeniority, roundToBeat) + 1, false, random);
     }
 
-    /** The pause before trying again. The first is none, as the rival is most often a promise left over. */
-    long outbidBy(Ballot rival, boolean urgent, long phaseNs, boolean proposed) {
-        highestRound = Math.max(highestRound, rival.round());
+    Ballot urgentBallot(boolean promote) {
+        // Members carry an urgent promise into the next slot, so the next one must outrank it.
+        roundToBeat = Math.max(leastRound, roundToBeat) + (promote ? PROMOTE_LEAD : ATTACH_LEAD);
+        urgentRound = roundToBeat;
+        return Ballot.draw(roundToBeat, true, random);
+    }
+
+    /** Some members have promised this twin of the proposer's own ballot. The pause lets either find a quorum. */
+    long lifted(Ballot twin, long graceNs) {
+        roundToBeat = Math.max(roundToBeat, twin.round());
+        return graceNs;
+    }
+
+    /** The pause before trying again. */
+    long outbidBy(Ballot rival, Ballot own, boolean promote, long phaseNs, boolean proposed) {
         long unitNs = Math.min(Math.max(Scheduler.MS, phaseNs), MAX_PHASE_NS);
-        long pauseNs = collisions == 0
-                ? 0
-                : random.nextLong(unitNs << Math.min(collisions, proposed ? MAX_DOUBLINGS_IF_PROPOSED : MAX_DOUBLINGS));
-        collisions++;
-        return rival.isUrgent() && !urgent ? pauseNs + Math.max(GIVE_WAY_NS, 4 * unitNs) : pauseNs;
+        boolean needsDurable = own.isLight() && !Ballot.TOP_LIGHT.outranks(rival);
+        // A rival that has not moved since the last try has gone, and left only its promise.
+        boolean leftOver = rival.equals(lastRival);
+        lastRival = rival;
+        if (needsDurable) {
+            leastRound = Ballot.FIRST_DURABLE_ROUND;
+        }
+        if (own.isUrgent() || leftOver) {
+            roundToBeat = Math.max(roundToBeat, rival.round());
+        }
+        if (rival.isUrgent() && !promote && !leftOver) {
+            return Math.max(GIVE_WAY_NS, 4 * unitNs) + backOffNs(unitNs, proposed);
+        }
+        if (own.isUrgent() || leftOver || needsDurable) {
+            return backOffNs(unitNs, proposed);
+        }
+        long behindNs = proposed ? 0 : Math.min(rival.round() - own.round(), MAX_TURN_NS / NS_PER_ROUND) * NS_PER_ROUND;
+        return (long) (behindNs * (LEAST_SHARE + (MOST_SHARE - LEAST_SHARE) * random.nextDouble()))
+                + random.nextLong(unitNs);
     }
 
-    void won() {
+    /** The first is none. A proposer with a command in play must look again before the cell has dropped its receipt. */
+    private long backOffNs(long unitNs, boolean proposed) {
+        int doublings = Math.min(collisions++, proposed ? 1 : MAX_DOUBLINGS);
+        return doublings == 0 ? 0 : random.nextLong(unitNs << doublings);
+    }
+
+    /** Members drop an ordinary promise with its slot. */
+    void slotClosed() {
         collisions = 0;
+        roundToBeat = urgentRound;
     }
 }

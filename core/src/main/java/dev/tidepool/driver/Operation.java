@@ -5,6 +5,7 @@ import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Command;
 import dev.tidepool.cell.Result;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.rpc.Priority;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,7 @@ final class Operation {
     final Action action;
     final int sizeBytes;
     final Consumer<Outcome> done;
+    long startNs;
     Scheduler.Timer deadline = () -> {};
     Effort effortAtStart = Effort.NONE;
 
@@ -56,6 +58,20 @@ final class Operation {
     /** Whether some slot might yet decide it. Then only a slot can refuse it. */
     boolean inPlay() {
         return shared || proposedFor != NEVER;
+    }
+
+    /** A volume is short of a copy until it is done. */
+    boolean isUrgent() {
+        return request.priority() == Priority.FAILOVER || action instanceof Action.Attach;
+    }
+
+    /** Whether it needs no keys, and no receipt that another driver may have caused. */
+    boolean needsOnlyRecord() {
+        return !shared && (action instanceof Action.Promote || action instanceof Action.Attach);
+    }
+
+    boolean canUse(CellState state) {
+        return !state.isOutline() || needsOnlyRecord();
     }
 
     boolean isProposed() {

@@ -10,7 +10,8 @@ public sealed interface Outcome {
     /**
      * The cell answered.
      *
-     * @param state a decided state, from the slot of the answer or a later one
+     * @param state a decided state, from the slot of the answer or a later one. For a promote or an attach
+     *     without a key it may be an {@linkplain CellState#outline outline}
      */
     record Answered(Result result, CellState state, Effort effort) implements Outcome {}
 

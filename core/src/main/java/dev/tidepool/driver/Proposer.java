@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  * {@link #accept} and {@link #onAccepted}. A read and a takeover end at the second step. See docs/protocol.md.
  */
 final class Proposer {
-    /** How long a reader lets an open slot finish by itself, before it repeats the writer's accept. */
-    private static final long READER_GRACE_NS = 2 * Scheduler.MS;
+    private static final long LEAST_GRACE_NS = 2 * Scheduler.MS;
+    private static final long LONGEST_GRACE_NS = 100 * Scheduler.MS;
 
     /** A reader that has helped one slot this often in vain finishes it with a ballot of its own. */
     private static final int MAX_FAILED_HELPS = 2;
@@ -33,6 +33,9 @@ final class Proposer {
 
     /** Far above the wall clock's grain. A false alarm costs one round trip. */
     private static final long CLOCK_JUMP_NS = 50 * Scheduler.MS;
+
+    /** Covers the attach that follows a failover at once. Later, repair may well have taken the slot. */
+    private static final long KEEP_BALLOT_NS = 10 * Scheduler.SECOND;
 
     private final Driver driver;
     private final Rpc rpc;
@@ -51,6 +54,11 @@ final class Proposer {
     /** What to do if the phase, which has a majority's replies but not the ones it needs, gets no better ones. */
     private Scheduler.@Nullable Timer fallback;
 
+    private boolean urgent;
+
+    /** An outline has turned out not to be enough. */
+    private boolean needsWholeState;
+
     private long wallOffsetAtBallotNs;
     private int failedHelps;
     private long nextLocateNs;
@@ -60,10 +68,11 @@ final class Proposer {
     }
 
     /** A read, which with a ballot is also the first phase. Members past the last epoch promise nothing. */
-    private record Preparing(QuorumCall<Prepare> call, Ballot ballot, long lastEpoch) implements Phase {}
+    private record Preparing(QuorumCall<Prepare> call, Ballot ballot, long lastEpoch, boolean recordOnly)
+            implements Phase {}
 
-    /** The second phase, for the slot after a state. */
-    private record Accepting(QuorumCall<Accept> call, CellState before, Vote vote) implements Phase {}
+    /** The second phase, for the slot after a state. The value is original if this proposer made it for this ballot. */
+    private record Accepting(QuorumCall<Accept> call, CellState before, Vote vote, boolean original) implements Phase {}
 
     Proposer(Driver driver, Route route) {
         this.driver = driver;
@@ -76,7 +85,9 @@ final class Proposer {
 
     void add(Operation operation) {
         backlog.add(operation);
-        if ((phase == null && admission == null) || operation.request.priority().compareTo(priority) < 0) {
+        boolean outranksRound =
+                operation.request.priority().compareTo(priority) < 0 || (operation.isUrgent() && !urgent);
+        if ((phase == null && admission == null) || outranksRound) {
             nextRound();
         }
     }
@@ -87,12 +98,38 @@ final class Proposer {
         }
         endRound();
         priority = backlog.priority();
+        urgent = backlog.any(Operation::isUrgent);
         // Work that is proposed is never held, as it could then end only in doubt.
-        if (priority == Priority.CLIENT && !backlog.any(Operation::isProposed)) {
+        if (priority == Priority.CLIENT && !urgent && !backlog.any(Operation::isProposed)) {
             admission = new RoundAdmission(driver.limiter(), this, route, backlog);
         }
-        if (admission == null || !admission.place.isHeld()) {
+        if (admission == null ? !acceptInKeptBallot() : !admission.place.isHeld()) {
             prepare();
+        }
+    }
+
+    /** The attach that follows this party's own promote needs no first phase. Returns whether it is under way. */
+    private boolean acceptInKeptBallot() {
+        CellState state = route.stateOrOutline();
+        if (state == null || !backlog.startsWithAttachTo(state) || pressure().atLeast(Pressure.FULL)) {
+            return false;
+        }
+        Route.KeptBallot kept = route.takeKeptBallot();
+        if (kept == null
+                || rpc.scheduler().nowNs() - kept.sinceNs() > KEEP_BALLOT_NS
+                || clockJumpedSince(kept.wallOffsetNs())) {
+            return false;
+        }
+        wallOffsetAtBallotNs = kept.wallOffsetNs();
+        driver.decisions.release(route.cell(), priority);
+        acceptUnlessResumed(state, new Vote(Ballot.KEPT, backlog.propose(state)), priority, true);
+        return true;
+    }
+
+    /** Only one driver can have made a slot's value, and with no secondary the next slot has no takeover. */
+    private void keepBallotAfter(CellState own) {
+        if (driver.mode == ProtocolMode.TAKEOVERS && own.record().secondary() == null) {
+            route.keep(new Route.KeptBallot(own.slot() + 1, rpc.scheduler().nowNs(), wallOffsetAtBallotNs));
         }
     }
 
@@ -101,6 +138,10 @@ final class Proposer {
         long lastEpoch = failedHelps >= MAX_FAILED_HELPS ? Action.ANY_EPOCH : backlog.lastEpochToWrite();
         Ballot ballot = lastEpoch == 0 ? Ballot.NONE : nextBallot();
         String claimant = driver.mode == ProtocolMode.TAKEOVERS && failedHelps == 0 ? backlog.claim() : null;
+        boolean recordOnly = !needsWholeState && !backlog.any(each -> !each.needsOnlyRecord() || each.inPlay());
+        if (!recordOnly) {
+            route.dropOutline();
+        }
         backlog.beginPrepare();
         driver.decisions.release(route.cell(), priority);
         var call = new QuorumCall<>(
@@ -108,15 +149,27 @@ final class Proposer {
                 route,
                 Consensus.PREPARE,
                 priority,
-                carried -> new Prepare(route.cell(), route.slot(), ballot, lastEpoch, claimant, carried),
+                (carried, plain) -> new Prepare(
+                        route.cell(), route.slot(), ballot, lastEpoch, claimant, carried, recordOnly && !plain),
                 this);
-        phase = new Preparing(call, ballot, lastEpoch);
+        phase = new Preparing(call, ballot, lastEpoch, recordOnly);
         call.start(admission == null ? List.of() : rpc.congestion().spare(members(), Seat.MAJORITY, rpc.random()));
     }
 
     private Ballot nextBallot() {
         wallOffsetAtBallotNs = rpc.scheduler().wallOffsetNs();
-        return duels.nextBallot(priority == Priority.FAILOVER);
+        return urgent ? duels.urgentBallot(priority == Priority.FAILOVER) : duels.ordinaryBallot(backlog.ageNs());
+    }
+
+    /** An outline is taken only from a phase that asked for one. */
+    boolean canUse(AcceptorState reply) {
+        CellState news = reply.state();
+        return news == null || !news.isOutline() || (phase instanceof Preparing preparing && preparing.recordOnly());
+    }
+
+    private void fetchWholeState() {
+        needsWholeState = true;
+        nextRound();
     }
 
     /** Hears each reply of the running phase, once its call has kept it. */
@@ -125,7 +178,7 @@ final class Proposer {
         if (news != null && news.slot() > route.slot()) {
             learn(news, true);
         }
-        CellState state = route.state();
+        CellState state = route.stateOrOutline();
         if (state == null || endIfIdle()) {
             return;
         }
@@ -142,12 +195,17 @@ final class Proposer {
             return;
         }
         var tally = new Tally(state, call);
+        Vote open = tally.highestVote(reply -> true);
+        if (state.isOutline() && open != null && !open.equals(Vote.TAKEOVER)) {
+            fetchWholeState(); // What another's value does may depend on the keys and the receipts.
+            return;
+        }
         if (tally.answered()) {
             backlog.freshFrom(tally.quiet() ? state.slot() : state.slot() + 1, state.generation());
         }
         Vote chosen = tally.chosen();
         if (chosen != null) {
-            CellState after = decide(state, chosen);
+            CellState after = decide(state, chosen, tally.castTakeover());
             if (!endIfIdle()) {
                 onPromise(preparing, after);
             }
@@ -160,12 +218,13 @@ final class Proposer {
             nextRound();
         } else if (wantsSlot && tally.promised(ballot)) {
             chooseValue(state, tally, ballot);
-        } else {
-            call.carryState();
+        } else if (wantsSlot && preparing.recordOnly() && tally.promised(ballot.lifted())) {
+            chooseValue(state, tally, ballot.lifted());
+        } else if (catchUpMembers(call)) {
             if (wantsSlot) {
                 standBackIfOutbid(call, tally, ballot);
-            } else if (tally.answered()) {
-                helpOpenSlot(state, tally);
+            } else if (tally.answered() && open != null) {
+                helpOpenSlot(call, state, open);
             }
         }
     }
@@ -174,35 +233,45 @@ final class Proposer {
     private void chooseValue(CellState state, Tally tally, Ballot ballot) {
         Vote earlier = tally.highestVote(reply -> reply.promised().equals(ballot));
         if (earlier != null) {
-            acceptUnlessResumed(state, new Vote(ballot, earlier.value()), priorityToFinish());
+            acceptUnlessResumed(state, new Vote(ballot, earlier.value()), priorityToFinish(), false);
         } else if (!pressure().atLeast(Pressure.FULL) || backlog.refuseGrowth(state, pressure())) {
-            acceptUnlessResumed(state, new Vote(ballot, backlog.propose(state)), priority);
+            acceptUnlessResumed(state, new Vote(ballot, backlog.propose(state)), priority, true);
         } else {
             nextRound();
         }
     }
 
     /** After a jump of the clock this may be a resumed copy of a process that gave the ballot another value. */
-    private void acceptUnlessResumed(CellState before, Vote vote, Priority urgency) {
-        if (Math.abs(rpc.scheduler().wallOffsetNs() - wallOffsetAtBallotNs) > CLOCK_JUMP_NS) {
+    private void acceptUnlessResumed(CellState before, Vote vote, Priority urgency, boolean original) {
+        if (clockJumpedSince(wallOffsetAtBallotNs)) {
             nextRound();
         } else {
-            accept(before, vote, urgency);
+            accept(before, vote, urgency, original);
         }
     }
 
-    /** Asks for votes in the slot after a state. */
-    private void accept(CellState before, Vote vote, Priority urgency) {
-        endPhase();
+    private boolean clockJumpedSince(long wallOffsetNs) {
+        return Math.abs(rpc.scheduler().wallOffsetNs() - wallOffsetNs) > CLOCK_JUMP_NS;
+    }
+
+    /** Asks for votes in the slot after a state. Urgent work that has met queues asks only the five quickest members. */
+    private void accept(CellState before, Vote vote, Priority urgency, boolean original) {
+        Phase first = phase;
         var call = new QuorumCall<>(
                 rpc,
                 route,
                 Consensus.ACCEPT,
                 urgency,
-                carried -> new Accept(route.cell(), before.slot() + 1, vote, carried),
+                (carried, plain) -> new Accept(route.cell(), before.slot() + 1, vote, carried),
                 this);
-        phase = new Accepting(call, before, vote);
-        call.start(List.of());
+        if (original && urgent && first != null && first.call().metQueue()) {
+            cancelFallback();
+            call.startAfter(first.call());
+        } else {
+            endPhase();
+            call.start(List.of());
+        }
+        phase = new Accepting(call, before, vote, original);
     }
 
     private void onAccepted(Accepting accepting, CellState state) {
@@ -216,21 +285,32 @@ final class Proposer {
         }
         var tally = new Tally(state, call);
         if (tally.votedIn(accepting.vote().ballot())) {
-            duels.won();
-            decide(state, accepting.vote());
+            decide(state, accepting.vote(), accepting.original());
             nextRound();
-        } else {
-            call.carryState();
+        } else if (catchUpMembers(call)) {
             standBackIfOutbid(call, tally, accepting.vote().ballot());
         }
     }
 
-    private CellState decide(CellState before, Vote chosen) {
+    /** Returns whether the phase goes on. An outline cannot be carried to the members that are behind. */
+    private boolean catchUpMembers(QuorumCall<?> call) {
+        if (route.hasOutline() && call.needsThoseBehind()) {
+            fetchWholeState();
+            return false;
+        }
+        call.carryState();
+        return true;
+    }
+
+    private CellState decide(CellState before, Vote chosen, boolean own) {
         Invariant.check(before.slot() == route.slot(), "a decided slot is not the next one");
         CellState after = chosen.value().applyTo(before);
         driver.decisions.announce(before, chosen.value(), after, priority);
         if (chosen.ballot().equals(Ballot.TAKEOVER)) {
             backlog.grantTakeover(before, after);
+        }
+        if (own) {
+            keepBallotAfter(after);
         }
         learn(after, false);
         return after;
@@ -240,20 +320,20 @@ final class Proposer {
         long generation = route.location().generation();
         route.learn(decided);
         failedHelps = 0;
+        duels.slotClosed();
         cancelFallback();
-        if (route.location().generation() > generation && !(phase instanceof Accepting)) {
+        if (route.location().generation() > generation && (mayWait || phase instanceof Preparing)) {
             followRoute(mayWait);
         }
         backlog.settle(decided);
     }
 
     /** Repeating an accept that was sent before is always safe, and unlike a new ballot disturbs nobody. */
-    private void helpOpenSlot(CellState state, Tally tally) {
-        Vote open = tally.highestVote(reply -> true);
-        if (open != null && fallback == null) {
-            fallback = rpc.scheduler().after(READER_GRACE_NS, () -> {
+    private void helpOpenSlot(QuorumCall<?> call, CellState state, Vote open) {
+        if (fallback == null) {
+            fallback = rpc.scheduler().after(graceNs(call), () -> {
                 failedHelps++;
-                accept(state, open, priorityToFinish());
+                accept(state, open, priorityToFinish(), false);
             });
         }
     }
@@ -261,13 +341,24 @@ final class Proposer {
     private void standBackIfOutbid(QuorumCall<?> call, Tally tally, Ballot own) {
         Ballot rival = tally.highestPromise();
         if (rival.outranks(own) && fallback == null) {
-            long pauseNs = duels.outbidBy(
-                    rival, priority == Priority.FAILOVER, call.ageNs(), backlog.any(Operation::isProposed));
+            long pauseNs = rival.equals(own.lifted())
+                    ? duels.lifted(rival, graceNs(call))
+                    : duels.outbidBy(
+                            rival,
+                            own,
+                            priority == Priority.FAILOVER,
+                            call.ageNs(),
+                            backlog.any(Operation::isProposed));
             fallback = rpc.scheduler().after(pauseNs, () -> {
                 backlog.spendAttempt();
                 nextRound();
             });
         }
+    }
+
+    /** Time for the replies that are still on their way. */
+    private static long graceNs(QuorumCall<?> call) {
+        return LEAST_GRACE_NS + Math.min(call.ageNs(), LONGEST_GRACE_NS);
     }
 
     /** Nothing gets past a slot that has votes. Members with no room still vote for a failover, so it goes as one. */
@@ -292,6 +383,8 @@ final class Proposer {
     private void followRoute(boolean mayWait) {
         backlog.spendRedirect();
         if (mayWait && phase instanceof Preparing && admission != null && admission.place.endsAt(members())) {
+            nextRound();
+        } else if (phase instanceof Accepting accepting && accepting.before().slot() < route.slot()) {
             nextRound();
         } else if (phase != null) {
             phase.call().followRoute();

@@ -31,9 +31,17 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
     /** Client work with no reply at all is repeated to only this many members, in turn, until one of them is heard. */
     private static final int PROBED = 2;
 
+    /**
+     * Less than it takes to restore a member's disk and start its node, after which what it said may no longer hold.
+     * The limit doubles each time that it bites, so that members with very slow disks still make a quorum.
+     */
+    private static final long REPLY_LIFE_NS = Scheduler.SECOND;
+
+    private static final long LONGEST_REPLY_LIFE_NS = 8 * Scheduler.SECOND;
+
     /** Builds the request. */
     interface Question<Q> {
-        Q with(@Nullable CellState carried);
+        Q with(@Nullable CellState carried, boolean plain);
     }
 
     private final Rpc rpc;
@@ -49,6 +57,12 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
     private int sends;
     private boolean probing;
     private boolean closed;
+    private long replyLifeNs = REPLY_LIFE_NS;
+
+    /** The first phase, for as long as it listens for one more member on behalf of this second phase. */
+    private @Nullable QuorumCall<?> predecessor;
+
+    private @Nullable QuorumCall<?> successor;
 
     /** What the call knows of one node of the route's location. */
     private static final class Member {
@@ -57,10 +71,16 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
         @Nullable
         AcceptorState reply;
 
+        long heardNs;
+
         /** Not asked so far. */
         boolean spared = true;
 
         long carriedSlot = -1;
+
+        /** It runs a release that knows only the plain form of the request. */
+        boolean refusedForm;
+
         boolean hinted;
         long quietUntilNs;
 
@@ -98,7 +118,7 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
 
     /** The spared nodes are asked only if the others' replies are not enough. */
     void start(List<Integer> spared) {
-        byte[] request = exchange.encode(question.with(null));
+        byte[] request = exchange.encode(question.with(null, false));
         for (Member member : members) {
             if (spared.isEmpty() || !spared.contains(member.node)) {
                 send(member, request);
@@ -107,7 +127,51 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
         awaitReplies();
     }
 
+    /** Asks the members that have answered the first phase, and the next one that does. That call ends with this one. */
+    void startAfter(QuorumCall<?> first) {
+        first.timer.cancel();
+        first.successor = this;
+        predecessor = first;
+        if (first.heard() > Seat.MAJORITY) {
+            first.close();
+        }
+        start(route.location().nodes().stream()
+                .filter(node -> first.replyOf(node) == null)
+                .toList());
+    }
+
+    private boolean askIfSpared(int node) {
+        Member member = member(node);
+        if (member == null || !member.spared) {
+            return false;
+        }
+        ask(member);
+        return true;
+    }
+
+    /** Whether a member that has replied has a queue. */
+    boolean metQueue() {
+        for (Member member : members) {
+            if (member.reply != null && rpc.congestion().delayNs(member.node, priority) > 0) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Whether so many members are behind, or have been for so long, that a quorum may need one of them. */
+    boolean needsThoseBehind() {
+        int behind = 0;
+        for (Member member : members) {
+            behind += isBehind(member) ? 1 : 0;
+        }
+        return behind > 0 && behind + sends > Seat.PER_CELL - Seat.MAJORITY;
+    }
+
     void close() {
+        if (predecessor != null) {
+            predecessor.close();
+        }
         closed = true;
         timer.cancel();
         exchange.close();
@@ -150,6 +214,9 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
 
     /** Asks those that are behind again, with the state, once for each slot. */
     void carryState() {
+        if (route.hasOutline()) {
+            return;
+        }
         for (Member member : members) {
             if (isBehind(member) && member.carriedSlot < route.slot()) {
                 member.carriedSlot = route.slot();
@@ -160,7 +227,13 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
 
     @Override
     public void answered(int node, AcceptorState reply) {
-        if (!route.admits(reply)) {
+        if (successor != null) {
+            if (successor.askIfSpared(node)) {
+                close();
+            }
+            return;
+        }
+        if (!route.admits(reply) || !proposer.canUse(reply)) {
             return;
         }
         // A former member's reply is not counted, but its state may be news.
@@ -168,6 +241,7 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
         if (member != null) {
             keep(member, reply);
         }
+        dropOldReplies();
         if (probing) {
             probing = false;
             if (delayNs(node) == 0) {
@@ -186,14 +260,40 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
                 earlier != null && earlier.unwitnessed() && earlier.asSuspect().equals(reply);
         if (earlier == null || (earlier.slot() <= reply.slot() && !weakerCopy)) {
             member.reply = reply;
+            member.heardNs = rpc.scheduler().nowNs();
         }
         if (earlier == null && reply.slot() < 0 && strangers() == Seat.MAJORITY) {
             proposer.onLost();
         }
     }
 
+    private void dropOldReplies() {
+        long oldestNs = rpc.scheduler().nowNs() - replyLifeNs;
+        boolean dropped = false;
+        for (Member member : members) {
+            if (member.reply != null && member.heardNs - oldestNs < 0) {
+                member.reply = null;
+                dropped = true;
+                repeatTo(member);
+            }
+        }
+        replyLifeNs = dropped ? Math.min(2 * replyLifeNs, LONGEST_REPLY_LIFE_NS) : replyLifeNs;
+    }
+
+    @Override
+    public void notUnderstood(int node) {
+        Member member = member(node);
+        if (successor == null && member != null && !member.refusedForm) {
+            member.refusedForm = true;
+            ask(member);
+        }
+    }
+
     @Override
     public void busy(int node, long retryAfterNs) {
+        if (successor != null) {
+            return;
+        }
         Member member = member(node);
         if (member != null) {
             member.hinted = true;
@@ -262,7 +362,7 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
     }
 
     private void ask(Member member) {
-        send(member, exchange.encode(question.with(isBehind(member) ? route.state() : null)));
+        send(member, exchange.encode(question.with(isBehind(member) ? route.state() : null, member.refusedForm)));
     }
 
     private void send(Member member, byte[] request) {

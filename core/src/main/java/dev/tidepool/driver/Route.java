@@ -4,6 +4,7 @@ import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Location;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.consensus.AcceptorState;
+import dev.tidepool.consensus.Ballot;
 import dev.tidepool.env.Invariant;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,10 @@ public final class Route {
     private Location location;
     private @Nullable CellState state;
     private @Nullable VolumeRecord record;
+    private @Nullable KeptBallot kept;
+
+    /** The right to propose one value for a slot in {@link Ballot#KEPT}. */
+    record KeptBallot(long slot, long sinceNs, long wallOffsetNs) {}
 
     /** With a record that the cell really had, its secondary's promote takes one round trip instead of two. */
     public Route(String name, Location location, @Nullable VolumeRecord record) {
@@ -44,9 +49,35 @@ public final class Route {
         return location;
     }
 
-    /** The newest decided state seen, which may be stale by now. */
+    /** The newest decided state seen, which may be stale by now. Null too if only its outline was seen. */
     public @Nullable CellState state() {
+        return hasOutline() ? null : state;
+    }
+
+    @Nullable
+    CellState stateOrOutline() {
         return state;
+    }
+
+    boolean hasOutline() {
+        return state != null && state.isOutline();
+    }
+
+    /** So that members send the whole state again. The location and the record stay. */
+    void dropOutline() {
+        state = state();
+    }
+
+    void keep(KeptBallot ballot) {
+        kept = ballot;
+    }
+
+    /** Gives the ballot out once, and only while its slot is the next. */
+    @Nullable
+    KeptBallot takeKeptBallot() {
+        KeptBallot taken = kept;
+        kept = null;
+        return taken != null && state != null && taken.slot() == state.slot() + 1 ? taken : null;
     }
 
     /** The newest record seen, which may be stale by now. */

@@ -14,6 +14,7 @@ import dev.tidepool.member.Answer.When;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.store.Standing;
 import dev.tidepool.store.Store;
+import dev.tidepool.wire.Writable;
 import org.jspecify.annotations.Nullable;
 
 /** Promises and votes: the acceptor of Paxos, for all of a node's cells. A node has only one. */
@@ -48,7 +49,7 @@ public final class Acceptor {
         if (row == null) {
             return Answer.NO_SUCH_CELL;
         }
-        Member member = member(cell, row, prepare.knownSlot(), forFailover);
+        Member member = member(cell, row, prepare.knownSlot(), prepare.recordOnly(), forFailover);
         if (member == null) {
             return Answer.withoutSeat(row.slot(), news(row, prepare.knownSlot()));
         }
@@ -59,15 +60,18 @@ public final class Acceptor {
         }
         Pledge pledge = member.pledge();
         Ballot ballot = prepare.ballot();
+        if (prepare.recordOnly() && !ballot.isNone() && member.standing() != Standing.CURRENT) {
+            ballot = ballot.lifted(); // It can promise no light ballot, and saying only that would cost a round.
+        }
         if (ballot.isNone() || row.epoch() > prepare.lastEpoch() || member.forbids(ballot)) {
             return show(member, pledge);
         }
         if (claimedBySecondary && row.epoch() == prepare.lastEpoch() && !member.forbids(Ballot.TAKEOVER)) {
-            return sync(member, new Pledge(pledge.slot(), ballot, Vote.TAKEOVER), true);
+            return sync(member, new Pledge(pledge.slot(), ballot, Vote.TAKEOVER), true, prepare.recordOnly());
         }
         Pledge promise = pledge.promising(ballot);
         if (!ballot.isLight()) {
-            return sync(member, promise, true);
+            return sync(member, promise, true, false);
         }
         replicas.put(cell, pledge, promise);
         store.expose();
@@ -79,7 +83,7 @@ public final class Acceptor {
         if (row == null) {
             return Answer.NO_SUCH_CELL;
         }
-        Member member = member(accept.cell(), row, accept.slot() - 1, forFailover);
+        Member member = member(accept.cell(), row, accept.slot() - 1, false, forFailover);
         if (member == null) {
             return Answer.withoutSeat(row.slot(), news(row, accept.slot() - 1));
         }
@@ -93,7 +97,7 @@ public final class Acceptor {
         if (limits.shortage() != null && !limits.admitsVote(vote.value(), row.state(), forFailover)) {
             return Answer.NO_ROOM;
         }
-        return sync(member, new Pledge(pledge.slot(), vote.ballot(), vote), false);
+        return sync(member, new Pledge(pledge.slot(), vote.ballot(), vote), false, false);
     }
 
     public void learn(Decision decision) {
@@ -117,34 +121,36 @@ public final class Acceptor {
     }
 
     /** Null if the node has no seat that it may vote with. */
-    private @Nullable Member member(long cell, ReplicaRow row, long knownSlot, boolean forFailover) {
+    private @Nullable Member member(long cell, ReplicaRow row, long knownSlot, boolean brief, boolean forFailover) {
         Seat seat = row.seat();
         Standing standing = seat == null ? Standing.VOID : replicas.trust().standing(seat.incarnation(), seat.serial());
-        return seat == null || !standing.votes()
-                ? null
-                : new Member(
-                        cell, news(row, knownSlot), seat, standing, replicas.pledge(cell, row.slot() + 1), forFailover);
+        if (seat == null || !standing.votes()) {
+            return null;
+        }
+        ReplicaRow news = news(row, knownSlot);
+        Pledge pledge = replicas.pledge(cell, row.slot() + 1);
+        return new Member(cell, brief && news != null ? news.inBrief() : news, seat, standing, pledge, forFailover);
     }
 
     private static @Nullable ReplicaRow news(ReplicaRow row, long knownSlot) {
         return row.slot() > knownSlot ? row : null;
     }
 
-    private Answer sync(Member member, Pledge pledge, boolean withValue) {
+    private Answer sync(Member member, Pledge pledge, boolean withValue, boolean castTakeover) {
         if (isDiskSlow(member)) {
             return Answer.SLOW_DISK;
         }
         replicas.put(member.cell(), member.pledge(), pledge);
         votePositions[bucket(member)] = store.position();
-        return member.answer(When.AFTER_SYNC, withValue ? pledge : withoutValue(pledge));
+        return member.answer(When.AFTER_SYNC, withValue ? pledge : withoutValue(pledge), castTakeover);
     }
 
     /** Four answers that show one vote make it a decision, so a vote that a crash could erase is never shown. */
     private Answer show(Member member, Pledge pledge) {
         if (pledge.vote() == null || store.isDurable(votePositions[bucket(member)])) {
-            return member.answer(When.NOW, pledge);
+            return member.answer(When.NOW, pledge, false);
         }
-        return isDiskSlow(member) ? Answer.SLOW_DISK : member.answer(When.AFTER_SYNC, pledge);
+        return isDiskSlow(member) ? Answer.SLOW_DISK : member.answer(When.AFTER_SYNC, pledge, false);
     }
 
     private static int bucket(Member member) {
@@ -164,12 +170,12 @@ public final class Acceptor {
 
     /** This node in one cell, as one request finds it. */
     private record Member(
-            long cell, @Nullable ReplicaRow news, Seat seat, Standing standing, Pledge pledge, boolean forFailover) {
+            long cell, @Nullable Writable news, Seat seat, Standing standing, Pledge pledge, boolean forFailover) {
         boolean forbids(Ballot ballot) {
             return promised(pledge).outranks(ballot);
         }
 
-        Answer answer(When when, Pledge shown) {
+        Answer answer(When when, Pledge shown, boolean castTakeover) {
             var fields = new AcceptorState(
                     pledge.slot() - 1,
                     null,
@@ -178,7 +184,8 @@ public final class Acceptor {
                     promised(shown),
                     shown.vote(),
                     standing == Standing.UNWITNESSED,
-                    shown.hearsay());
+                    shown.hearsay(),
+                    castTakeover);
             return new Answer(when, fields, news);
         }
 

@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * before the keys and receipts, so its cost does not grow with the state. Writing it copies the state's encoding.
  */
 final class ReplicaRow implements Writable {
+    /** A state up to this size shares one datagram with the rest of a reply. */
+    private static final int SMALL_BYTES = 768;
+
     private final byte[] row;
     private final int stateAt;
     private final long slot;
@@ -91,6 +94,12 @@ final class ReplicaRow implements Writable {
 
     CellState state() {
         return CellState.read(readerAt(stateAt));
+    }
+
+    /** The state's outline if the state is large, and else the state, which its asker can carry to other members. */
+    Writable inBrief() {
+        CellState large = row.length - stateAt > SMALL_BYTES ? state() : null;
+        return large == null || large.deleted() ? this : large::writeOutline;
     }
 
     private WireReader readerAt(int position) {

@@ -251,6 +251,42 @@ class OverloadTest {
         assertThat(writes).hasSize(4_000).allMatch(Ended::answered);
     }
 
+    @ParameterizedTest
+    @CsvSource({"10, 60", "100, 500"})
+    void writersOfOneVolumeTakeTurns(int writers, int mostMs) {
+        var crowd = new Crowd(5, writers);
+        List<Ended> writes = crowd.stream(0, 2_000, 2_000, crowd::anyClient, () -> 0, this::put);
+        crowd.run();
+
+        assertThat(Crowd.percentileMs(writes, 99)).isLessThan(mostMs);
+    }
+
+    @Test
+    void anAttachDoesNotWaitForOtherWriters() {
+        var crowd = new Crowd(17, 101);
+        Action write = Transaction.cas(Bytes.utf8("k"), Bytes.EMPTY, Bytes.EMPTY);
+        crowd.stream(0, 2_000, 2_000, () -> 1 + crowd.random.nextInt(100), () -> 0, () -> write);
+        var attaches = new ArrayList<List<Ended>>();
+        for (int epoch = 1; epoch <= 10; epoch++) {
+            var attach = new Action.Attach("east", epoch, "north" + epoch);
+            attaches.add(crowd.stream(150 * epoch, 150 * epoch, 1, () -> 0, () -> 0, () -> attach));
+        }
+        crowd.run();
+
+        assertThat(attaches).allMatch(attach -> Crowd.percentileMs(attach, 100) < 20);
+    }
+
+    @Test
+    void nodesWithQueuesAreSparedSomeVotes() {
+        var crowd = new Crowd(6, 40);
+        List<Ended> promotes = crowd.stream(
+                0, 200, Crowd.CELLS, crowd::anyClient, () -> promoted++, () -> new Action.Promote("east", 1));
+        crowd.clock.runFor(10 * Scheduler.SECOND);
+
+        assertThat(promotes).hasSize(Crowd.CELLS).allMatch(Ended::answered);
+        assertThat(crowd.loops.stream().mapToLong(loop -> loop.received).sum()).isLessThan(Crowd.CELLS * 13L);
+    }
+
     @Test
     void hungDisksSlowNobodyAndHoldBoundedWork() {
         var crowd = new Crowd(7, 20);

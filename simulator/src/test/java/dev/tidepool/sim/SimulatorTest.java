@@ -22,6 +22,8 @@ class SimulatorTest {
                 Sweep.run(Level.CELL, 1, 3_000, 1),
                 "slot: takeover",
                 "slot: new seats",
+                "an answer from an outline",
+                "an accept in the kept ballot",
                 "slot: decided again by another driver",
                 "outcome: DELETED",
                 "outcome: unknown, FORGOTTEN",

@@ -33,7 +33,7 @@ public final class Chronicle {
 
     public Chronicle(World world) {
         this.world = world;
-        world.wires.watch(new Scrutineer(this::elected));
+        world.wires.watch(new Scrutineer(world, this::elected));
         world.wires.onDecision(this::announced);
     }
 
@@ -49,7 +49,15 @@ public final class Chronicle {
         }
         Violation.unless(state.slot() < life.states.size(), "%s has a state that nobody decided: %s", who, state);
         CellState truth = life.states.get((int) state.slot());
-        Violation.unless(truth.equals(state), "two states for one slot: %s has %s, not %s", who, state, truth);
+        if (state.isOutline()) {
+            world.reach("an answer from an outline");
+        }
+        Violation.unless(
+                state.isOutline() ? truth.outline().equals(state.outline()) : truth.equals(state),
+                "two states for one slot: %s has %s, not %s",
+                who,
+                state,
+                truth);
     }
 
     /** Every state of the cell so far, by slot. */

@@ -7,7 +7,9 @@ import dev.tidepool.consensus.AcceptorState;
 import dev.tidepool.consensus.Ballot;
 import dev.tidepool.consensus.Consensus;
 import dev.tidepool.consensus.Decision;
+import dev.tidepool.sim.world.Violation;
 import dev.tidepool.sim.world.Wires;
+import dev.tidepool.sim.world.World;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -22,6 +24,7 @@ import java.util.function.Consumer;
  * not anyone hears them.
  */
 final class Scrutineer implements Consumer<Wires.Packet> {
+    private final World world;
     private final Consumer<Decision> decided;
     private final Map<Long, Long> cellByExchange = new HashMap<>();
     private final Map<Election, Batch> proposed = new HashMap<>();
@@ -36,7 +39,8 @@ final class Scrutineer implements Consumer<Wires.Packet> {
         PROVEN
     }
 
-    Scrutineer(Consumer<Decision> decided) {
+    Scrutineer(World world, Consumer<Decision> decided) {
+        this.world = world;
         this.decided = decided;
     }
 
@@ -47,9 +51,13 @@ final class Scrutineer implements Consumer<Wires.Packet> {
         } else if (packet.asks(Consensus.ACCEPT)) {
             Accept accept = Accept.read(packet.requestBody());
             cellByExchange.put(packet.exchange(), accept.cell());
-            proposed.put(
-                    new Election(accept.cell(), accept.slot(), accept.vote().ballot()),
-                    accept.vote().value());
+            Batch value = accept.vote().value();
+            Batch earlier = proposed.put(
+                    new Election(accept.cell(), accept.slot(), accept.vote().ballot()), value);
+            Violation.unless(earlier == null || earlier.equals(value), "one ballot has two values: %s", accept);
+            if (accept.vote().ballot().equals(Ballot.KEPT)) {
+                world.reach("an accept in the kept ballot");
+            }
         } else if (!packet.isRequest() && cellByExchange.containsKey(packet.exchange())) {
             packet.answerBody().map(AcceptorState::read).ifPresent(status -> count(packet, status));
         }

@@ -3,12 +3,11 @@ package dev.tidepool.cli.command;
 import dev.tidepool.cli.admin.Topology;
 import dev.tidepool.cli.console.BadInput;
 import dev.tidepool.cli.console.Exit;
-import dev.tidepool.client.rehearsal.Rehearsal;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.server.ListenAddress;
 import dev.tidepool.server.NodeProcess;
 import dev.tidepool.server.disk.DiskStore;
-import dev.tidepool.server.drill.Drill;
+import dev.tidepool.server.drill.WarmUp;
 import dev.tidepool.server.gateway.Gateway;
 import dev.tidepool.server.log.LogQueue;
 import dev.tidepool.workload.format.BadInputException;
@@ -131,10 +130,7 @@ public final class NodeCommand implements Callable<Integer> {
     }
 
     private CompletableFuture<Void> rehearse() {
-        return noRehearsal
-                ? CompletableFuture.completedFuture(null)
-                : CompletableFuture.runAsync(Drill::run)
-                        .thenCompose(drilled -> Rehearsal.once(Rehearsal.VOLUMES_FOR_A_NODE));
+        return noRehearsal ? CompletableFuture.completedFuture(null) : WarmUp.start();
     }
 
     /** Thousands of cells count on this node's votes, and callers can use any other node's port. */

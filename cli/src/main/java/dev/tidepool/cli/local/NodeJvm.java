@@ -38,9 +38,13 @@ public record NodeJvm(long heapMiB, boolean rehearses) {
 
     /** Placement follows the servers, so any node may be a member of every cell. */
     static NodeJvm forTestCluster(int nodes, int volumes) {
+        return new NodeJvm(forReplicas(volumes).heapMiB(), hasCoresToRehearse(nodes));
+    }
+
+    /** Whether a test cluster of this size warms its code up on this machine. */
+    public static boolean hasCoresToRehearse(int nodes) {
         int cores = Runtime.getRuntime().availableProcessors();
-        boolean roomy = cores >= LEAST_CORES_TO_REHEARSE && nodes < CROWDED_NODES_PER_CORE * cores;
-        return new NodeJvm(forReplicas(volumes).heapMiB(), roomy);
+        return cores >= LEAST_CORES_TO_REHEARSE && nodes < CROWDED_NODES_PER_CORE * cores;
     }
 
     /** Everything before the program's own arguments. It leaves a file for the JVM in the node's folder. */

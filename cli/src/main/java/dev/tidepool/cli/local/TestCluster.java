@@ -35,7 +35,6 @@ public final class TestCluster implements AutoCloseable {
     private final Consumer<String> notes;
     private final ClusterFile file;
     private final Path filePath;
-    private final NodeJvm jvm;
     private final Warden warden;
     private final FaultBoard board;
     private final Operator operator;
@@ -55,7 +54,7 @@ public final class TestCluster implements AutoCloseable {
         Path boardPath = Files.createDirectory(memory).resolve("faults");
         board = FaultBoard.create(boardPath, topology.stream().map(NodeInfo::id).toList());
         var zonesServed = new HashSet<String>();
-        jvm = NodeJvm.forTestCluster(topology.size(), volumes);
+        var jvm = NodeJvm.forTestCluster(topology.size(), volumes);
         for (NodeInfo node : topology) {
             // Hundreds of nodes may share this machine's memory, so only the first of each zone serves HTTP.
             boolean api = zonesServed.add(node.site().zone());
@@ -98,11 +97,6 @@ public final class TestCluster implements AutoCloseable {
     /** By its index in the topology. */
     public TestNode node(int index) {
         return nodes.get(index);
-    }
-
-    /** Whether this machine has the cores for its nodes to warm their code up. */
-    public boolean rehearses() {
-        return jvm.rehearses();
     }
 
     public ClusterFile file() {

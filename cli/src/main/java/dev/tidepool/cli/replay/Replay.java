@@ -5,6 +5,7 @@ import dev.tidepool.cli.console.CommandFailure;
 import dev.tidepool.cli.console.Console;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.cli.console.Progress;
+import dev.tidepool.cli.local.NodeJvm;
 import dev.tidepool.cli.local.StatusLink;
 import dev.tidepool.cli.local.TestCluster;
 import dev.tidepool.client.rehearsal.Rehearsal;
@@ -15,6 +16,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** A whole replay on this machine, from starting the nodes to stopping them. */
@@ -50,6 +52,11 @@ public final class Replay {
             console.note(
                     "warning: " + scratch + " is in memory, so syncs cost nothing; --scratch names another folder");
         }
+        // As each storage server's client does when it is opened.
+        CompletableFuture<Void> rehearsal =
+                NodeJvm.hasCoresToRehearse(workload.fleet().nodes().size())
+                        ? Rehearsal.once(Rehearsal.VOLUMES_FOR_A_CLIENT)
+                        : CompletableFuture.completedFuture(null);
         try (var cluster =
                 TestCluster.start(workload.fleet(), workload.volumes().size(), scratch, console::note)) {
             console.note("started " + cluster.topology().size() + " nodes in " + Console.secondsSince(startNs));
@@ -59,10 +66,7 @@ public final class Replay {
             Birthplaces birthplaces = createVolumes(cluster);
             var creation = Duration.ofNanos(System.nanoTime() - createNs);
             console.note("created " + workload.volumes().size() + " volumes in " + Console.secondsSince(createNs));
-            if (cluster.rehearses()) {
-                // As each storage server's client does when it is opened.
-                Rehearsal.once(Rehearsal.VOLUMES_FOR_A_CLIENT).join();
-            }
+            rehearsal.join();
             var links = new Links(workload.fleet().nodes());
             try (var servers = StorageServers.open(cluster.file(), workload, birthplaces, links)) {
                 Recording recording = play(cluster, servers, links, creation);

@@ -27,13 +27,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
-/** Plays failovers through the production client and members, so that the JVM compiles both before they are needed. */
+/** Plays failovers through the production client, so that the JVM compiles it before it is needed. */
 public final class Rehearsal {
     /** Each volume takes 7 operations. The JVM compiles a method fully after 5,000 to 15,000 calls. */
     public static final int VOLUMES_FOR_A_CLIENT = 2_560;
-
-    /** A node's JVM compiles sooner, and a member's code runs 7 times for each operation. */
-    public static final int VOLUMES_FOR_A_NODE = 320;
 
     /** A share of a replay has a node's JVM, and only the client's code to compile. */
     public static final int VOLUMES_FOR_A_SHARE = 640;
@@ -53,30 +50,36 @@ public final class Rehearsal {
         this.members = home.cluster().seedIds();
     }
 
-    /**
-     * Starts this JVM's one rehearsal in the background, unless it has begun. It takes a few seconds of CPU. A failure
-     * is only logged, since cold code is as right as warm code.
-     */
+    /** Starts this JVM's one rehearsal of the client, against stubs, unless it has begun. */
     public static synchronized CompletableFuture<Void> once(int volumes) {
         if (once == null) {
-            var ended = new CompletableFuture<Void>();
-            var thread = new Thread(() -> perform(volumes, ended), "tidepool-rehearsal-script");
-            thread.setDaemon(true);
-            thread.start();
-            once = ended.exceptionally(failure -> {
-                System.getLogger(Rehearsal.class.getName())
-                        .log(
-                                System.Logger.Level.WARNING,
-                                "The warm-up failed, so the first failovers will be slower",
-                                failure);
-                return null;
-            });
+            once = start(volumes, StubMember::serve);
         }
         return once.copy();
     }
 
-    static void perform(int volumes, CompletableFuture<Void> ended) {
-        try (var stage = new Stage(ended::completeExceptionally);
+    /**
+     * Rehearses in the background, for a few seconds of CPU. A failure is only logged, since cold code is as right as
+     * warm code.
+     */
+    public static CompletableFuture<Void> start(int volumes, Responders responders) {
+        var ended = new CompletableFuture<Void>();
+        var thread = new Thread(() -> perform(volumes, responders, ended), "tidepool-rehearsal-script");
+        thread.setDaemon(true);
+        thread.start();
+        return ended.exceptionally(failure -> {
+            System.getLogger(Rehearsal.class.getName())
+                    .log(
+                            System.Logger.Level.WARNING,
+                            "The warm-up failed, so the first failovers will be slower",
+                            failure);
+            return null;
+        });
+    }
+
+    /** Rehearses on this thread, and completes {@code ended} with whatever goes wrong. */
+    public static void perform(int volumes, Responders responders, CompletableFuture<Void> ended) {
+        try (var stage = new Stage(responders, ended::completeExceptionally);
                 var home = ClientLoop.open(stage.cluster(), Stage.anyLoopbackPort())) {
             var rehearsal = new Rehearsal(home);
             for (long first = 1; first <= volumes; first += AT_ONCE) {

@@ -1,16 +1,11 @@
 package dev.tidepool.client.rehearsal;
 
 import dev.tidepool.cell.Seat;
-import dev.tidepool.member.Acceptor;
-import dev.tidepool.member.Replicas;
-import dev.tidepool.member.Seating;
 import dev.tidepool.rpc.Dispatcher;
-import dev.tidepool.store.LogStore;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.transport.AddressBook;
 import dev.tidepool.transport.ClusterFile;
 import dev.tidepool.transport.EventLoop;
-import dev.tidepool.transport.Party;
 import dev.tidepool.transport.Transport;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -21,13 +16,13 @@ import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
-/** Seven real members on loopback, with throwaway keys and no disk. It shares nothing with any cluster. */
+/** Seven sockets on loopback, with throwaway keys. It shares nothing with any cluster. */
 final class Stage implements AutoCloseable {
     private final EventLoop loop;
     private final AddressBook nobody = new AddressBook();
     private final ClusterFile cluster;
 
-    Stage(Consumer<Throwable> onFailure) throws IOException {
+    Stage(Responders responders, Consumer<Throwable> onFailure) throws IOException {
         loop = EventLoop.start("tidepool-rehearsal", onFailure);
         try {
             ClusterFile keys = ClusterFile.generate(1, false, List.of(new ClusterFile.Seed("none", "127.0.0.1:1")));
@@ -38,7 +33,9 @@ final class Stage implements AutoCloseable {
                 Transport socket = Transport.open(loop, anyLoopbackPort(), keys, nobody);
                 members.add(new ClusterFile.Seed(
                         name, "127.0.0.1:" + socket.localAddress().getPort()));
-                loop.runAndWait(() -> serve(NodeInfo.idOf(name), socket));
+                int node = NodeInfo.idOf(name);
+                loop.runAndWait(() -> responders.serve(
+                        node, new Dispatcher(socket.node(node, null), loop, new SplittableRandom()), loop));
             }
             cluster = keys.withSeeds(members);
         } catch (IOException | RuntimeException e) {
@@ -53,16 +50,6 @@ final class Stage implements AutoCloseable {
 
     ClusterFile cluster() {
         return cluster;
-    }
-
-    private void serve(int node, Transport socket) {
-        var random = new SplittableRandom();
-        Party party = socket.node(node, null);
-        LogStore store = Nowhere.store(node, loop, random);
-        var dispatcher = new Dispatcher(party, loop, random);
-        var replicas = new Replicas(node, store);
-        new Acceptor(store, replicas).serve(dispatcher);
-        new Seating(store, replicas).serve(dispatcher);
     }
 
     @Override

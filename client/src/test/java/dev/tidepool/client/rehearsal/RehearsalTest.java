@@ -9,7 +9,7 @@ class RehearsalTest {
     @Test
     void everyRehearsedOperationIsAnsweredAndNoLoopStays() throws InterruptedException {
         var ended = new CompletableFuture<Void>();
-        Rehearsal.perform(32, ended);
+        Rehearsal.perform(32, StubMember::serve, ended);
         assertThat(ended).isCompleted();
         for (Thread thread : Thread.getAllStackTraces().keySet()) {
             if (thread.getName().equals("tidepool-rehearsal")) {

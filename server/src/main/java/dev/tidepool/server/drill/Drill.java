@@ -4,7 +4,6 @@ import static dev.tidepool.env.Scheduler.SECOND;
 
 import dev.tidepool.catalog.ShardMap;
 import dev.tidepool.cell.Action;
-import dev.tidepool.client.rehearsal.Nowhere;
 import dev.tidepool.creation.Creator;
 import dev.tidepool.creation.Founder;
 import dev.tidepool.creation.NewVolume;
@@ -32,7 +31,7 @@ import org.slf4j.helpers.NOPLogger;
  * Takes whole nodes through the loss of a rack and of a node. The first run of that code loads classes and links
  * lambdas for tens of milliseconds, which would otherwise stop all members of a cell at once, in the middle of a storm.
  */
-public final class Drill {
+final class Drill {
     private static final int ZONES = 3;
     private static final int RACKS = 6;
     private static final int NODES = 2 * RACKS;
@@ -55,7 +54,7 @@ public final class Drill {
     private Drill() {}
 
     /** Takes under a second of the calling thread. A failure is only logged, as cold code is as right as warm code. */
-    public static void run() {
+    static void run() {
         try {
             var unused = play();
         } catch (RuntimeException failure) {

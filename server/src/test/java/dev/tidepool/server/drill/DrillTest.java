@@ -2,6 +2,8 @@ package dev.tidepool.server.drill;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidepool.client.rehearsal.Rehearsal;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class DrillTest {
@@ -11,5 +13,13 @@ class DrillTest {
 
         assertThat(score.promotesAnswered()).isEqualTo(12);
         assertThat(score.seatsSwapped()).isPositive();
+    }
+
+    @Test
+    void realMembersAnswerTheWholeRehearsal() {
+        var ended = new CompletableFuture<Void>();
+        Rehearsal.perform(16, WarmUp::serve, ended);
+
+        assertThat(ended).isCompleted();
     }
 }

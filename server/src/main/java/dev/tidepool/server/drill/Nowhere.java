@@ -1,4 +1,4 @@
-package dev.tidepool.client.rehearsal;
+package dev.tidepool.server.drill;
 
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.store.Disk;
@@ -9,7 +9,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** A disk and a mark that keep nothing. */
-public final class Nowhere implements Disk, Mark {
+final class Nowhere implements Disk, Mark {
     private final Scheduler scheduler;
 
     private Nowhere(Scheduler scheduler) {
@@ -17,7 +17,7 @@ public final class Nowhere implements Disk, Mark {
     }
 
     /** The production store, for a node that only pretends. */
-    public static LogStore store(int node, Scheduler scheduler, RandomGenerator random) {
+    static LogStore store(int node, Scheduler scheduler, RandomGenerator random) {
         var nowhere = new Nowhere(scheduler);
         var host = new LogStore.Host(nowhere, nowhere, scheduler, random, LogStore.DEFAULT_SEGMENT_BYTES / 8);
         return LogStore.open(host, 0, node);

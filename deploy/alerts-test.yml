@@ -135,3 +135,17 @@ tests:
             exp_annotations:
               summary: "a started on a disk that lacks writes which it had synced"
               action: "Repair replaces its seats. If nobody restored a snapshot, check the disk's write cache. A restart of the node ends this alert."
+
+  - name: a path that drops large datagrams pages once it lasts
+    interval: 1m
+    input_series:
+      - {series: 'tidepool_large_datagrams_dropped{instance="a"}', values: 0 1 0 1x5}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: TidepoolLargeDatagramsDropped}
+      - eval_time: 6m
+        alertname: TidepoolLargeDatagramsDropped
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations:
+              summary: 1 nodes have a path that drops large datagrams
+              action: "`tidepool status` names the paths. Raise their MTU to 1,500, or let IP fragments through."

@@ -166,6 +166,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} keeps refusing failover requests"
           action: It is overloaded, or its disk is faulty.
+      - alert: TidepoolLargeDatagramsDropped
+        expr: sum(tidepool_large_datagrams_dropped) > 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} nodes have a path that drops large datagrams"
+          action: "`tidepool status` names the paths. Raise their MTU to 1,500, or let IP fragments through."
       - alert: TidepoolPacketsUnauthentic
         expr: rate(tidepool_packets_dropped_total{reason="unauthentic"}[5m]) > 1
         for: 10m

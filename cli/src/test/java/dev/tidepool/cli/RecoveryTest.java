@@ -76,6 +76,17 @@ class RecoveryTest {
     }
 
     @Test
+    void aClusterThatReturnsAtNewAddressesNeedsOnlyItsFilesCorrected() throws IOException, InterruptedException {
+        try (var yard = new Yard(folder)) {
+            yard.createVolumes(1);
+            yard.ok("down");
+            yard.startAllElsewhere();
+            yard.awaitOk("status");
+            yard.ok("promote v0 --server s2 --epoch 1");
+        }
+    }
+
+    @Test
     void aClusterRestoredFromFilesIsRecoveredInEpochsNeverUsed() throws IOException, InterruptedException {
         try (var yard = new Yard(folder)) {
             yard.createVolumes(10);

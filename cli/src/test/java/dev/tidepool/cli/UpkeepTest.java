@@ -98,7 +98,9 @@ class UpkeepTest {
         assertThat(yard.ok("keys retire --quiet 3 --wait 60")).startsWith("keys [2], active 2");
         yard.ok("keys status --wait 60");
         ClusterFile.read(yard.file).write(clientsFile);
-        Run.of("read", "v0", "--timeout", "1", "--cluster", operators).exitsWith(Exit.NOT_APPLIED);
+        Run shutOut = Run.of("read", "v0", "--timeout", "1", "--cluster", operators);
+        shutOut.exitsWith(Exit.NOT_APPLIED);
+        assertThat(shutOut.err()).contains("The key is refused at ");
     }
 
     @Test

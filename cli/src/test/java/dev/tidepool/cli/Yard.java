@@ -2,6 +2,7 @@ package dev.tidepool.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidepool.cli.admin.Topology;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.cli.local.Loopback;
 import dev.tidepool.server.disk.DiskStore;
@@ -60,6 +61,17 @@ final class Yard implements AutoCloseable {
     /** Starts these nodes at addresses that are new to the cluster. */
     void startAtNewAddresses(int... numbers) throws IOException {
         ok("up --replicas 1000 --topology", placed(numbers));
+    }
+
+    /** Starts the first 7 nodes at new addresses, which the cluster file gets too. */
+    void startAllElsewhere() throws IOException {
+        Path topology = placed(1, 2, 3, 4, 5, 6, 7);
+        List<ClusterFile.Seed> seeds = Topology.readAddressed(topology).stream()
+                .limit(3)
+                .map(node -> new ClusterFile.Seed(node.name(), node.address()))
+                .toList();
+        ClusterFile.read(file).withSeeds(seeds).write(file);
+        ok("up --replicas 1000 --topology", topology);
     }
 
     /** Starts these nodes where they were. */

@@ -1,5 +1,6 @@
 package dev.tidepool.client;
 
+import dev.tidepool.env.Scheduler;
 import dev.tidepool.roster.NodeDirectory;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.topology.NodeInfo;
@@ -8,20 +9,26 @@ import dev.tidepool.transport.AddressBook;
 import dev.tidepool.transport.ClusterFile;
 import dev.tidepool.transport.EventLoop;
 import dev.tidepool.transport.KernelRandom;
+import dev.tidepool.transport.Obstacles;
 import dev.tidepool.transport.Transport;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Consumer;
 
 /**
  * A thread, a socket and the list of nodes. A client has its own unless it is given one to share, as a load generator
  * does with thousands of clients. Those still have their own sessions, packets and locations.
  */
 public final class ClientLoop implements AutoCloseable {
+    private static final long OBSTACLES_LOGGED_EVERY_NS = 60 * Scheduler.SECOND;
+
     private final KernelRandom random = new KernelRandom();
     private final Set<Pending> clients = ConcurrentHashMap.newKeySet();
     private final CompletableFuture<Void> ready = new CompletableFuture<>();
@@ -31,6 +38,8 @@ public final class ClientLoop implements AutoCloseable {
     private final Transport transport;
     private final Rpc rpc;
     private final NodeDirectory directory;
+    private long nextObstacleLogNs;
+    private boolean failedBefore;
 
     private ClientLoop(AccessFile cluster, InetSocketAddress bind) throws IOException {
         this.cluster = cluster;
@@ -46,6 +55,7 @@ public final class ClientLoop implements AutoCloseable {
         rpc = new Rpc(transport.client(null), loop, random);
         directory = new NodeDirectory(rpc, cluster.seedIds(), this::learnAddress);
         directory.followRemovals(addresses::ban);
+        nextObstacleLogNs = loop.nowNs();
     }
 
     /** Returns at once, and fetches the list of nodes in the background. */
@@ -118,6 +128,24 @@ public final class ClientLoop implements AutoCloseable {
                 throw e;
             }
         }
+    }
+
+    /** Looks for a cause, other than their being down, why nodes do not answer. {@code done} hears sentences, on the loop. */
+    public void seekObstacles(Consumer<List<String>> done) {
+        run(() -> {
+            var nodes = new ArrayList<>(directory.loaded() ? directory.nodeIds() : cluster.seedIds());
+            Collections.rotate(nodes, random.nextInt(nodes.size()));
+            Obstacles.seek(transport, rpc, nodes, done);
+        });
+    }
+
+    /** One such failure is left to its caller. If they go on, their cause is logged. Use it only on the loop. */
+    void sawNoMajority() {
+        if (failedBefore && loop.nowNs() - nextObstacleLogNs >= 0) {
+            nextObstacleLogNs = loop.nowNs() + OBSTACLES_LOGGED_EVERY_NS;
+            seekObstacles(found -> found.forEach(line -> ClientLog.log(System.Logger.Level.WARNING, line)));
+        }
+        failedBefore = true;
     }
 
     Creations newCreations(Rpc clientsOwn) {

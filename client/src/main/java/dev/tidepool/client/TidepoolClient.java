@@ -202,6 +202,14 @@ public final class TidepoolClient implements Operations<CompletableFuture<Reply>
         return home.eventLoop().call(() -> new SavedLocations(home.knownNodes(), volumes.export()).encode(clusterId));
     }
 
+    private Reply noted(Reply reply) {
+        if ((reply instanceof Reply.NotApplied failed && failed.reason() == Reply.Reason.NO_MAJORITY)
+                || (reply instanceof Reply.Unknown unknown && unknown.reason() == Reply.Reason.NO_MAJORITY)) {
+            home.sawNoMajority();
+        }
+        return reply;
+    }
+
     private void run(String volume, Request request, Consumer<Reply> done) {
         // Checked here, since an exception on the loop would end it.
         Names.check("volume", volume);
@@ -209,7 +217,7 @@ public final class TidepoolClient implements Operations<CompletableFuture<Reply>
         pending.admit(
                 request.priority() == Priority.FAILOVER,
                 done,
-                ticket -> volumes.submit(volume, request, outcome -> ticket.end(Replies.of(outcome))));
+                ticket -> volumes.submit(volume, request, outcome -> ticket.end(noted(Replies.of(outcome)))));
     }
 
     private <T> CompletableFuture<T> creating(Function<Creation, T> ifUnanswered, Consumer<Consumer<T>> work) {

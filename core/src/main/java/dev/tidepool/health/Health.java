@@ -8,6 +8,7 @@ import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.Roster;
 import dev.tidepool.roster.RosterListener;
 import dev.tidepool.roster.RosterView;
+import dev.tidepool.roster.Standings;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.store.Store;
@@ -96,6 +97,11 @@ public final class Health {
         return view.incarnation(node);
     }
 
+    /** What the node has published of its trust in its seats. It lags by seconds. */
+    public Standings standings(int node) {
+        return view.standings(node);
+    }
+
     /** The longest that repair will still wait for any node that is held now, or 0. */
     public long holdLeftNs() {
         return judge.holdLeftNs();
@@ -116,7 +122,7 @@ public final class Health {
         return starvation.restNs();
     }
 
-    /** The listener hears the id of a node whose state, role or incarnation may have changed. */
+    /** The listener hears the id of a node whose state, role, incarnation or standings may have changed. */
     public void onChange(IntConsumer listener) {
         listeners.add(listener);
     }
@@ -168,6 +174,14 @@ public final class Health {
         @Override
         public void outdatedChanged(int node) {
             changed(node);
+        }
+
+        @Override
+        public void settingChanged(String name) {
+            Integer node = Standings.nodeOf(name);
+            if (node != null && view.node(node) != null) {
+                changed(node);
+            }
         }
 
         @Override

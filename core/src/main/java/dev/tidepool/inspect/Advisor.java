@@ -4,6 +4,7 @@ import dev.tidepool.cell.Seat;
 import dev.tidepool.inspect.StatusReport.Condition;
 import dev.tidepool.inspect.StatusReport.NodeStatus;
 import dev.tidepool.inspect.StatusReport.RepairProgress;
+import dev.tidepool.inspect.StatusReport.RepairState;
 import dev.tidepool.inspect.StatusReport.Stuck;
 import dev.tidepool.witness.DiskCheck.Finding;
 import java.util.ArrayList;
@@ -21,8 +22,14 @@ final class Advisor {
     }
 
     static List<Advice> on(
-            List<NodeStatus> nodes, Stuck stuck, UnprovenDisks unproven, RepairProgress repair, UpgradeStatus upgrade) {
+            List<NodeStatus> nodes,
+            Stuck stuck,
+            UnprovenDisks unproven,
+            RepairProgress repair,
+            UpgradeStatus upgrade,
+            List<String> obstacles) {
         var advisor = new Advisor(nodes);
+        advisor.network(obstacles);
         advisor.cells(stuck, unproven);
         advisor.repair(repair);
         advisor.disks(unproven);
@@ -32,6 +39,19 @@ final class Advisor {
         }
         advisor.advice.sort(Comparator.comparing(Advice::level));
         return advisor.advice;
+    }
+
+    /** These come first, as they may be the cause of all the rest. */
+    private void network(List<String> obstacles) {
+        obstacles.forEach(obstacle -> advice.add(Advice.urgent("Some nodes cannot be asked from here.", obstacle)));
+        List<String> paths = nodes.stream()
+                .filter(node -> node.narrowPathTo() != null)
+                .map(node -> node.node() + " to " + node.narrowPathTo())
+                .toList();
+        if (!paths.isEmpty()) {
+            advice.add(
+                    Advice.urgent("The network drops large datagrams: " + Words.some(paths) + ".", PathProbe.REMEDY));
+        }
     }
 
     private void cells(Stuck stuck, UnprovenDisks unproven) {
@@ -65,15 +85,17 @@ final class Advisor {
             advice.add(Advice.warning("Repair is stopped.", "No lost member is replaced until it is started:")
                     .run("tidepool repair start"));
         }
-        if (!repair.heldRacks().isEmpty()) {
+        if (!repair.heldRacks().isEmpty() && repair.state() != RepairState.NEEDS_A_QUORUM) {
             Long seconds = repair.holdEndsInS();
             advice.add(Advice.warning(
                     "Repair waits " + (seconds == null ? "" : "up to " + Words.duration(seconds) + " more ")
                             + "for the silent nodes in " + Words.some(repair.heldRacks()) + ".",
-                    "Check their power and switches, and stop nothing else meanwhile. If they will not return, "
-                            + "`tidepool hold 0` has them replaced now; set it back afterwards."));
+                    "Check their power and switches, and stop nothing else meanwhile."
+                            + (repair.state() == RepairState.HOLDING_BACK
+                                    ? " If they will not return, `tidepool hold 0` has them replaced now; set it back afterwards."
+                                    : "")));
         }
-        if (repair.state() == StatusReport.RepairState.NEEDS_MORE_NODES) {
+        if (repair.state() == RepairState.NEEDS_MORE_NODES) {
             advice.add(Advice.warning(
                     "Repair cannot finish: a cell needs 7 nodes, and only " + repair.usableNodes() + " can take seats.",
                     "Bring nodes back, or add " + Words.count(Seat.PER_CELL - repair.usableNodes(), "node") + "."));

@@ -14,6 +14,8 @@ public enum Fact {
     TWIN(11),
     /** The seconds until repair gives up the last of the nodes that it waits for. */
     HOLD_LEFT(50),
+    /** The id of a node to or from which small datagrams pass, and full ones do not. */
+    NARROW_PATH(51),
     /** The size of the void data that starts have kept, if any. */
     SET_ASIDE_BYTES(30);
 

@@ -75,6 +75,7 @@ public final class InspectService {
         dispatcher.serve(InspectMethods.SCAN, this::count);
         dispatcher.serve(InspectMethods.HOLDING, (id, responder) -> responder.answer(holding(id.cell())));
         dispatcher.serve(InspectMethods.SURVEY, (nothing, responder) -> survey(responder::answer));
+        PathProbe.serve(dispatcher);
         V1Inspection.serve(this, dispatcher);
         dispatcher.serve(InspectMethods.VOUCH, this::vouch);
         dispatcher.serve(InspectMethods.WAITS, (report, responder) -> {

@@ -64,6 +64,7 @@ public record StatusReport(
      * {@code seats} and {@code disk} are null if the node does not answer, and {@code version} if it never has.
      *
      * @param twin the address of a process that was lately refused this node's name
+     * @param narrowPathTo a node that it reaches with small datagrams, and not with full ones
      */
     public record NodeStatus(
             String node,
@@ -79,7 +80,8 @@ public record StatusReport(
             @Nullable String shortage,
             long setAsideBytes,
             @Nullable Finding disk,
-            @Nullable String twin) {
+            @Nullable String twin,
+            @Nullable String narrowPathTo) {
         public boolean answers() {
             return seats != null;
         }
@@ -158,6 +160,11 @@ public record StatusReport(
             List<Long> counts) {}
 
     public static StatusReport of(@Nullable String seenFrom, Roll roll, Sighting sighting) {
+        return of(seenFrom, roll, sighting, List.of());
+    }
+
+    /** @param obstacles what the surveyor's own socket knows of why nodes do not answer, in sentences */
+    public static StatusReport of(@Nullable String seenFrom, Roll roll, Sighting sighting, List<String> obstacles) {
         List<NodeStatus> nodes = nodes(roll, sighting);
         Impact impact = sighting.impact();
         List<Long> canLose = Count.BY_SLACK.stream().map(impact::get).toList();
@@ -177,12 +184,13 @@ public record StatusReport(
                 impact.examples());
         RepairProgress repair = repair(roll, sighting, nodes, total - impact.get(Count.SLACK_3));
         UpgradeStatus upgrade = UpgradeStatus.of(roll, sighting);
-        List<Advice> advice = Advisor.on(nodes, stuck, unproven, repair, upgrade);
+        List<Advice> advice = Advisor.on(nodes, stuck, unproven, repair, upgrade, obstacles);
         var cells = new Cells(total, sighting.volumes(), canLose, withoutQuorum);
         List<String> cannotSee = roll.blindSpots(sighting);
         boolean healthy = cannotSee.isEmpty()
                 && repair.cellsShort() == 0
                 && repair.divergent() == 0
+                && nodes.stream().allMatch(node -> node.narrowPathTo() == null)
                 && nodes.stream()
                         .allMatch(node -> node.condition() == Condition.UP || node.condition() == Condition.DRAINING);
         return new StatusReport(
@@ -264,12 +272,18 @@ public record StatusReport(
                     vitals == null ? null : vitals.facts().text(Fact.SHORTAGE),
                     vitals == null ? 0 : vitals.facts().number(Fact.SET_ASIDE_BYTES, 0),
                     vitals == null ? null : vitals.disk(),
-                    vitals == null ? null : vitals.facts().text(Fact.TWIN)));
+                    vitals == null ? null : vitals.facts().text(Fact.TWIN),
+                    vitals == null ? null : narrowPathTo(roll, vitals)));
         }
         nodes.sort(Comparator.comparing(NodeStatus::zone)
                 .thenComparing(NodeStatus::rack)
                 .thenComparing(NodeStatus::node));
         return nodes;
+    }
+
+    private static @Nullable String narrowPathTo(Roll roll, Vitals vitals) {
+        int peer = (int) vitals.facts().number(Fact.NARROW_PATH, 0);
+        return peer == 0 ? null : roll.names(List.of(peer)).stream().findFirst().orElse(null);
     }
 
     private static RepairProgress repair(Roll roll, Sighting sighting, List<NodeStatus> nodes, long cellsShort) {

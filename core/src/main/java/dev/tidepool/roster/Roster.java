@@ -107,6 +107,15 @@ public final class Roster {
         ledger.merge(List.of(RosterChange.shardEntry(shard, location)));
     }
 
+    /** Tells every node how far this one trusts its seats, if that is news. */
+    public void publishStandings(Standings standings) {
+        String name = Standings.setting(self().id());
+        if (!standings.equals(view.standings(self().id()))) {
+            ledger.merge(List.of(
+                    ledger.next(Kind.SETTING.key(name), Kind.encode(new Kind.Setting(name, standings.text())))));
+        }
+    }
+
     /** The caller must know that every node has this level. */
     public void raiseProtocol(int level) {
         if (level > view.protocol()) {

@@ -199,6 +199,10 @@ public final class RosterView {
         return value != null && value.matches("[0-9]{1,18}") ? Long.parseLong(value) : otherwise;
     }
 
+    public Standings standings(int node) {
+        return Standings.parse(setting(Standings.setting(node)));
+    }
+
     public boolean repairStopped() {
         return Boolean.parseBoolean(setting(REPAIR_STOPPED));
     }

@@ -83,6 +83,7 @@ public final class DiskCheck {
         ticker = new Ticker(store, rpc, roster, health, trust, witnessed);
         partners = new PartnerSync(store, replicas, health, rpc, dispatcher);
         evidence = new Evidence(trust.lineage);
+        trust.onChange(new StandingsPublisher(trust, roster, rpc.scheduler())::publishLater);
         if (trust.lineage.copied) {
             witnessed.markRestored();
         }

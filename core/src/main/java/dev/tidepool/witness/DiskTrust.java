@@ -1,6 +1,7 @@
 package dev.tidepool.witness;
 
 import dev.tidepool.member.Serials;
+import dev.tidepool.roster.Standings;
 import dev.tidepool.store.Standing;
 import dev.tidepool.store.Store;
 import dev.tidepool.store.Trust;
@@ -8,6 +9,7 @@ import dev.tidepool.witness.Lineage.Incarnation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +22,9 @@ public final class DiskTrust implements Trust {
 
     /** More offers than a node answers in the second that an old disk could have lost unseen. */
     private static final int SERIALS_SKIPPED = 1 << 16;
+
+    /** Seats of earlier incarnations than these have hardly ever gone without renewal. */
+    private static final int INCARNATIONS_PUBLISHED = 4;
 
     private static final int MOST_SERIAL_AT_START = 1 << 30;
 
@@ -121,6 +126,13 @@ public final class DiskTrust implements Trust {
     /** The listener hears when the incarnation or a standing may have changed. */
     public void onChange(Runnable listener) {
         listeners.add(listener);
+    }
+
+    Standings unusualStandings() {
+        return new Standings(lineage.incarnations.stream()
+                .limit(INCARNATIONS_PUBLISHED)
+                .filter(each -> each.id != incarnation() || !each.standing.isProven())
+                .collect(Collectors.toMap(each -> each.id, each -> each.standing)));
     }
 
     boolean awaitsProof() {

@@ -233,6 +233,8 @@ public final class NodeProcess implements AutoCloseable {
             long bytes = setAside().bytes();
             return bytes == 0 ? null : bytes;
         });
+        SeedAddresses.settle(assembled, cluster.seeds(), socket.addresses());
+        PathWatch.follow(assembled, LOG);
         ReachabilityLog.follow(assembled, socket, LOG);
         assembled.fitInto(Runtime.getRuntime().maxMemory());
         limits = new LimitsWatch(assembled.limits(), disk.store(), config.dataDir(), this::diskFinished, LOG);

@@ -1,10 +1,8 @@
 package dev.tidepool.server;
 
 import dev.tidepool.env.Scheduler;
-import dev.tidepool.inspect.Words;
 import dev.tidepool.node.Node;
 import dev.tidepool.transport.Transport;
-import java.util.List;
 import org.slf4j.Logger;
 
 /**
@@ -31,10 +29,7 @@ final class ReachabilityLog {
 
     private void look() {
         transport.loop().after(LOOK_AGAIN_NS, this::look);
-        List<String> unresolved = transport.addresses().unresolved();
-        if (!unresolved.isEmpty()) {
-            log.warn("No address is known for the host of {}", Words.some(unresolved));
-        }
+        transport.obstacles().forEach(log::warn);
         if (!node.roster().ready()) {
             log.warn(
                     "No roster yet: the cluster is not founded, no seed is in reach over UDP, or the cluster file is of"

@@ -118,10 +118,10 @@ public final class AddressBook implements AutoCloseable {
         banned.add(node);
     }
 
-    /** The {@code host:port} of each node whose host has never been found. */
+    /** The {@code host:port} of each node whose host has been looked up, and never found. */
     public List<String> unresolved() {
         return entries.entrySet().stream()
-                .filter(each -> each.getValue().address == null && !banned.contains(each.getKey()))
+                .filter(each -> each.getValue().notFound && !banned.contains(each.getKey()))
                 .map(each -> each.getValue().text)
                 .sorted()
                 .toList();
@@ -155,6 +155,7 @@ public final class AddressBook implements AutoCloseable {
         final boolean named;
         final AtomicBoolean awaited = new AtomicBoolean(true);
         volatile @Nullable InetSocketAddress address;
+        volatile boolean notFound;
         private volatile long lookedUpNs;
 
         Entry(String text, boolean named) {
@@ -173,6 +174,7 @@ public final class AddressBook implements AutoCloseable {
             if (!found.isUnresolved()) {
                 address = found;
             }
+            notFound = address == null;
         }
     }
 }

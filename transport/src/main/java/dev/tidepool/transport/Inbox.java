@@ -89,8 +89,10 @@ final class Inbox {
         int length = key == null ? -1 : sealer.open(key, packet.array(), packet.limit(), payload);
         if (key == null || length < 0) {
             traffic.add(Count.UNAUTHENTIC);
-            if (!header.reply() && header.sender() == Party.CLIENT) {
+            if (!header.reply()) {
                 party.reject(header, source);
+            }
+            if (!header.reply() && header.sender() == Party.CLIENT) {
                 onRejection.accept(claims, source);
             }
             return;

@@ -152,12 +152,13 @@ public final class Party implements Network {
         transport.sendEmpty(new Addressee(this, request.ofReply(), sealedWith, source));
     }
 
-    /** Tells a client why it will get no answer, so that it can tell its user. */
+    /** Tells a caller why it will get no answer, so that it can tell its user. */
     void reject(Header request, InetSocketAddress source) {
         transport.sendRejection(request, source);
     }
 
     void rejectedBy(int sender) {
+        transport.rejections.heardFrom(sender);
         rejections.accept(sender);
     }
 

@@ -1,5 +1,10 @@
 package dev.tidepool.transport;
 
+import java.util.Objects;
+import dev.tidepool.inspect.Words;
+import java.util.Map;
+import java.util.List;
+import java.util.ArrayList;
 import dev.tidepool.env.Claims;
 import dev.tidepool.env.Network;
 import dev.tidepool.transport.Traffic.Count;
@@ -31,6 +36,7 @@ public final class Transport {
 
     final Sealer sealer;
     final Inbox inbox;
+    final Rejections rejections;
     final KernelRandom random = new KernelRandom();
 
     private final EventLoop loop;
@@ -63,6 +69,7 @@ public final class Transport {
         this.sealer = new Sealer(cluster.clusterId());
         take(cluster);
         this.detours = new Detours(loop, traffic);
+        this.rejections = new Rejections(loop);
         this.inbox = new Inbox(loop, sealer, traffic, detours);
     }
 
@@ -125,6 +132,23 @@ public final class Transport {
     /** How long no request has come under this key, at most the age of the socket. Loop thread only. */
     public long quietNs(int keyId) {
         return inbox.quietNs(keyId);
+    }
+
+    /** Why some nodes do not answer this socket, as far as it knows, in sentences. Loop thread only. */
+    public List<String> obstacles() {
+        var sentences = new ArrayList<String>();
+        List<Integer> rejecters = rejections.nodes();
+        Map<Integer, String> known = rejecters.isEmpty() ? Map.of() : addresses.snapshot();
+        List<String> rejecting = rejecters.stream().map(known::get).filter(Objects::nonNull).sorted().toList();
+        if (!rejecting.isEmpty()) {
+            sentences.add("The key is refused at " + Words.some(rejecting)
+                    + ". It has been retired, has not reached those nodes, or is of another cluster: give both sides current files.");
+        }
+        List<String> unresolved = addresses.unresolved();
+        if (!unresolved.isEmpty()) {
+            sentences.add("The host name does not resolve for " + Words.some(unresolved) + ".");
+        }
+        return sentences;
     }
 
     public EventLoop loop() {

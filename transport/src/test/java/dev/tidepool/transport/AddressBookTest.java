@@ -32,7 +32,7 @@ class AddressBookTest {
     }
 
     @Test
-    void onlyALiteralAddressIsResolvedByTheCaller() {
+    void onlyALiteralAddressIsResolvedByTheCaller() throws InterruptedException {
         Thread caller = Thread.currentThread();
         var byCaller = new ArrayList<String>();
         try (var book = new AddressBook(nowNs::get, address -> {
@@ -44,6 +44,9 @@ class AddressBookTest {
             var all = List.of("127.0.0.1:1", "[::1]:1", "127.0.0.1.:1", "127.0.0.01:1", "127.0.0.256:1", "n1:1");
             all.forEach(address -> book.put(all.indexOf(address), address));
             assertThat(byCaller).containsExactly("127.0.0.1:1", "[::1]:1");
+            while (book.unresolved().size() < all.size()) {
+                Thread.sleep(1);
+            }
             assertThat(book.unresolved()).containsExactlyInAnyOrderElementsOf(all);
         }
     }

@@ -128,6 +128,10 @@ class TransportTest {
         clients.use(cluster.withKeys(both));
         loop.execute(() -> client.send(NODE, new byte[] {1}));
         awaitOne(Count.UNAUTHENTIC);
+        while (loop.call(clients::obstacles).isEmpty()) {
+            Thread.sleep(5);
+        }
+        assertThat(loop.call(clients::obstacles)).singleElement().asString().startsWith("The key is refused at 127.");
     }
 
     @Test

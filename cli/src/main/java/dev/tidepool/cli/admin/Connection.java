@@ -10,6 +10,7 @@ import dev.tidepool.transport.AddressBook;
 import dev.tidepool.transport.ClusterFile;
 import dev.tidepool.transport.EventLoop;
 import dev.tidepool.transport.KernelRandom;
+import dev.tidepool.transport.Obstacles;
 import dev.tidepool.transport.Party;
 import dev.tidepool.transport.Transport;
 import java.io.IOException;
@@ -35,19 +36,30 @@ final class Connection implements AutoCloseable {
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
     private final EventLoop loop;
     private final AddressBook addresses;
+    private final Transport transport;
 
     Connection(ClusterFile cluster) throws IOException {
         this.cluster = cluster;
         loop = EventLoop.start("operator", stopped::completeExceptionally);
         addresses = AddressBook.of(cluster);
-        Party party = Transport.open(loop, new InetSocketAddress(0), cluster, addresses)
-                .client(null);
+        transport = Transport.open(loop, new InetSocketAddress(0), cluster, addresses);
+        Party party = transport.client(null);
         rpc = loop.call(() -> new Rpc(party, loop, new KernelRandom()));
         editor = loop.call(() -> new RosterEditor(rpc, cluster.seedIds(), this::meet));
     }
 
     <T> T call(Supplier<T> task) {
         return loop.call(task);
+    }
+
+    /** What is known so far of why nodes do not answer. */
+    List<String> obstacles() {
+        return call(transport::obstacles);
+    }
+
+    /** The same, after a probe of the seeds that takes up to a few seconds. */
+    List<String> seekObstacles() {
+        return await(done -> Obstacles.seek(transport, rpc, cluster.seedIds(), done));
     }
 
     void meet(NodeInfo node) {

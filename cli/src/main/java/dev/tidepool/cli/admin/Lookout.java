@@ -26,12 +26,10 @@ public final class Lookout implements AutoCloseable {
     public Lookout(ClusterFile cluster) throws IOException {
         operator = new Operator(cluster);
         try {
-            operator.fetchRoster();
+            operator.fetchRoster("if other nodes run, name one with --seed NODE=HOST:PORT");
         } catch (CommandFailure silence) {
             operator.close();
-            throw new CommandFailure(
-                    Exit.NOT_APPLIED,
-                    "no seed node of a founded cluster answers; if other nodes run, name one with --seed NODE=HOST:PORT");
+            throw silence;
         }
     }
 
@@ -42,7 +40,8 @@ public final class Lookout implements AutoCloseable {
 
     /** As seen from this process. */
     public StatusReport status() {
-        return StatusReport.of(null, operator.fromRoster(Roll::of), survey(List.of()));
+        Sighting sighting = survey(List.of());
+        return StatusReport.of(null, operator.fromRoster(Roll::of), sighting, operator.connection.obstacles());
     }
 
     public StatusReport statusFrom(String node) {

@@ -173,8 +173,12 @@ public final class Operator implements AutoCloseable {
         });
     }
 
-    /** Pulls until the copy has every catalog shard: the node that is asked may not have heard of all yet. */
     void fetchRoster() {
+        fetchRoster("are the nodes running, and has `init` finished?");
+    }
+
+    /** Pulls until the copy has every catalog shard: the node that is asked may not have heard of all yet. */
+    void fetchRoster(String hint) {
         long deadlineNs = System.nanoTime() + ROSTER_PATIENCE.toNanos();
         do {
             boolean fetched = connection.await(done -> editor.reader().fetch(deadlineNs - System.nanoTime(), done));
@@ -182,9 +186,12 @@ public final class Operator implements AutoCloseable {
                 return;
             }
         } while (System.nanoTime() - deadlineNs < 0);
+        List<String> obstacles = connection.seekObstacles();
         throw new CommandFailure(
                 Exit.NOT_APPLIED,
-                "no node of a founded cluster answers; are the nodes running, and has `init` finished?");
+                obstacles.isEmpty()
+                        ? "no seed node of a founded cluster answers; " + hint
+                        : "the list of nodes cannot be fetched. " + String.join(" ", obstacles));
     }
 
     @Override

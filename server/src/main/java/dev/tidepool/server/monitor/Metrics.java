@@ -63,6 +63,10 @@ final class Metrics {
                 "twin_refused",
                 "Whether another process was refused this node's name within the last hour.",
                 reading.vitals().facts().text(Fact.TWIN) != null);
+        out.flag(
+                "large_datagrams_dropped",
+                "Whether some node answers this one's small datagrams, and not its full ones.",
+                reading.vitals().facts().text(Fact.NARROW_PATH) != null);
         int down = reading.opinion().down().size();
         int held = reading.opinion().held().size();
         out.gauge(

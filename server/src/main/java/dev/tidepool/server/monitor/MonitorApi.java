@@ -15,6 +15,7 @@ import dev.tidepool.server.gateway.http.Routes;
 import dev.tidepool.topology.Names;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -59,7 +60,7 @@ public final class MonitorApi {
     private long statusAskedNs;
     private int open;
 
-    private record Seen(String by, Roll roll, Sighting sighting) {}
+    private record Seen(String by, Roll roll, Sighting sighting, List<String> obstacles) {}
 
     public MonitorApi(NodeProcess process) {
         this.process = process;
@@ -117,9 +118,10 @@ public final class MonitorApi {
                             .survey(sighting -> done.accept(new Seen(
                                     node.roster().self().name(),
                                     Roll.of(node.roster().view()),
-                                    sighting))));
+                                    sighting,
+                                    process.transport().obstacles()))));
             status = seen.thenApplyAsync(
-                    all -> Json.write(StatusReport.of(all.by(), all.roll(), all.sighting())), writer);
+                    all -> Json.write(StatusReport.of(all.by(), all.roll(), all.sighting(), all.obstacles())), writer);
         }
         return status;
     }

@@ -61,6 +61,10 @@ record Answer(
                 : new Answer(Ending.OK, null, answered.record(), values);
     }
 
+    boolean lacksMajority() {
+        return Words.of(Reply.Reason.NO_MAJORITY).equals(reason);
+    }
+
     /** Returns the exit code. */
     int print(Console console) {
         var text = new StringBuilder(outcome.toString());

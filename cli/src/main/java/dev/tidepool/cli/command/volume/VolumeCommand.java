@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -43,8 +44,15 @@ abstract class VolumeCommand implements Callable<Integer> {
                 TidepoolClient.builder().rehearse(false).timeout(Duration.ofMillis((long) (timeoutSeconds * 1000))));
         try (TidepoolClient client = options.open(file)) {
             Reply reply = BadInput.guard(() -> client.blocking().submit(volume, action));
-            return Answer.of(reply, action instanceof Transaction transaction ? transaction.reads() : List.of())
-                    .print(console);
+            Answer answer =
+                    Answer.of(reply, action instanceof Transaction transaction ? transaction.reads() : List.of());
+            int exitCode = answer.print(console);
+            if (answer.lacksMajority()) {
+                var causes = new CompletableFuture<List<String>>();
+                client.internals().loop().seekObstacles(causes::complete);
+                causes.join().forEach(console::note);
+            }
+            return exitCode;
         }
     }
 

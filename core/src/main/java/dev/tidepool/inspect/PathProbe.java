@@ -1,6 +1,5 @@
 package dev.tidepool.inspect;
 
-import dev.tidepool.wire.WireReader;
 import dev.tidepool.env.Role;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.Dispatcher;
@@ -8,14 +7,14 @@ import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.wire.Bytes;
+import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
 import java.util.function.Consumer;
 
 /** Finds a path that carries small datagrams and drops full ones, on which pings pass and work does not. */
 public final class PathProbe {
-    public static final String REMEDY =
-            "Raise the path's MTU to 1,500, or let IP fragments through.";
+    public static final String REMEDY = "Raise the path's MTU to 1,500, or let IP fragments through.";
 
     private static final Method<Echo, Echo> ECHO =
             new Method<>(94, "inspect.echo", Echo::read, Echo::read).openTo(Role.READER);

@@ -1,12 +1,8 @@
 package dev.tidepool.transport;
 
-import java.util.Objects;
-import dev.tidepool.inspect.Words;
-import java.util.Map;
-import java.util.List;
-import java.util.ArrayList;
 import dev.tidepool.env.Claims;
 import dev.tidepool.env.Network;
+import dev.tidepool.inspect.Words;
 import dev.tidepool.transport.Traffic.Count;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -14,6 +10,10 @@ import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
 import java.nio.channels.DatagramChannel;
 import java.nio.channels.UnsupportedAddressTypeException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -139,10 +139,15 @@ public final class Transport {
         var sentences = new ArrayList<String>();
         List<Integer> rejecters = rejections.nodes();
         Map<Integer, String> known = rejecters.isEmpty() ? Map.of() : addresses.snapshot();
-        List<String> rejecting = rejecters.stream().map(known::get).filter(Objects::nonNull).sorted().toList();
+        List<String> rejecting = rejecters.stream()
+                .map(known::get)
+                .filter(Objects::nonNull)
+                .sorted()
+                .toList();
         if (!rejecting.isEmpty()) {
-            sentences.add("The key is refused at " + Words.some(rejecting)
-                    + ". It has been retired, has not reached those nodes, or is of another cluster: give both sides current files.");
+            sentences.add(
+                    "The key is refused at " + Words.some(rejecting)
+                            + ". It has been retired, has not reached those nodes, or is of another cluster: give both sides current files.");
         }
         List<String> unresolved = addresses.unresolved();
         if (!unresolved.isEmpty()) {

@@ -39,6 +39,11 @@ public record CellHealth(List<Presence> members) {
         return Math.max(0, count(Presence.VOTING) + unwitnessed - Seat.MAJORITY);
     }
 
+    /** From 0 to 7, such that a cell commits with 4 or more. Members with unproven disks count for what they are worth. */
+    public int healthyMembers() {
+        return commits() ? Seat.MAJORITY + slack() : count(Presence.VOTING);
+    }
+
     /**
      * The position of the member that counts the cell, or -1. It is the first that votes, or else the first that runs: a
      * node that has just rebooted may be behind.

@@ -1,6 +1,8 @@
 package dev.tidepool.health;
 
+import dev.tidepool.cell.Seat;
 import dev.tidepool.store.Standing;
+import java.util.Map;
 
 /** What one member is worth to its cell just now. */
 public enum Presence {
@@ -20,6 +22,20 @@ public enum Presence {
     /** Whether it runs, and would count in full if an operator vouched for its disk. */
     public boolean isUnproven() {
         return this == SUSPECT || this == UNWITNESSED || this == WITHHELD;
+    }
+
+    /**
+     * The presence of a seat on a node that answers.
+     *
+     * @param announced the node's incarnation, or 0 if it has announced none
+     * @param unusual what the node says of other incarnations, and of that one if it is in doubt
+     */
+    public static Presence of(Seat seat, int announced, Map<Integer, Standing> unusual) {
+        Standing standing = unusual.isEmpty() ? null : unusual.get(seat.incarnation());
+        if (standing != null) {
+            return of(standing);
+        }
+        return announced == 0 || announced == seat.incarnation() ? VOTING : LOST;
     }
 
     public static Presence of(Standing standing) {

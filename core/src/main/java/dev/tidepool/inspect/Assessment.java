@@ -32,16 +32,17 @@ final class Assessment {
     private final RosterView roster;
     private final List<Scope> stopping;
     private final Set<Integer> absent;
-    private final Map<Life, Standing> earlier = new HashMap<>();
-
-    private record Life(int node, int incarnation) {}
+    private final Map<Integer, Map<Integer, Standing>> earlierByNode = new HashMap<>();
 
     Assessment(int self, RosterView roster, Scenario scenario) {
         this.self = self;
         this.roster = roster;
         stopping = scenario.stopping();
         absent = new HashSet<>(scenario.absent());
-        scenario.earlier().forEach(old -> earlier.put(new Life(old.node(), old.incarnation()), old.standing()));
+        scenario.earlier()
+                .forEach(old -> earlierByNode
+                        .computeIfAbsent(old.node(), node -> new HashMap<>())
+                        .put(old.incarnation(), old.standing()));
     }
 
     void judge(CellState state) {
@@ -126,12 +127,7 @@ final class Assessment {
         if (absent.contains(seat.node())) {
             return Presence.ABSENT;
         }
-        Standing standing = earlier.get(new Life(seat.node(), seat.incarnation()));
-        if (standing != null) {
-            return Presence.of(standing);
-        }
-        int announced = roster.incarnation(seat.node());
-        return announced == 0 || announced == seat.incarnation() ? Presence.VOTING : Presence.LOST;
+        return Presence.of(seat, roster.incarnation(seat.node()), earlierByNode.getOrDefault(seat.node(), Map.of()));
     }
 
     private boolean stops(int node) {

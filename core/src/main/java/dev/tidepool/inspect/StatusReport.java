@@ -163,7 +163,7 @@ public record StatusReport(
         return of(seenFrom, roll, sighting, List.of());
     }
 
-    /** @param obstacles what the surveyor's own socket knows of why nodes do not answer, in sentences */
+    /** The obstacles are what the surveyor's own socket knows of why nodes do not answer, in sentences. */
     public static StatusReport of(@Nullable String seenFrom, Roll roll, Sighting sighting, List<String> obstacles) {
         List<NodeStatus> nodes = nodes(roll, sighting);
         Impact impact = sighting.impact();

@@ -83,7 +83,7 @@ public final class DiskCheck {
         ticker = new Ticker(store, rpc, roster, health, trust, witnessed);
         partners = new PartnerSync(store, replicas, health, rpc, dispatcher);
         evidence = new Evidence(trust.lineage);
-        trust.onChange(new StandingsPublisher(trust, roster, rpc.scheduler())::publishLater);
+        trust.onChange(new StandingsPublisher(trust, roster, rpc.scheduler())::changed);
         if (trust.lineage.copied) {
             witnessed.markRestored();
         }

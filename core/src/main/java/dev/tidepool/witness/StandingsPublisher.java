@@ -2,6 +2,7 @@ package dev.tidepool.witness;
 
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.roster.Roster;
+import dev.tidepool.roster.Standings;
 
 /** Puts a lasting doubt about this node's disk into the roster, so that other nodes' metrics count its cells rightly. */
 final class StandingsPublisher {
@@ -19,15 +20,26 @@ final class StandingsPublisher {
         this.scheduler = scheduler;
     }
 
-    void publishLater() {
+    /** A doubt that is out already is corrected at once. */
+    void changed() {
+        if (!roster.view().standings(roster.self().id()).equals(Standings.USUAL)) {
+            scheduler.soon(this::publish);
+        } else {
+            publishLater();
+        }
+    }
+
+    private void publishLater() {
         if (!due) {
             due = true;
-            scheduler.after(DELAY_NS, this::publish);
+            scheduler.after(DELAY_NS, () -> {
+                due = false;
+                publish();
+            });
         }
     }
 
     private void publish() {
-        due = false;
         if (roster.own().holdsName()) {
             roster.publishStandings(trust.unusualStandings());
         } else {

@@ -37,6 +37,12 @@ public final class Dispatcher {
 
     private static final int TURN_IF_BACKED_UP = 24;
 
+    /** Background requests come in batches, whose cost follows their size. A turn ends with the one that passes this. */
+    private static final int BACKGROUND_BYTES_PER_TURN = 4_096;
+
+    /** While other lanes have a queue, the background is served in one turn of so many. */
+    private static final int TURNS_PER_BACKGROUND = 4;
+
     private static final int MIB = 1 << 20;
 
     private final Scheduler scheduler;
@@ -59,6 +65,7 @@ public final class Dispatcher {
     private LongSupplier backgroundDelayNs = () -> 0;
     private boolean draining;
     private int heardSinceTurn;
+    private int turnsYielded;
 
     public Dispatcher(Network network, Scheduler scheduler, RandomGenerator random) {
         this.scheduler = scheduler;
@@ -215,12 +222,14 @@ public final class Dispatcher {
         heardSinceTurn = 0;
         admission.beginTurn();
         int left = TURN;
+        boolean othersWait = backedUp;
         for (Lane lane : lanes) {
             if (lane == sequels && backedUp) {
                 left = Math.min(left, TURN_IF_BACKED_UP);
             }
-            if (!lane.isEmpty()) {
+            if (!lane.isEmpty() && (lane != background || !othersWait || ++turnsYielded % TURNS_PER_BACKGROUND == 0)) {
                 left -= serveFrom(lane, Math.max(left, LEAST_PER_TURN), backedUp);
+                othersWait |= !lane.isEmpty();
             }
         }
         draining = false;
@@ -234,8 +243,10 @@ public final class Dispatcher {
 
     private int serveFrom(Lane lane, int most, boolean backedUp) {
         int served = 0;
-        for (; served < most && !lane.isEmpty(); served++) {
+        int bytesLeft = lane == background ? BACKGROUND_BYTES_PER_TURN : Integer.MAX_VALUE;
+        for (; served < most && bytesLeft > 0 && !lane.isEmpty(); served++) {
             Job<?, ?> job = lane.take();
+            bytesLeft -= job.sizeBytes();
             if (lane == clients) {
                 admission.leave(job);
             }

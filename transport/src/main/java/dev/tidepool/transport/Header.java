@@ -31,10 +31,13 @@ record Header(
     static final int BYTES = NONCE_AT + NONCE_BYTES;
     static final int TAG_BYTES = 16;
 
-    /** A 1,500-byte MTU less the headers of IPv6 and UDP, and room for claims. */
-    static final int MAX_PACKET_BYTES = 1_452 + Claims.BYTES;
+    /** The most that is read, and that 0.3.0 sends: a 1,500-byte MTU less the headers of IPv6 and UDP. */
+    static final int MAX_PACKET_BYTES = 1_452;
 
-    static final int MAX_PAYLOAD_BYTES = MAX_PACKET_BYTES - BYTES - Claims.BYTES - TAG_BYTES;
+    static final int MAX_PAYLOAD_BYTES = MAX_PACKET_BYTES - BYTES - TAG_BYTES;
+
+    /** With it, a packet and the headers of IPv6 and UDP fit the least MTU, of 1,280. */
+    static final int MAX_SENT_PAYLOAD_BYTES = 1_232 - BYTES - Claims.BYTES - TAG_BYTES;
 
     private static final byte VERSION = 1;
     private static final int REPLY = 1;

@@ -23,6 +23,7 @@ final class Inbox {
     private final Sealer sealer;
     private final Traffic traffic;
     private final Detours detours;
+    private final OldPeers oldPeers;
     private final Map<Long, Party> requesters = new HashMap<>();
     private final SessionTable callers = new SessionTable();
     private final Fragments fragments = new Fragments();
@@ -36,7 +37,8 @@ final class Inbox {
     /** Hears of each client's request that could not be authenticated. Its claims may be made up. */
     BiConsumer<@Nullable Claims, InetSocketAddress> onRejection = (claims, source) -> {};
 
-    Inbox(Scheduler scheduler, Sealer sealer, Traffic traffic, Detours detours) {
+    Inbox(Scheduler scheduler, Sealer sealer, Traffic traffic, Detours detours, OldPeers oldPeers) {
+        this.oldPeers = oldPeers;
         this.scheduler = scheduler;
         this.sealer = sealer;
         this.traffic = traffic;
@@ -121,6 +123,8 @@ final class Inbox {
     }
 
     private void deliver(Party party, Header header, SessionKey key, InetSocketAddress source, ByteBuffer opened) {
+        oldPeers.heard(
+                header, header.fragment() ? Fragments.sizeOf(opened) == Fragments.Size.OLD : !Outbox.skipMarker(opened));
         while (opened.hasRemaining()) {
             byte[] message;
             try {

@@ -5,7 +5,6 @@ import dev.tidepool.env.Network;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.transport.Traffic.Count;
 import java.net.InetSocketAddress;
-import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -162,8 +161,8 @@ public final class Party implements Network {
         rejections.accept(sender);
     }
 
-    void writeWithNextNonce(Header header, int noncePrefix, ByteBuffer packet) {
-        header.write(packet, noncePrefix, counter++);
+    long nextCounter() {
+        return counter++;
     }
 
     void deliver(Header header, SessionKey sealedWith, InetSocketAddress source, byte[] message) {

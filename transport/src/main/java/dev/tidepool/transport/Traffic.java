@@ -3,7 +3,7 @@ package dev.tidepool.transport;
 import java.util.EnumMap;
 import java.util.concurrent.atomic.AtomicLongArray;
 
-/** What became of one socket's packets. The loop counts, and any thread may read. */
+/** What became of one socket's packets. Any thread may read. */
 public final class Traffic {
     private final AtomicLongArray counts = new AtomicLongArray(Count.values().length);
 
@@ -14,7 +14,7 @@ public final class Traffic {
     }
 
     void add(Count count) {
-        counts.lazySet(index(count), counts.getPlain(index(count)) + 1);
+        counts.incrementAndGet(index(count));
     }
 
     @SuppressWarnings("EnumOrdinal") // Never leaves this process.

@@ -9,7 +9,6 @@ import java.net.InetSocketAddress;
 import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
 import java.nio.channels.DatagramChannel;
-import java.nio.channels.UnsupportedAddressTypeException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -45,15 +44,13 @@ public final class Transport {
     private final int receiveBufferBytes;
     private final AddressBook addresses;
     private final Traffic traffic = new Traffic();
-    private final Outbox outbox = new Outbox(this::filter, this::drawNoncePrefix);
-    private final Detours detours;
+    private final PacketWriter writer;
+    private final Sender sender;
+    private final Outbox outbox;
 
     // The kernel wants direct memory, and the cipher is fastest on arrays. The spare byte reveals an overlong packet.
     private final ByteBuffer direct = ByteBuffer.allocateDirect(Header.MAX_PACKET_BYTES + 1);
     private final ByteBuffer incoming = ByteBuffer.allocate(Header.MAX_PACKET_BYTES + 1);
-    private final ByteBuffer outgoing = ByteBuffer.allocate(Header.MAX_PACKET_BYTES);
-
-    private int noncePrefix;
 
     /** What parties without one of their own ask under. Null if the socket has the cluster's keys. */
     @Nullable
@@ -68,9 +65,14 @@ public final class Transport {
         this.addresses = addresses;
         this.sealer = new Sealer(cluster.clusterId());
         take(cluster);
-        this.detours = new Detours(loop, traffic);
         this.rejections = new Rejections(loop);
-        this.inbox = new Inbox(loop, sealer, traffic, detours);
+        var detours = new Detours(loop, traffic);
+        var oldPeers = new OldPeers(loop::nowNs);
+        this.inbox = new Inbox(loop, sealer, traffic, detours, oldPeers);
+        var replyThread = new ReplyThread(new PacketWriter(channel, new Sealer(cluster.clusterId()), traffic));
+        this.writer = new PacketWriter(channel, sealer, traffic);
+        this.sender = new Sender(writer, replyThread, detours, random);
+        this.outbox = new Outbox(sender, oldPeers);
     }
 
     /** Binds a socket. Clients pass {@code new InetSocketAddress(0)}. Sockets may share an address book. */
@@ -186,46 +188,13 @@ public final class Transport {
     }
 
     void sendEmpty(Addressee addressee) {
-        drawNoncePrefix();
-        filter(addressee, NOTHING, 0);
-    }
-
-    /**
-     * Two copies of one process have the same counters, and must not seal different bytes under one nonce. One draw
-     * serves a burst: copies that part within it seal the same bytes.
-     */
-    private void drawNoncePrefix() {
-        noncePrefix = random.nextInt();
-    }
-
-    private void filter(Addressee addressee, byte[] payload, int length) {
-        int verdict =
-                Detours.verdict(addressee.from(), addressee.header().destination(), LinkFilter.Direction.OUTBOUND);
-        if (verdict == LinkFilter.PASS) {
-            transmit(addressee, payload, length);
-        } else {
-            detours.divert(verdict, payload, length, held -> transmit(addressee, held, held.length));
-        }
-    }
-
-    @SuppressWarnings("ByteBufferBackingArray") // The buffer is never a slice.
-    private void transmit(Addressee addressee, byte[] payload, int length) {
-        addressee.from().writeWithNextNonce(addressee.header(), noncePrefix, outgoing.clear());
-        int packetBytes = sealer.seal(addressee.key(), payload, length, outgoing.array());
-        emit(direct.clear().put(outgoing.array(), 0, packetBytes).flip(), addressee.to());
+        sender.beginBurst(1);
+        sender.send(addressee, NOTHING, 0);
+        sender.endBurst();
     }
 
     void sendRejection(Header request, InetSocketAddress source) {
-        request.writeRejection(direct.clear());
-        emit(direct.flip(), source);
-    }
-
-    private void emit(ByteBuffer packet, InetSocketAddress to) {
-        try {
-            traffic.add(channel.send(packet, to) > 0 ? Count.SENT : Count.UNSENT);
-        } catch (IOException | UnsupportedAddressTypeException e) {
-            traffic.add(Count.UNSENT); // No route to one node is a loss like any other.
-        }
+        writer.writeRejection(request, source);
     }
 
     private final class Pump implements EventLoop.Source {

@@ -108,7 +108,7 @@ class InboxTest {
         for (int i = 0; i < 40; i++) {
             var message = new byte[Network.MAX_MESSAGE_BYTES];
             message[0] = (byte) i;
-            Fragments.split(message).stream()
+            Fragments.split(message, Fragments.Size.SMALL).stream()
                     .skip(1)
                     .forEach(piece -> fragments.join(REQUEST, ByteBuffer.wrap(piece), 0));
         }

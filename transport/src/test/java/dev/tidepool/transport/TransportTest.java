@@ -1,5 +1,7 @@
 package dev.tidepool.transport;
 
+import java.util.HashSet;
+import java.util.ArrayList;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -59,7 +61,7 @@ class TransportTest {
     void messagesOfEverySizeComeBackWhole() throws Exception {
         Party client = listening(clients.client(null));
         int edge = Outbox.MAX_WHOLE_BYTES;
-        for (int size : new int[] {0, 1, edge, edge + 1, 2 * Fragments.PIECE_BYTES, 50_000}) {
+        for (int size : new int[] {0, 1, edge, edge + 1, 2 * Fragments.Size.SMALL.bytes, 50_000}) {
             var message = new byte[size];
             new SplittableRandom(size).nextBytes(message);
             loop.execute(() -> client.send(NODE, message));
@@ -79,6 +81,27 @@ class TransportTest {
             assertThat(replies.take()).hasSize(10);
         }
         assertThat(clients.traffic().get(Count.SENT)).isEqualTo(2);
+    }
+
+    @Test
+    void everyReplyOfALargeBurstArrives() throws Exception {
+        var callers = new ArrayList<Network.Caller>();
+        int count = 5 * ReplyThread.LEAST_BURST;
+        loop.runAndWait(() -> node.onRequest((caller, request) -> {
+            callers.add(caller);
+            for (int i = 0; callers.size() == count && i < count; i++) {
+                callers.get(i).reply(new byte[] {(byte) i});
+            }
+        }));
+        for (int i = 0; i < count; i++) {
+            Party client = listening(clients.client(null));
+            loop.execute(() -> client.send(NODE, new byte[1]));
+        }
+        var heard = new HashSet<Byte>();
+        for (int i = 0; i < count; i++) {
+            heard.add(replies.take()[0]);
+        }
+        assertThat(heard).hasSize(count);
     }
 
     @Test

@@ -1,5 +1,7 @@
 package dev.tidepool.cli.stored;
 
+import dev.tidepool.server.disk.FolderOrigin;
+import dev.tidepool.store.LogStore;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -84,6 +86,14 @@ class StoredDataTest {
         }
         Files.setPosixFilePermissions(folder.resolve(Shelf.CLUSTER), PosixFilePermissions.fromString("rw-------"));
         nodes = Shelf.nodesOn("127.0.0.1");
+        // The sample stands for folders that stayed where they were. As copies they would rightly make no quorum.
+        try (Stream<Path> identities = Files.find(folder, 3, (path, attributes) -> path.endsWith(LogStore.IDENTITY_FILE))) {
+            for (Path identity : identities.toList()) {
+                try (var origin = new FolderOrigin(identity.getParent())) {
+                    origin.start();
+                }
+            }
+        }
     }
 
     @Test

@@ -40,8 +40,8 @@ public final class Dispatcher {
     /** Background requests come in batches, whose cost follows their size. A turn ends with the one that passes this. */
     private static final int BACKGROUND_BYTES_PER_TURN = 4_096;
 
-    /** While other lanes have a queue, the background is served in one turn of so many. */
-    private static final int TURNS_PER_BACKGROUND = 4;
+    /** While other lanes have a queue, a larger request is paid off over several turns. */
+    private static final int BACKGROUND_BYTES_IF_OTHERS_WAIT = 1_024;
 
     private static final int MIB = 1 << 20;
 
@@ -65,7 +65,7 @@ public final class Dispatcher {
     private LongSupplier backgroundDelayNs = () -> 0;
     private boolean draining;
     private int heardSinceTurn;
-    private int turnsYielded;
+    private int backgroundBytesLeft;
 
     public Dispatcher(Network network, Scheduler scheduler, RandomGenerator random) {
         this.scheduler = scheduler;
@@ -227,7 +227,12 @@ public final class Dispatcher {
             if (lane == sequels && backedUp) {
                 left = Math.min(left, TURN_IF_BACKED_UP);
             }
-            if (!lane.isEmpty() && (lane != background || !othersWait || ++turnsYielded % TURNS_PER_BACKGROUND == 0)) {
+            if (lane == background) {
+                backgroundBytesLeft = othersWait
+                        ? Math.min(backgroundBytesLeft, 0) + BACKGROUND_BYTES_IF_OTHERS_WAIT
+                        : BACKGROUND_BYTES_PER_TURN;
+            }
+            if (mayServe(lane)) {
                 left -= serveFrom(lane, Math.max(left, LEAST_PER_TURN), backedUp);
                 othersWait |= !lane.isEmpty();
             }
@@ -241,12 +246,15 @@ public final class Dispatcher {
         }
     }
 
+    private boolean mayServe(Lane lane) {
+        return !lane.isEmpty() && (lane != background || backgroundBytesLeft > 0);
+    }
+
     private int serveFrom(Lane lane, int most, boolean backedUp) {
         int served = 0;
-        int bytesLeft = lane == background ? BACKGROUND_BYTES_PER_TURN : Integer.MAX_VALUE;
-        for (; served < most && bytesLeft > 0 && !lane.isEmpty(); served++) {
+        for (; served < most && mayServe(lane); served++) {
             Job<?, ?> job = lane.take();
-            bytesLeft -= job.sizeBytes();
+            backgroundBytesLeft -= lane == background ? job.sizeBytes() : 0;
             if (lane == clients) {
                 admission.leave(job);
             }

@@ -124,7 +124,8 @@ final class Inbox {
 
     private void deliver(Party party, Header header, SessionKey key, InetSocketAddress source, ByteBuffer opened) {
         oldPeers.heard(
-                header, header.fragment() ? Fragments.sizeOf(opened) == Fragments.Size.OLD : !Outbox.skipMarker(opened));
+                header,
+                header.fragment() ? Fragments.sizeOf(opened) == Fragments.Size.OLD : !Outbox.skipMarker(opened));
         while (opened.hasRemaining()) {
             byte[] message;
             try {

@@ -1,10 +1,10 @@
 package dev.tidepool.transport;
 
-import java.util.function.LongSupplier;
 import dev.tidepool.env.Scheduler;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.LongSupplier;
 
 /**
  * Which peers run 0.3.0, and so can join only {@linkplain Fragments.Size#OLD large fragments}. Every later version

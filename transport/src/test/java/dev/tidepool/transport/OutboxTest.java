@@ -1,8 +1,8 @@
 package dev.tidepool.transport;
 
-import dev.tidepool.env.Claims;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidepool.env.Claims;
 import dev.tidepool.env.Scheduler;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -31,7 +31,10 @@ class OutboxTest implements Outbox.Sink {
             add(REQUEST.ofReply(), size);
         }
         outbox.flush();
-        assertThat(sent).isNotEmpty().allMatch(payload -> Header.BYTES + Claims.BYTES + payload.length + Header.TAG_BYTES <= MOST_PACKET_BYTES);
+        assertThat(sent)
+                .isNotEmpty()
+                .allMatch(payload ->
+                        Header.BYTES + Claims.BYTES + payload.length + Header.TAG_BYTES <= MOST_PACKET_BYTES);
     }
 
     @Test
@@ -57,7 +60,11 @@ class OutboxTest implements Outbox.Sink {
     private List<Fragments.Size> sizesOfALargeMessage(Header header) {
         sent.clear();
         add(header, 5_000);
-        return sent.stream().map(ByteBuffer::wrap).map(Fragments::sizeOf).distinct().toList();
+        return sent.stream()
+                .map(ByteBuffer::wrap)
+                .map(Fragments::sizeOf)
+                .distinct()
+                .toList();
     }
 
     private void add(Header header, int size) {

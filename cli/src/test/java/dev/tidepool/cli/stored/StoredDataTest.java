@@ -1,7 +1,5 @@
 package dev.tidepool.cli.stored;
 
-import dev.tidepool.server.disk.FolderOrigin;
-import dev.tidepool.store.LogStore;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -22,7 +20,9 @@ import dev.tidepool.member.Replica;
 import dev.tidepool.recovery.Image;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.server.NodeProcess;
+import dev.tidepool.server.disk.FolderOrigin;
 import dev.tidepool.store.DiskVerdict;
+import dev.tidepool.store.LogStore;
 import dev.tidepool.store.Table;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.topology.Site;
@@ -87,7 +87,8 @@ class StoredDataTest {
         Files.setPosixFilePermissions(folder.resolve(Shelf.CLUSTER), PosixFilePermissions.fromString("rw-------"));
         nodes = Shelf.nodesOn("127.0.0.1");
         // The sample stands for folders that stayed where they were. As copies they would rightly make no quorum.
-        try (Stream<Path> identities = Files.find(folder, 3, (path, attributes) -> path.endsWith(LogStore.IDENTITY_FILE))) {
+        try (Stream<Path> identities =
+                Files.find(folder, 3, (path, attributes) -> path.endsWith(LogStore.IDENTITY_FILE))) {
             for (Path identity : identities.toList()) {
                 try (var origin = new FolderOrigin(identity.getParent())) {
                     origin.start();

@@ -15,7 +15,10 @@ import org.jspecify.annotations.Nullable;
 /** Hands the moves that this node made to their shards, and asks again until the shards have written them. */
 final class Publisher {
     private static final int MAX_WAITING = 500_000;
-    private static final int MAX_CALLS = 64;
+
+    /** All drivers of a repair publish to all shards at about the same time. */
+    private static final int MAX_CALLS = 4;
+
     private static final long CALL_TIMEOUT_NS = 2 * Scheduler.SECOND;
 
     /** Lets the moves of one round of repair share a message. */

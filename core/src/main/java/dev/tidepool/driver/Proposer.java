@@ -194,7 +194,7 @@ final class Proposer {
         if (!call.heardMajority()) {
             return;
         }
-        var tally = new Tally(state, call);
+        var tally = new Tally(state, call::replyOf);
         Vote open = tally.highestVote(reply -> true);
         if (state.isOutline() && open != null && !open.equals(Vote.TAKEOVER)) {
             fetchWholeState(); // What another's value does may depend on the keys and the receipts.
@@ -283,7 +283,7 @@ final class Proposer {
         if (!call.heardMajority()) {
             return;
         }
-        var tally = new Tally(state, call);
+        var tally = new Tally(state, call::replyOf);
         if (tally.votedIn(accepting.vote().ballot())) {
             decide(state, accepting.vote(), accepting.original());
             nextRound();

@@ -9,18 +9,19 @@ import dev.tidepool.consensus.Vote;
 import dev.tidepool.env.Invariant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** What the replies of one phase say about the slot after a decided state. Only that state's seats count, once each. */
-final class Tally {
+public final class Tally {
     private final long slot;
     private final List<AcceptorState> voters = new ArrayList<>(Seat.PER_CELL);
 
-    Tally(CellState state, QuorumCall<?> call) {
+    public Tally(CellState state, IntFunction<@Nullable AcceptorState> replyOf) {
         this.slot = state.slot();
         for (Seat seat : state.membership().seats()) {
-            AcceptorState reply = call.replyOf(seat.node());
+            AcceptorState reply = replyOf.apply(seat.node());
             if (reply != null) {
                 Invariant.check(reply.slot() <= slot, "a reply is counted against a state that it is ahead of");
                 if (seat.equals(reply.seat())) {
@@ -40,11 +41,11 @@ final class Tally {
         return quorum(reply -> knownTo(reply) == null);
     }
 
-    boolean promised(Ballot ballot) {
+    public boolean promised(Ballot ballot) {
         return quorum(reply -> reply.slot() == slot && reply.promised().equals(ballot));
     }
 
-    boolean votedIn(Ballot ballot) {
+    public boolean votedIn(Ballot ballot) {
         return quorum(reply -> {
             Vote vote = voteOf(reply);
             return vote != null && vote.ballot().equals(ballot);
@@ -57,8 +58,7 @@ final class Tally {
     }
 
     /** The vote that a quorum cast, which is the slot's decision. */
-    @Nullable
-    Vote chosen() {
+    public @Nullable Vote chosen() {
         for (AcceptorState reply : voters) {
             Vote vote = voteOf(reply);
             if (vote != null && votedIn(vote.ballot())) {
@@ -69,8 +69,7 @@ final class Tally {
     }
 
     /** The highest vote among the members that pass the test. */
-    @Nullable
-    Vote highestVote(Predicate<AcceptorState> among) {
+    public @Nullable Vote highestVote(Predicate<AcceptorState> among) {
         Vote highest = null;
         for (AcceptorState reply : voters) {
             Vote vote = knownTo(reply);
@@ -83,7 +82,7 @@ final class Tally {
         return highest;
     }
 
-    Ballot highestPromise() {
+    public Ballot highestPromise() {
         Ballot highest = Ballot.NONE;
         for (AcceptorState reply : voters) {
             if (reply.slot() == slot && reply.promised().outranks(highest)) {

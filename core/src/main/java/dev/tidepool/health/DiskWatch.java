@@ -14,21 +14,19 @@ final class DiskWatch {
     /** A sync waits for a core several times over, so on a starved machine every disk would look slow. */
     private static final int WAITS_FOR_A_CORE = 10;
 
-    private static final int TICKS_AVERAGED = 8;
-
     private final Store store;
-    private long loopLateNs;
+    private final LoadGauge load;
     private int slowLead;
     private boolean crawling;
 
-    DiskWatch(Store store) {
+    DiskWatch(Store store, LoadGauge load) {
+        this.load = load;
         this.store = store;
     }
 
     /** Takes one sample, and returns whether the disk is bad. */
-    boolean sample(long tickLateNs) {
-        loopLateNs += (Math.min(tickLateNs, Scheduler.SECOND) - loopLateNs) / TICKS_AVERAGED;
-        boolean slow = store.syncLagNs() >= CRAWL_NS + WAITS_FOR_A_CORE * loopLateNs;
+    boolean sample() {
+        boolean slow = store.syncLagNs() >= CRAWL_NS + WAITS_FOR_A_CORE * load.lateNs();
         slowLead = slow ? Math.min(SAMPLES, slowLead + 1) : Math.max(0, slowLead - 1);
         crawling = slowLead == SAMPLES || (crawling && slowLead > 0);
         return crawling || store.fault() != null;

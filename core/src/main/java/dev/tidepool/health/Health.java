@@ -31,7 +31,7 @@ public final class Health {
     private final Observer observer;
     private final DiskWatch disk;
     private final TwinCheck twins;
-    private final Starvation starvation = new Starvation();
+    private final LoadGauge load = new LoadGauge();
     private final List<IntConsumer> listeners = new ArrayList<>();
     private long ringBuiltAt = -1;
 
@@ -45,7 +45,7 @@ public final class Health {
         judge = new Judge(view, rpc.scheduler(), settings, this::changed);
         observer = new Observer(roster.self(), prober, diagnoses, judge, settings.graceNs(), this::heard);
         twins = new TwinCheck(rpc, roster);
-        disk = new DiskWatch(store);
+        disk = new DiskWatch(store, load);
         diagnoses.onChange(node -> judge.heard(node, diagnoses.of(node)));
         gossip.avoid(judge::silent);
         rpc.takeForSilent(judge::silent);
@@ -87,11 +87,6 @@ public final class Health {
         return judge.diagnosis(node);
     }
 
-    /** Whether the node is back from a failure that came soon after its return from another. */
-    public boolean isFlapping(int node) {
-        return judge.isFlapping(node);
-    }
-
     /** The incarnation that the node last announced, or 0. After a restart it lags by a moment. */
     public int incarnation(int node) {
         return view.incarnation(node);
@@ -112,14 +107,8 @@ public final class Health {
         return judge.cutOff();
     }
 
-    /** Whether this node has lately had to wait for a core. */
-    public boolean busy() {
-        return starvation.busy();
-    }
-
-    /** 0, unless this node has been short of CPU for seconds. Then background work should rest this long between steps. */
-    public long restNs() {
-        return starvation.restNs();
+    public LoadGauge load() {
+        return load;
     }
 
     /** The listener hears the id of a node whose state, role, incarnation or standings may have changed. */
@@ -133,8 +122,8 @@ public final class Health {
         if (lateNs > LONG_PAUSE_NS) {
             judge.resumed();
         }
-        starvation.sample(Math.max(0, lateNs));
-        Diagnosis own = disk.sample(Math.max(0, lateNs)) ? Diagnosis.BAD_DISK : Diagnosis.FIT;
+        load.sample(lateNs);
+        Diagnosis own = disk.sample() ? Diagnosis.BAD_DISK : Diagnosis.FIT;
         if (!roster.own().holdsName()) {
             return;
         }

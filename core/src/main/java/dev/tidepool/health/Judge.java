@@ -72,11 +72,6 @@ final class Judge {
         return diagnosis(node).silent();
     }
 
-    boolean isFlapping(int node) {
-        Return last = returns.get(node);
-        return last != null && last.inARow >= FLAPS_TO_WAIT && scheduler.nowNs() - last.atNs < FLAP_NS;
-    }
-
     /** The longest that any node which is held now will still be, or 0. */
     long holdLeftNs() {
         long mostNs = Math.max(SETTLE_NS, holdNs());

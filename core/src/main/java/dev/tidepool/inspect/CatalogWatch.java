@@ -52,6 +52,9 @@ final class CatalogWatch {
 
     private static final long HURRIED_PAUSE_NS = Scheduler.MS;
 
+    /** What a shard is charged on a loaded node. */
+    private static final long SHARD_COST_NS = 5 * Scheduler.MS;
+
     /** Shards that need no audit, passed over in one turn of the loop. */
     private static final int SLICE_SHARDS = 128;
 
@@ -99,11 +102,11 @@ final class CatalogWatch {
         return impact;
     }
 
-    /** Runs the task once {@link #found} takes in every change so far, or at once in a storm. */
+    /** Runs the task once {@link #found} takes in every change so far. */
     void whenCurrent(Runnable task) {
         // A loss is never told from memory: this member may have missed the write that recovered the volume.
         outdated |= pass == null && found().get(Count.NEEDS_RECOVERY) > 0;
-        if (repair.inStorm() || (pass == null && !outdated)) {
+        if (pass == null && !outdated) {
             task.run();
         } else if (pass != null && !outdated) {
             Scanner.join(pass.waiters, task);
@@ -180,12 +183,6 @@ final class CatalogWatch {
         }
 
         void step() {
-            if (repair.inStorm()) {
-                release(waiters);
-                release(awaitingNextPass);
-                scheduler.after(PAUSE_NS, this::step);
-                return;
-            }
             int shards = Shards.count(roster);
             for (int end = Math.min(shards, next + SLICE_SHARDS); next < end; ) {
                 if (audit(next++)) {
@@ -218,7 +215,7 @@ final class CatalogWatch {
                     outdate();
                 }
                 boolean hurried = !waiters.isEmpty() || !awaitingNextPass.isEmpty();
-                scheduler.after(hurried ? HURRIED_PAUSE_NS : PAUSE_NS, this::step);
+                repair.pacer().pause(hurried ? HURRIED_PAUSE_NS : PAUSE_NS, hurried ? 0 : SHARD_COST_NS, this::step);
             });
             return true;
         }

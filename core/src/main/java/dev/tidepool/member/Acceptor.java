@@ -53,11 +53,8 @@ public final class Acceptor {
         if (member == null) {
             return Answer.withoutSeat(row.slot(), news(row, prepare.knownSlot()));
         }
-        String secondary = forFailover || prepare.claimant() != null ? row.secondary() : null;
-        boolean claimedBySecondary = secondary != null && secondary.equals(prepare.claimant());
-        if (forFailover && secondary != null) {
-            replicas.promoteLeavesOut(claimedBySecondary ? row.primary() : secondary);
-        }
+        boolean claimedBySecondary =
+                prepare.claimant() != null && prepare.claimant().equals(row.secondary());
         Pledge pledge = member.pledge();
         Ballot ballot = prepare.ballot();
         if (prepare.recordOnly() && !ballot.isNone() && member.standing() != Standing.CURRENT) {

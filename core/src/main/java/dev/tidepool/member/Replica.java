@@ -7,7 +7,6 @@ import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,36 +42,6 @@ public record Replica(List<Grant> grants, @Nullable CellState state) implements 
     @Override
     public void write(WireWriter out) {
         out.list(grants).optional(state, WireWriter::value);
-    }
-
-    /** The slot of a stored row's state, or -1, at a fraction of the cost of decoding it. */
-    public static long slotIn(byte[] row) {
-        var in = new WireReader(row);
-        return skipToSlot(in) ? in.varint() : -1;
-    }
-
-    /** Visits the nodes that a stored row's state names. */
-    public static void forEachMemberIn(byte[] row, IntConsumer visitor) {
-        var in = new WireReader(row);
-        if (skipToSlot(in)) {
-            in.varint();
-            in.varint(); // The generation.
-            for (long left = in.varint(); left > 0; left--) {
-                visitor.accept(Seat.read(in).node());
-            }
-        }
-    }
-
-    /** False if the row has no state. */
-    private static boolean skipToSlot(WireReader in) {
-        for (long grants = in.varint(); grants > 0; grants--) {
-            in.int32();
-            in.varint();
-            in.varint();
-        }
-        boolean hasState = in.bool();
-        in.skip(hasState ? Long.BYTES : 0);
-        return hasState;
     }
 
     /** The seat with which the node votes on the next slot: one that the state names and the node holds. */

@@ -5,19 +5,21 @@ import dev.tidepool.cell.Seat;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A stored {@link Replica} that has a state, read in place. A promise or a vote needs only these fields, which come
+ * A stored {@link Replica} that has a state, read in place. A promise, a vote or a pass over the table needs only these fields, which come
  * before the keys and receipts, so its cost does not grow with the state. Writing it copies the state's encoding.
  */
-final class ReplicaRow implements Writable {
+public final class ReplicaRow implements Writable {
     /** A state up to this size shares one datagram with the rest of a reply. */
     private static final int SMALL_BYTES = 768;
 
     private final byte[] row;
     private final int stateAt;
     private final long slot;
+    private final int seatsAt;
     private final @Nullable Seat seat;
     private final long epoch;
     private final int primaryAt;
@@ -27,6 +29,7 @@ final class ReplicaRow implements Writable {
         stateAt = in.skip(Long.BYTES);
         slot = in.varint();
         in.varint(); // The generation.
+        seatsAt = in.position();
         Seat named = null;
         for (long left = in.varint(); left > 0; left--) {
             int holder = in.int32();
@@ -41,7 +44,7 @@ final class ReplicaRow implements Writable {
     }
 
     /** Null if there is no row, or it has no state. */
-    static @Nullable ReplicaRow of(byte @Nullable [] row, int node) {
+    public static @Nullable ReplicaRow of(byte @Nullable [] row, int node) {
         if (row == null) {
             return null;
         }
@@ -67,22 +70,31 @@ final class ReplicaRow implements Writable {
         return false;
     }
 
-    long slot() {
+    public long slot() {
         return slot;
     }
 
     /** As {@link Replica#seat}. */
-    @Nullable
-    Seat seat() {
+    public @Nullable Seat seat() {
         return seat;
+    }
+
+    public List<Seat> seats() {
+        return readerAt(seatsAt).list(Seat::read);
+    }
+
+    public boolean deleted() {
+        WireReader in = readerAt(primaryAt);
+        in.skipBytes();
+        if (in.bool()) {
+            in.skipBytes(); // The secondary.
+        }
+        in.varint(); // The takeovers.
+        return in.bool();
     }
 
     long epoch() {
         return epoch;
-    }
-
-    String primary() {
-        return readerAt(primaryAt).text();
     }
 
     @Nullable
@@ -92,7 +104,7 @@ final class ReplicaRow implements Writable {
         return in.bool() ? in.text() : null;
     }
 
-    CellState state() {
+    public CellState state() {
         return CellState.read(readerAt(stateAt));
     }
 

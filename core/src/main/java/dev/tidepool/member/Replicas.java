@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A node's rows for cells, and the one way that a newer decided state gets into them. */
@@ -28,7 +27,6 @@ public final class Replicas {
     private final Trust trust;
     private final List<Listener> listeners = new ArrayList<>();
     private BooleanSupplier abstains = () -> false;
-    private Consumer<String> onPromote = server -> {};
 
     /** With no witnesses: only the store's mark speaks for the disk. */
     public Replicas(int node, Store store) {
@@ -51,15 +49,6 @@ public final class Replicas {
 
     public void listen(Listener listener) {
         listeners.add(listener);
-    }
-
-    /** The listener hears the server whose copy each promote would leave out. It too must only take note. */
-    public void onPromote(Consumer<String> listener) {
-        onPromote = listener;
-    }
-
-    void promoteLeavesOut(String server) {
-        onPromote.accept(server);
     }
 
     /** While the condition holds, the node neither votes nor takes seats, and says nothing. */
@@ -144,7 +133,7 @@ public final class Replicas {
     }
 
     /** A node whose disk takes no writes refuses all work on cells, so that none piles up. */
-    <Q, R extends Writable> BiConsumer<Q, Responder<R>> unlessFaulty(BiConsumer<Q, Responder<R>> handler) {
+    public <Q, R extends Writable> BiConsumer<Q, Responder<R>> unlessFaulty(BiConsumer<Q, Responder<R>> handler) {
         return (request, responder) -> {
             if (abstains.getAsBoolean()) {
                 return;

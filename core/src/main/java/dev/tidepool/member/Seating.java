@@ -45,14 +45,22 @@ public final class Seating {
             seats.add(hasRoom ? grant(cell, replica, 0, serial) : Optional.empty());
         }
         for (CellState state : offer.existing()) {
-            Replica replica = held(state.cell());
-            seats.add(
-                    hasRoomFor(replica, state, responder.priority() != Priority.BACKGROUND)
-                            ? grant(state.cell(), replicas.learn(replica, state), state.generation() + 1, serial)
-                            : Optional.empty());
+            seats.add(offer(state, responder.priority() != Priority.BACKGROUND, serial));
         }
         responder.tellOf(replicas.limits().notice());
         store.whenDurable(() -> responder.answer(new Offer.Granted(seats)));
+    }
+
+    /** A seat for the generation after this state's, or null if it is refused. It may be shown only after a sync. */
+    public @Nullable Seat offer(CellState state, boolean hasNoSlack) {
+        return offer(state, hasNoSlack, serials.next()).orElse(null);
+    }
+
+    private Optional<Seat> offer(CellState state, boolean hasNoSlack, int serial) {
+        Replica replica = held(state.cell());
+        return hasRoomFor(replica, state, hasNoSlack)
+                ? grant(state.cell(), replicas.learn(replica, state), state.generation() + 1, serial)
+                : Optional.empty();
     }
 
     /** A member's seat is renewed on a full node too, as that adds no row. */
@@ -94,9 +102,9 @@ public final class Seating {
     private void onInstall(Install install, Responder<Install.Report> responder) {
         var holdings = new ArrayList<Install.Holding>(install.states().size());
         for (CellState state : install.states()) {
-            Replica replica = replicas.get(state.cell());
-            if (replica == null || replicas.hasRoomFor(replica, state, false)) {
-                holdings.add(holding(replicas.catchUp(state.cell(), state), state));
+            Install.Holding holding = install(state);
+            if (holding != null) {
+                holdings.add(holding);
             }
         }
         if (holdings.size() < install.states().size()) {
@@ -104,6 +112,15 @@ public final class Seating {
             return;
         }
         store.whenDurable(() -> responder.answer(new Install.Report(holdings)));
+    }
+
+    /** What the node holds after its next sync, or null if it has no room for the state. */
+    public Install.@Nullable Holding install(CellState state) {
+        Replica replica = replicas.get(state.cell());
+        if (replica != null && !replicas.hasRoomFor(replica, state, false)) {
+            return null;
+        }
+        return holding(replica == null ? null : replicas.learn(replica, state), state);
     }
 
     private Install.Holding holding(@Nullable Replica replica, CellState handed) {

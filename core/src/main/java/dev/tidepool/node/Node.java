@@ -1,5 +1,6 @@
 package dev.tidepool.node;
 
+import dev.tidepool.antientropy.SyncRequest;
 import dev.tidepool.catalog.Catalog;
 import dev.tidepool.catalog.ShardMap;
 import dev.tidepool.driver.Driver;
@@ -21,6 +22,7 @@ import dev.tidepool.recovery.Turnstile;
 import dev.tidepool.repair.Parts;
 import dev.tidepool.repair.Repair;
 import dev.tidepool.repair.RepairSettings;
+import dev.tidepool.repair.batch.StepService;
 import dev.tidepool.retry.DroppedReceipts;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.Roster;
@@ -73,8 +75,12 @@ public final class Node {
         dispatcher = new Dispatcher(network, scheduler, random);
         var trust = new DiskTrust(store, config.folderCopied(), random);
         replicas = new Replicas(config.self().id(), store, trust);
-        new Acceptor(store, replicas).serve(dispatcher);
-        new Seating(store, replicas).serve(dispatcher);
+        var acceptor = new Acceptor(store, replicas);
+        var seating = new Seating(store, replicas);
+        acceptor.serve(dispatcher);
+        seating.serve(dispatcher);
+        new StepService(replicas, acceptor, seating).serve(dispatcher);
+        SyncRequest.serve(dispatcher, store, replicas);
         roster = new Roster(config.self(), config.seeds(), store, trust, rpc, dispatcher);
         health = new Health(roster, store, rpc, dispatcher, config.health());
         roster.own().guardWith(health.nameGuard(), refusal::refuse);

@@ -1,11 +1,33 @@
 package dev.tidepool.repair;
 
 import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Seat;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.member.Replica;
 import dev.tidepool.member.Replicas;
+import dev.tidepool.repair.batch.Links;
+import dev.tidepool.repair.detect.ClusterView;
+import dev.tidepool.repair.detect.ClusterViewTracker;
+import dev.tidepool.repair.detect.Planner;
+import dev.tidepool.repair.detect.ReplicaScanner;
+import dev.tidepool.repair.detect.RowCounts;
+import dev.tidepool.repair.detect.TaskSelector;
+import dev.tidepool.repair.gc.OrphanSeatGc;
+import dev.tidepool.repair.gc.ReplicaGc;
+import dev.tidepool.repair.reconfigure.CellDriver;
+import dev.tidepool.repair.reconfigure.DrainTracker;
+import dev.tidepool.repair.reconfigure.LocationPublisher;
+import dev.tidepool.repair.reconfigure.Reconfigurer;
+import dev.tidepool.repair.schedule.Pacer;
+import dev.tidepool.repair.schedule.RepairQueue;
+import dev.tidepool.repair.schedule.RepairScheduler;
+import dev.tidepool.repair.schedule.RepairTask;
+import dev.tidepool.repair.sync.CatchUp;
+import dev.tidepool.repair.sync.Scrub;
 import dev.tidepool.roster.RosterListener;
 import dev.tidepool.roster.RosterView;
+import dev.tidepool.rpc.Rpc;
+import dev.tidepool.store.Store;
 import java.util.function.Consumer;
 
 /** A node's part in keeping cells whole and in place. */
@@ -14,71 +36,87 @@ public final class Repair {
     private static final long STEP_IN_NS = 1_500 * Scheduler.MS;
 
     private static final long STEP_IN_CHECK_NS = Scheduler.SECOND / 2;
-
     private static final long SETTLED_CHECK_NS = Scheduler.SECOND / 4;
 
-    private final Parts parts;
+    /** After a power cut, whatever else it broke is mended first. */
+    private static final long SHORTCUTS_AFTER_NS = 120 * Scheduler.SECOND;
+
     private final RepairSettings settings;
     private final Scheduler scheduler;
-    private final Outlook outlook;
-    private final Agenda agenda;
-    private final Budget budget;
-    private final Rests rests;
-    private final Triage triage;
-    private final Stocktake stocktake;
-    private final Departure departure;
-    private final Mender mender;
-    private final Janitor janitor;
-    private final Strays strays;
+    private final Replicas replicas;
+    private final RosterView roster;
+    private final ClusterViewTracker cluster;
+    private final RepairQueue queue;
+    private final Pacer pacer;
+    private final Links links;
+    private final TaskSelector selector;
+    private final ReplicaScanner scanner;
+    private final DrainTracker drain;
+    private final Reconfigurer reconfigurer;
+    private final ReplicaGc replicaGc;
+    private final OrphanSeatGc orphans;
     private final Scrub scrub;
     private final CatchUp catchUp;
-    private final Worker worker;
+    private final RepairScheduler tasks;
     private Scheduler.Timer rebalanceTimer = () -> {};
     private Scheduler.Timer stepInTimer = () -> {};
 
-    public Repair(Parts parts, RepairSettings settings) {
-        this.parts = parts;
-        this.settings = settings;
-        scheduler = parts.rpc().scheduler();
-        Replicas replicas = parts.replicas();
-        RosterView view = parts.roster().view();
-        outlook = new Outlook(parts.roster(), parts.health(), replicas.trust(), scheduler);
-        agenda = new Agenda(scheduler, settings);
-        budget = new Budget(scheduler, this::seats, () -> agenda.count(Chore::urgent), parts.health()::restNs);
-        var planner = new Planner(view);
-        rests = new Rests(parts.rpc(), budget::crowd);
-        var steps = new Steps(parts.rpc(), parts.driver(), replicas, budget, rests);
-        triage = new Triage(replicas.node(), scheduler, outlook, planner, agenda);
-        stocktake = new Stocktake(replicas.node(), parts.store(), scheduler, outlook, budget, triage);
-        var strain = new Strain(parts.rpc(), parts.health());
-        var handover = new Handover(parts, outlook, budget, rests);
-        var herald = new Herald(parts, outlook);
-        departure = new Departure(parts, outlook, herald, stocktake);
-        mender = new Mender(outlook, planner, steps, agenda, parts.catalog(), herald, handover, strain, rests);
-        janitor = new Janitor(replicas, steps, mender, agenda, parts.catalog().client());
-        strays = new Strays(parts);
-        scrub = new Scrub(parts, steps, mender, outlook, agenda);
-        catchUp = new CatchUp(
-                parts, outlook, () -> budget.storm() || budget.restNs() > 0 || agenda.count(Chore::endangered) > 0);
-        worker = new Worker(scheduler, parts.rpc().random(), agenda, budget, view::repairStopped, this::start);
+    /**
+     * What holds a node's repair back.
+     *
+     * @param slowdown how many times slower than on a calm node its own load makes it
+     * @param slowNodes the nodes that it leaves alone for now, as they answer late or not at all
+     * @param underWay the cells that it is working on
+     */
+    public record Pace(double slowdown, long slowNodes, int underWay) {}
 
-        replicas.listen(stocktake);
-        replicas.listen(herald);
-        outlook.onChange(this::nodesChanged);
-        outlook.onChange(steps::nodesChanged);
-        outlook.onChange(worker::nodesChanged);
-        agenda.onRoomAgain(chore -> stocktake.request(chore == Chore.FOLLOW || chore == Chore.REBALANCE));
-        view.listen(new RosterListener() {
+    public Repair(Parts parts, RepairSettings settings) {
+        this.settings = settings;
+        Rpc rpc = parts.rpc();
+        Store store = parts.store();
+        scheduler = rpc.scheduler();
+        replicas = parts.replicas();
+        roster = parts.roster().view();
+        cluster = new ClusterViewTracker(parts.roster(), parts.health(), replicas.trust(), scheduler);
+        queue = new RepairQueue(scheduler, settings);
+        pacer = new Pacer(scheduler, parts.health().load());
+        links = new Links(rpc, roster, parts.health(), replicas);
+        var planner = new Planner(roster);
+        var driver = new CellDriver(parts.driver(), replicas);
+        var locations = new LocationPublisher(replicas.node(), parts.catalog(), scheduler, cluster, queue);
+        selector = new TaskSelector(replicas, scheduler, cluster, planner, queue);
+        scanner = new ReplicaScanner(replicas.node(), store, scheduler, cluster, pacer, selector);
+        drain = new DrainTracker(replicas.node(), roster, locations, scanner);
+        reconfigurer = new Reconfigurer(rpc, cluster, planner, queue, links, driver, locations);
+        replicaGc = new ReplicaGc(
+                replicas,
+                driver,
+                links,
+                reconfigurer,
+                locations,
+                queue,
+                parts.catalog().client());
+        orphans = new OrphanSeatGc(replicas, rpc, parts.roster());
+        scrub = new Scrub(parts, driver, links, locations, cluster, selector, queue);
+        catchUp = new CatchUp(store, replicas, rpc, parts.roster(), parts.health(), cluster, pacer);
+        tasks = new RepairScheduler(scheduler, rpc.random(), queue, pacer, new Tasks());
+
+        replicas.listen(scanner);
+        replicas.listen(locations);
+        cluster.onChange(this::nodesChanged);
+        queue.onRoomAgain(task -> scanner.request(task == RepairTask.FOLLOW || task == RepairTask.REBALANCE));
+        roster.listen(new RosterListener() {
             @Override
             public void settingChanged(String name) {
-                worker.resume();
+                tasks.resume();
             }
         });
-        parts.dispatcher().delayBackgroundBy(strain::ownDelayNs);
-        parts.dispatcher().onFailover(budget::sawFailover);
-        replicas.onPromote(server -> budget.sawPromote(view.server(server)));
         parts.dispatcher().serve(Census.METHOD, (nothing, responder) -> responder.answer(census()));
         scrub.start(settings.scrubNs());
+        scheduler.after(SHORTCUTS_AFTER_NS, () -> {
+            selector.restoreShortcuts();
+            scanner.request(false);
+        });
     }
 
     /** The listener is told, in words for a log, of two members that hold different states for one slot. */
@@ -88,105 +126,109 @@ public final class Repair {
 
     /** Visits the cell soon, which finishes a slot that was left open. */
     public void scrub(long cell) {
-        agenda.add(Chore.SCRUB, cell);
+        queue.add(RepairTask.SCRUB, cell);
     }
 
     /** This node's cells that need a swap and could get one, whichever member is to drive it. */
     public long cellsInNeed() {
-        return stocktake.counts().inNeed();
+        return scanner.counts().inNeed();
     }
 
     /** Runs the task once none of this node's cells waits for a swap, or after {@code mostNs} at the latest. */
     public void whenSettled(long mostNs, Runnable task) {
-        if (mostNs <= 0 || (stocktake.upToDate() && cellsInNeed() == 0)) {
+        if (mostNs <= 0 || (scanner.upToDate() && cellsInNeed() == 0)) {
             task.run();
         } else {
             scheduler.after(SETTLED_CHECK_NS, () -> whenSettled(mostNs - SETTLED_CHECK_NS, task));
         }
     }
 
-    /** Whether this node sees a storm of failovers, which other background work should wait out too. */
-    public boolean inStorm() {
-        return budget.storm();
+    /** Other background work goes by it too. */
+    public Pacer pacer() {
+        return pacer;
+    }
+
+    public Pace pace() {
+        return new Pace(pacer.slowdown(), links.slowNodes(), tasks.open());
     }
 
     public Census census() {
-        RowCounts counts = stocktake.counts();
+        RowCounts counts = scanner.counts();
         return new Census(
-                counts.seats() + departure.looseEnds(),
+                counts.seats() + drain.looseEnds(),
                 counts.cellsByHealthyMembers(),
-                !stocktake.upToDate() || (catchUp.behind() && !outlook.now().cutOff()),
-                agenda.count(Chore::changesSeats) + worker.open(),
-                mender.swapped(),
+                !scanner.upToDate() || (catchUp.behind() && !cluster.now().cutOff()),
+                queue.count(RepairTask::changesSeats) + tasks.open(),
+                reconfigurer.swapped(),
                 scrub.divergent(),
                 counts.awaitedNodes());
     }
 
-    private long seats() {
-        return stocktake.counts().seats();
-    }
-
-    private void nodesChanged(Fitness before, Fitness after) {
-        rests.nodesChanged(before, after, parts.health()::isFlapping);
-        triage.standBack();
-        stocktake.request(false);
+    private void nodesChanged(ClusterView before, ClusterView after) {
+        selector.standBack();
+        scanner.request(false);
         stepInTimer.cancel();
         stepInTimer = scheduler.after(STEP_IN_CHECK_NS, this::stepInIfStalled);
         if (!after.sameUsableAs(before)) {
-            budget.shareWith(after.usableCount());
             rebalanceTimer.cancel();
-            rebalanceTimer = scheduler.after(settings.rebalanceNs(), () -> stocktake.request(true));
+            rebalanceTimer = scheduler.after(settings.rebalanceNs(), () -> scanner.request(true));
         }
     }
 
     /** A first driver may be up, and yet unable to reach the others, or behind, or without its row. */
     private void stepInIfStalled() {
-        if (stocktake.upToDate() && stocktake.counts().inNeed() == 0) {
-            triage.standBack();
+        if (scanner.upToDate() && scanner.counts().inNeed() == 0) {
+            selector.standBack();
             return;
         }
-        boolean free = stocktake.upToDate()
-                && !budget.waitsOutStorm()
-                && !parts.roster().view().repairStopped()
-                && agenda.count(chore -> chore.lane() == Chore.Lane.MENDING) == 0;
-        if (free && triage.stepInAfter(STEP_IN_NS)) {
-            stocktake.request(false);
+        boolean free = scanner.upToDate() && !roster.repairStopped() && !queue.hasFirstTries(RepairTask::urgent);
+        if (free && selector.stepInAfter(STEP_IN_NS)) {
+            scanner.request(false);
         }
-        if (triage.mayStepInFurther()) {
+        if (selector.mayStepInFurther()) {
             stepInTimer = scheduler.after(STEP_IN_CHECK_NS, this::stepInIfStalled);
         }
     }
 
-    private boolean start(Chore chore, long cell, Consumer<Pauses.Sign> done) {
-        Replica replica = parts.replicas().get(cell);
-        CellState state = replica == null ? null : replica.state();
-        if (replica == null || state == null) {
-            if (replica != null && chore == Chore.RETIRE) {
-                strays.add(cell);
-            }
-            return false;
+    private final class Tasks implements RepairScheduler.Handler {
+        @Override
+        public boolean stopped() {
+            return roster.repairStopped();
         }
-        if (chore == Chore.FOLLOW_UP && state.membership().nodes().stream().anyMatch(rests::shuns)) {
-            agenda.add(chore, cell);
-            return false;
-        }
-        boolean seated = replica.seat(parts.replicas().node()) != null;
-        Runnable tidied = () -> done.accept(Pauses.Sign.CALM);
-        return switch (chore) {
-            case MEND_NO_SLACK,
-                    MEND_NO_SLACK_AGAIN,
-                    MEND_TWO,
-                    MEND_TWO_AGAIN,
-                    MEND_ONE,
-                    MEND_ONE_AGAIN,
-                    MEND_IN_DOUBT,
-                    DRAIN -> seated && mender.mend(chore, state, done);
-            case FOLLOW, REBALANCE -> seated && !state.deleted() && mender.move(state, done);
-            case RENEW -> seated && mender.renew(state, done);
-            case FOLLOW_UP -> janitor.followUp(replica, state, tidied);
-            case RETIRE -> janitor.retire(state, tidied);
 
-            case SCRUB -> scrub.visit(state, tidied);
-        };
+        @Override
+        public boolean beginWave() {
+            return links.cork();
+        }
+
+        @Override
+        public void endWave() {
+            links.uncork();
+        }
+
+        @Override
+        public boolean start(RepairTask task, long cell, Runnable done) {
+            Replica replica = replicas.get(cell);
+            CellState state = replica == null ? null : replica.state();
+            if (replica == null || state == null) {
+                if (replica != null && task == RepairTask.RETIRE) {
+                    orphans.add(cell);
+                }
+                return false;
+            }
+            Seat seat = replica.seat(replicas.node());
+            return switch (task) {
+                case MEND_NO_SLACK, MEND_TWO, MEND_ONE, MEND_IN_DOUBT, DRAIN ->
+                    seat != null && reconfigurer.mend(task, state, done);
+                case FOLLOW, REBALANCE -> seat != null && !state.deleted() && reconfigurer.move(state, done);
+                case RENEW -> seat != null && reconfigurer.renew(state, done);
+                // The swap renews all members, so whichever comes first leaves nothing for the others to do.
+                case RESTORE_SHORTCUTS ->
+                    seat != null && selector.lacksShortcuts(seat) && reconfigurer.renew(state, done);
+                case FOLLOW_UP -> replicaGc.followUp(replica, state, done);
+                case RETIRE -> replicaGc.retire(state, done);
+                case SCRUB -> scrub.visit(state, done);
+            };
+        }
     }
 }

@@ -1,5 +1,6 @@
 package dev.tidepool.witness;
 
+import dev.tidepool.antientropy.PartnerSync;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.health.Health;
 import dev.tidepool.health.NodeState;
@@ -81,7 +82,7 @@ public final class DiskCheck {
         startedNs = rpc.scheduler().nowNs();
         witnessed = new WitnessService(store, dispatcher);
         ticker = new Ticker(store, rpc, roster, health, trust, witnessed);
-        partners = new PartnerSync(store, replicas, health, rpc, dispatcher);
+        partners = new PartnerSync(store, replicas, health, rpc.scheduler(), PartnerSync.everything(rpc));
         evidence = new Evidence(trust.lineage);
         trust.onChange(new StandingsPublisher(trust, roster, rpc.scheduler())::changed);
         if (trust.lineage.copied) {

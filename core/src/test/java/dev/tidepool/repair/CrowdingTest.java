@@ -1,41 +1,78 @@
 package dev.tidepool.repair;
 
-import static dev.tidepool.env.Scheduler.MS;
 import static dev.tidepool.env.Scheduler.SECOND;
+import static dev.tidepool.repair.CrowdedPool.FAST_MESSAGE_NS;
+import static dev.tidepool.repair.CrowdedPool.SLOW_MESSAGE_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 
-/** Repair by many nodes at once, on cores that it can fill. */
+/** Repair by many nodes at once, on cores that it could fill, beside clients. All times are simulated. */
 class CrowdingTest {
     @Test
-    void aRebootedZoneIsNotSwampedAndItsWeakestCellsAreNotLast() {
-        var crowd = new CrowdedPool(1, 96, 8_000);
-        CrowdedPool.Course course = crowd.rebootAZone(40 * SECOND);
+    void clientsHardlyFeelADeadNodesRepair() {
+        CrowdedPool.Course course =
+                new CrowdedPool(1, 36, 10_000, 5, FAST_MESSAGE_NS).serve(900).kill(1, 0, 4 * SECOND);
+        assertUnfelt(course);
+    }
+
+    @Test
+    void clientsWaitOnlyMillisecondsLongerInADrain() {
+        CrowdedPool.Course course =
+                new CrowdedPool(1, 36, 10_000, 5, FAST_MESSAGE_NS).serve(900).drainHalfAZone(30 * SECOND);
         assertThat(course.ended()).isTrue();
-        assertThat(course.waitNs(90)).isLessThan(250 * MS);
+        assertThat(course.busy().unanswered()).isZero();
+        assertThat(Math.max(course.busy().promoteNs(), course.busy().otherNs())).isLessThan(SECOND / 100);
+    }
+
+    /** These cores can serve about 4,400 requests a second. */
+    @Test
+    void threeDeathsAndThreeMoreAtHalfLoadTipNothingOver() {
+        CrowdedPool crowd = new CrowdedPool(1, 48, 8_000, 4, 4 * FAST_MESSAGE_NS).serve(2_200);
+        for (int times = 0; times < 2; times++) {
+            CrowdedPool.Course course = crowd.kill(3, 3 * SECOND, 15 * SECOND);
+            assertThat(course.ended()).isTrue();
+            assertThat(course.busy().unanswered()).isZero();
+            assertThat(course.takenForDead()).isZero();
+        }
+    }
+
+    @Test
+    void noCellWaitsForAMachineThatIsSixTimesSlower() {
+        CrowdedPool crowd = new CrowdedPool(1, 48, 8_000, 4, 2 * FAST_MESSAGE_NS)
+                .slowOneCore(6)
+                .serve(300);
+        CrowdedPool.Course course = crowd.kill(1, 0, 5 * SECOND);
+        assertThat(course.ended()).isTrue();
+        assertThat(course.takenForDead()).isZero();
+    }
+
+    @Test
+    void aRebootedZoneIsNotSwampedAndItsWeakestCellsAreNotLast() {
+        CrowdedPool.Course course = new CrowdedPool(1, 96, 8_000, 4, SLOW_MESSAGE_NS).rebootAZone(40 * SECOND);
+        assertThat(course.ended()).isTrue();
+        assertThat(course.takenForDead()).isZero();
         Census whenNearlyDone = course.censuses().get(course.lastStepWithoutMajority(80));
         assertThat(whenNearlyDone.cellsWithAtMost(6)).isGreaterThan(240);
     }
 
     @Test
     void renewalEndsThoughManyCellsNeedTheVoteOfOneSlowMachine() {
-        var crowd = new CrowdedPool(1, 96, 5_000);
-        crowd.slowOneCore(4);
-        assertThat(crowd.rebootAZone(120 * SECOND).ended()).isTrue();
-    }
-
-    @Test
-    void manyDriversLeaveASlowMachineEnoughRoomToServeThem() {
-        var crowd = new CrowdedPool(21, 144, 12_000);
-        crowd.slowOneCore(4);
+        CrowdedPool crowd = new CrowdedPool(21, 144, 12_000, 4, SLOW_MESSAGE_NS).slowOneCore(4);
         assertThat(crowd.rebootAZone(110 * SECOND).ended()).isTrue();
     }
 
     @Test
-    void aDrainLeavesTheCoresFreeMostOfTheTime() {
-        CrowdedPool.Course course = new CrowdedPool(1, 96, 5_000).drainHalfAZone(40 * SECOND);
+    void aZoneIsRenewedWithThirtyNodesToACore() {
+        CrowdedPool.Course course = new CrowdedPool(1, 120, 4_000, 30, FAST_MESSAGE_NS).rebootAZone(20 * SECOND);
         assertThat(course.ended()).isTrue();
-        assertThat(course.waitNs(90)).isLessThan(80 * MS);
+        assertThat(course.takenForDead()).isZero();
+    }
+
+    private static void assertUnfelt(CrowdedPool.Course course) {
+        assertThat(course.ended()).isTrue();
+        assertThat(course.busy().unanswered()).isZero();
+        assertThat(course.busy().promoteNs()).isLessThan(2 * course.calm().promoteNs());
+        assertThat(course.busy().otherNs()).isLessThan(2 * course.calm().otherNs());
     }
 }

@@ -28,13 +28,13 @@ class MendingTest {
     private static final Bytes VALUE = Bytes.utf8("written before the fault");
 
     @Test
-    void aNodeWithFiveThousandSeatsIsReplacedWithinTenSecondsByEvenlySharedSwaps() {
+    void aNodeWithFiveThousandSeatsIsReplacedWithinFourSecondsByEvenlySharedSwaps() {
         var pool = new Pool(1, 12, 6, 1, 8_600);
         long seats = pool.at(pool.id(5)).node().repair().census().seats();
         assertThat(seats).isGreaterThan(4_900);
         assertThat(pool.census().swapped()).isZero();
         pool.kill(pool.id(5));
-        pool.becomesWholeWithin(10 * SECOND);
+        pool.becomesWholeWithin(4 * SECOND);
         assertThat(pool.census().swapped()).isEqualTo(seats);
         pool.running
                 .values()

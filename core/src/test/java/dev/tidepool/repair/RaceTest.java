@@ -4,6 +4,7 @@ import static dev.tidepool.env.Scheduler.MS;
 import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidepool.antientropy.Compare;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.rpc.Priority;
@@ -37,11 +38,11 @@ class RaceTest {
     }
 
     @Test
-    void aNodeThatDiesInAStormIsReplacedWithinTenSeconds() {
+    void aNodeThatDiesInAStormIsReplacedWithinFourSeconds() {
         var pool = new Pool(3, 12, 6, 1, 8_600);
         storm(pool);
         pool.kill(pool.id(5));
-        pool.becomesWholeWithin(10 * SECOND);
+        pool.becomesWholeWithin(4 * SECOND);
     }
 
     @Test

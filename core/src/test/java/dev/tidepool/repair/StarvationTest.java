@@ -19,8 +19,10 @@ class StarvationTest {
         pool.start(starved);
         starveFor(5 * SECOND);
         long before = pool.census().swapped();
-        starveFor(20 * SECOND);
-        assertThat(pool.census().swapped() - before).isBetween(10L, 100L);
+        starveFor(10 * SECOND);
+        assertThat(pool.census().swapped()).isGreaterThan(before).isLessThan(pool.cells());
+        assertThat(pool.at(pool.id(0)).node().repair().pace().slowNodes()).isOne();
+        assertThat(pool.at(starved).node().repair().pace().slowdown()).isGreaterThan(10);
         pool.becomesWholeWithin(15 * SECOND);
     }
 
@@ -29,7 +31,8 @@ class StarvationTest {
         pool.at(starved).host().pause();
         pool.clock.runFor(10 * SECOND);
         pool.at(starved).host().resume();
-        assertThat(pool.at(starved).node().health().restNs()).isZero();
+        pool.clock.runFor(3 * SECOND);
+        assertThat(pool.at(starved).node().repair().pace().slowdown()).isOne();
     }
 
     private void starveFor(long durationNs) {

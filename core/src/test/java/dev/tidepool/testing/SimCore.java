@@ -2,16 +2,20 @@ package dev.tidepool.testing;
 
 import dev.tidepool.env.Scheduler;
 
-/** A processor that several {@link SimHost}s share. Messages heard and timers fired take fixed times, in turn. */
+/** A processor that several {@link SimHost}s share. Messages heard and timers fired take their time in turn. */
 public final class SimCore {
     /** Messages that would wait longer overflow the socket. */
     private static final long SOCKET_NS = 2 * Scheduler.SECOND;
 
     private static final int TIMERS_PER_MESSAGE = 10;
 
+    /** So many bytes cost as much again as the message, so a batch pays for each of its steps. */
+    private static final int BYTES_PER_MESSAGE = 500;
+
     private final Scheduler clock;
     private long costNs;
     private long busyUntilNs;
+    private long usedNs;
 
     public SimCore(Scheduler clock, long costNs) {
         this.clock = clock;
@@ -27,12 +31,55 @@ public final class SimCore {
         return Math.max(0, busyUntilNs - clock.nowNs());
     }
 
-    boolean overflows() {
-        return queueNs() > SOCKET_NS;
+    /** All the time that it has worked. */
+    public long usedNs() {
+        return usedNs;
     }
 
-    void run(Runnable task, boolean isMessage) {
-        busyUntilNs = clock.nowNs() + queueNs() + (isMessage ? costNs : costNs / TIMERS_PER_MESSAGE);
+    /** Drops the message if the socket is full. */
+    public void hear(int bytes, Runnable task) {
+        if (queueNs() <= SOCKET_NS) {
+            run(costNs + costNs * bytes / BYTES_PER_MESSAGE, task);
+        }
+    }
+
+    public void fire(Runnable timer) {
+        run(costNs / TIMERS_PER_MESSAGE, timer);
+    }
+
+    /** A view of a process's loop in which each timer waits for this core. */
+    public Scheduler timersOf(Scheduler loop) {
+        return new Scheduler() {
+            @Override
+            public long nowNs() {
+                return loop.nowNs();
+            }
+
+            @Override
+            public Timer after(long delayNs, Runnable task) {
+                boolean[] cancelled = {false};
+                Runnable unlessCancelled = () -> {
+                    if (!cancelled[0]) {
+                        task.run();
+                    }
+                };
+                Timer timer = loop.after(delayNs, () -> fire(() -> loop.after(0, unlessCancelled)));
+                return () -> {
+                    cancelled[0] = true;
+                    timer.cancel();
+                };
+            }
+
+            @Override
+            public void soon(Runnable task) {
+                loop.soon(task);
+            }
+        };
+    }
+
+    private void run(long takesNs, Runnable task) {
+        usedNs += takesNs;
+        busyUntilNs = clock.nowNs() + queueNs() + takesNs;
         clock.after(queueNs(), task);
     }
 }

@@ -108,7 +108,7 @@ public final class SimHost implements Network, Scheduler {
         boolean[] cancelled = {false};
         Timer timer = clock.after(
                 delayNs,
-                () -> wake(false, () -> {
+                () -> fire(() -> {
                     if (!cancelled[0]) {
                         task.run();
                     }
@@ -130,19 +130,22 @@ public final class SimHost implements Network, Scheduler {
             messagesSent++;
             bytesSent += message.length;
             network.carry(id, to, host -> {
-                if (host.core == null || !host.core.overflows()) {
-                    host.wake(true, () -> arrival.accept(host));
+                host.wakeUps++;
+                if (host.core == null || host.killed) {
+                    host.execute(() -> arrival.accept(host));
+                } else {
+                    host.core.hear(message.length, () -> host.execute(() -> arrival.accept(host)));
                 }
             });
         }
     }
 
-    private void wake(boolean isMessage, Runnable task) {
+    private void fire(Runnable task) {
         wakeUps++;
         if (core == null || killed) {
             execute(task);
         } else {
-            core.run(() -> execute(task), isMessage);
+            core.fire(() -> execute(task));
         }
     }
 

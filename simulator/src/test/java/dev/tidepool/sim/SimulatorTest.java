@@ -49,9 +49,10 @@ class SimulatorTest {
                 "disk: UNWITNESSED",
                 "disk: SUSPECT",
                 "disk: OLD",
+                "fleet: over 32 nodes on shared cores",
                 "blackout: a node stays away"));
         for (String role : List.of("driver", "newcomer", "survivor")) {
-            for (String step : List.of("offer", "query", "accept", "decide", "install")) {
+            for (String step : List.of("offer", "prepare", "accept", "decision", "install")) {
                 situations.add("second death: the " + role + ", at the " + step);
             }
         }

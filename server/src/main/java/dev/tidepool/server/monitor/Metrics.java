@@ -194,6 +194,18 @@ final class Metrics {
                 "repair_queued",
                 "The cells that this node has yet to mend, or to check for a better place.",
                 census.waiting());
+        out.gauge(
+                "repair_under_way",
+                "The cells that this node is working on.",
+                reading.pace().underWay());
+        out.gauge(
+                "repair_slowdown",
+                "How many times slower this node's own load makes its repair.",
+                reading.pace().slowdown());
+        out.gauge(
+                "repair_slow_nodes",
+                "The nodes that its repair leaves alone, as they answer late or not at all.",
+                reading.pace().slowNodes());
         out.counter("repair_swaps", "The swaps that this node has driven.", census.swapped());
         out.counter(
                 "divergences", "Times that two members held different states for one slot: a bug.", census.divergent());

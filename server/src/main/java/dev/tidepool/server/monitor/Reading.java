@@ -8,6 +8,7 @@ import dev.tidepool.inspect.Waits;
 import dev.tidepool.limits.Resource;
 import dev.tidepool.metrics.Histogram;
 import dev.tidepool.node.Node;
+import dev.tidepool.repair.Repair;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.Roster;
 import dev.tidepool.rpc.RequestCount;
@@ -28,6 +29,7 @@ record Reading(
         Opinion opinion,
         Roll roll,
         List<RequestCount> requests,
+        Repair.Pace pace,
         Waits waits,
         Histogram syncTimes,
         long syncLagNs,
@@ -49,6 +51,7 @@ record Reading(
                         node.inspection().opinion(),
                         Roll.of(node.roster().view()),
                         node.requestCounts(),
+                        node.repair().pace(),
                         node.inspection().waits(),
                         store.syncTimes(),
                         store.syncLagNs(),

@@ -7,6 +7,8 @@ import dev.tidepool.consensus.AcceptorState;
 import dev.tidepool.consensus.Ballot;
 import dev.tidepool.consensus.Consensus;
 import dev.tidepool.consensus.Decision;
+import dev.tidepool.repair.batch.Step;
+import dev.tidepool.repair.batch.StepBatch;
 import dev.tidepool.sim.world.Violation;
 import dev.tidepool.sim.world.Wires;
 import dev.tidepool.sim.world.World;
@@ -14,6 +16,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BinaryOperator;
@@ -27,6 +30,7 @@ final class Scrutineer implements Consumer<Wires.Packet> {
     private final World world;
     private final Consumer<Decision> decided;
     private final Map<Long, Long> cellByExchange = new HashMap<>();
+    private final Map<Long, List<Step>> stepsByExchange = new HashMap<>();
     private final Map<Election, Batch> proposed = new HashMap<>();
     private final Map<Election, Map<Integer, Worth>> votersByElection = new HashMap<>();
     private final Set<Election> won = new HashSet<>();
@@ -51,29 +55,52 @@ final class Scrutineer implements Consumer<Wires.Packet> {
         } else if (packet.asks(Consensus.ACCEPT)) {
             Accept accept = Accept.read(packet.requestBody());
             cellByExchange.put(packet.exchange(), accept.cell());
-            Batch value = accept.vote().value();
-            Batch earlier = proposed.put(
-                    new Election(accept.cell(), accept.slot(), accept.vote().ballot()), value);
-            Violation.unless(earlier == null || earlier.equals(value), "one ballot has two values: %s", accept);
-            if (accept.vote().ballot().equals(Ballot.KEPT)) {
-                world.reach("an accept in the kept ballot");
+            note(accept);
+        } else if (packet.asks(StepBatch.METHOD)) {
+            stepsByExchange.put(packet.exchange(), packet.steps());
+            for (Step step : packet.steps()) {
+                if (step instanceof Step.AskVote ask) {
+                    note(ask.accept());
+                }
             }
         } else if (!packet.isRequest() && cellByExchange.containsKey(packet.exchange())) {
-            packet.answerBody().map(AcceptorState::read).ifPresent(status -> count(packet, status));
+            long cell = cellByExchange.get(packet.exchange());
+            packet.answerBody().map(AcceptorState::read).ifPresent(status -> count(packet.from(), cell, status));
+        } else if (!packet.isRequest() && stepsByExchange.containsKey(packet.exchange())) {
+            List<Step> steps = stepsByExchange.get(packet.exchange());
+            packet.answerBody().map(StepBatch.Answers::read).ifPresent(reply -> count(packet.from(), steps, reply));
         }
     }
 
-    private void count(Wires.Packet packet, AcceptorState status) {
+    private void note(Accept accept) {
+        Batch value = accept.vote().value();
+        Batch earlier = proposed.put(
+                new Election(accept.cell(), accept.slot(), accept.vote().ballot()), value);
+        Violation.unless(earlier == null || earlier.equals(value), "one ballot has two values: %s", accept);
+        if (accept.vote().ballot().equals(Ballot.KEPT)) {
+            world.reach("an accept in the kept ballot");
+        }
+    }
+
+    private void count(int voter, List<Step> steps, StepBatch.Answers reply) {
+        for (int i = 0; i < reply.answers().size(); i++) {
+            AcceptorState status = reply.answers().get(i).status();
+            if (status != null && steps.get(i) instanceof Step.AskPromise ask) {
+                count(voter, ask.prepare().cell(), status);
+            } else if (status != null && steps.get(i) instanceof Step.AskVote ask) {
+                count(voter, ask.accept().cell(), status);
+            }
+        }
+    }
+
+    private void count(int voter, long cell, AcceptorState status) {
         if (status.vote() == null) {
             return;
         }
-        var election = new Election(
-                cellByExchange.get(packet.exchange()),
-                status.slot() + 1,
-                status.vote().ballot());
+        var election = new Election(cell, status.slot() + 1, status.vote().ballot());
         Map<Integer, Worth> voters = votersByElection.computeIfAbsent(election, first -> new HashMap<>());
         Worth worth = status.unwitnessed() ? Worth.UNWITNESSED : status.suspect() ? Worth.SUSPECT : Worth.PROVEN;
-        voters.merge(packet.from(), worth, BinaryOperator.maxBy(Comparator.naturalOrder()));
+        voters.merge(voter, worth, BinaryOperator.maxBy(Comparator.naturalOrder()));
         int proven = Collections.frequency(voters.values(), Worth.PROVEN);
         int unwitnessed = Collections.frequency(voters.values(), Worth.UNWITNESSED);
         boolean quorum =

@@ -5,6 +5,7 @@ import dev.tidepool.cell.CellState;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.ProtocolMode;
 import dev.tidepool.driver.Request;
+import dev.tidepool.env.Scheduler;
 import dev.tidepool.health.HealthSettings;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.node.Node;
@@ -15,6 +16,7 @@ import dev.tidepool.sim.world.Wires;
 import dev.tidepool.sim.world.World;
 import dev.tidepool.store.Store;
 import dev.tidepool.store.Trust;
+import dev.tidepool.testing.SimCore;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.topology.Site;
 import dev.tidepool.volumes.Volumes;
@@ -29,6 +31,11 @@ import org.jspecify.annotations.Nullable;
 /** The nodes and storage servers of one run, and ways to reach them. */
 final class Cluster {
     private static final int SEEDS = 3;
+
+    /** What a message takes on the fastest of the shared cores, and how many times as long on the slowest. */
+    private static final long MESSAGE_NS = Scheduler.MS / 10;
+
+    private static final int SLOWEST = 6;
 
     final List<NodeInfo> infos = new ArrayList<>();
     final List<Machine> machines = new ArrayList<>();
@@ -48,13 +55,19 @@ final class Cluster {
         Machine machine;
         Node node;
 
+        @Nullable
+        SimCore core;
+
         Member(NodeInfo info) {
             this.info = info;
         }
     }
 
     /** How large a run is. Nodes are dealt round the racks, and racks round the zones. */
-    record Size(int nodes, int racks, int zones, int shards, int volumes) {}
+    record Size(int nodes, int racks, int zones, int shards, int volumes, int nodesPerCore) {
+        /** Work takes no time. */
+        static final int NO_CPU_MODEL = 0;
+    }
 
     /** The inspector is shown each process's replicas as it starts. */
     Cluster(World world, Size size, HealthSettings health, RepairSettings repair, Consumer<Replicas> inspector) {
@@ -63,10 +76,15 @@ final class Cluster {
         this.repair = repair;
         this.inspector = inspector;
 
+        SimCore core = null;
         for (int i = 0; i < size.nodes; i++) {
+            if (size.nodesPerCore != Size.NO_CPU_MODEL && i % size.nodesPerCore == 0) {
+                core = new SimCore(world.clock, world.anyScale(MESSAGE_NS, SLOWEST * MESSAGE_NS));
+            }
             int rack = i % size.racks;
             var site = new Site("z" + rack % size.zones, "r" + rack);
             var member = new Member(new NodeInfo("n" + i, site, "m" + i, "127.0.0.1:" + (7000 + i)));
+            member.core = core;
             member.machine = new Machine(world, member.info.id(), (port, store) -> boot(member, port, store));
             members.put(member.info.id(), member);
             infos.add(member.info);
@@ -79,7 +97,8 @@ final class Cluster {
 
     private Trust boot(Member member, Wires.Port port, Store store) {
         var config = new Node.Config(member.info, seeds, health, () -> discoveryFrozen, repair, false);
-        member.node = new Node(config, port.loop, port, store, world.random.split());
+        Scheduler scheduler = member.core == null ? port.loop : port.runOn(member.core);
+        member.node = new Node(config, scheduler, port, store, world.random.split());
         var addressBook = new HashSet<>(seeds);
         member.node.roster().view().followNodes(node -> addressBook.add(node.id()));
         port.knowOnly(addressBook::contains);

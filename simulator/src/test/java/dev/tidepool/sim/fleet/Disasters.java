@@ -1,13 +1,12 @@
 package dev.tidepool.sim.fleet;
 
+import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
-import dev.tidepool.consensus.Consensus;
-import dev.tidepool.consensus.Offer;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.repair.batch.Step;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterEditor;
-import dev.tidepool.rpc.Method;
 import dev.tidepool.sim.world.Machine;
 import dev.tidepool.sim.world.Wires;
 import dev.tidepool.sim.world.World;
@@ -28,8 +27,7 @@ final class Disasters {
     /** How long after a fault has ended every witness has saved a fresh tick. */
     private static final long HEARD_AGAIN_NS = 3 * Scheduler.SECOND;
 
-    private static final List<Method<?, ?>> SWAP_STEPS =
-            List.of(Consensus.OFFER, Consensus.PREPARE, Consensus.ACCEPT, Consensus.DECIDE, Consensus.INSTALL);
+    private static final List<String> SWAP_STEPS = List.of("offer", "prepare", "accept", "decision", "install");
 
     final Set<Integer> lost = new HashSet<>();
     final Set<Integer> draining = new HashSet<>();
@@ -85,24 +83,51 @@ final class Disasters {
     /** One node dies. Then, at some step of a swap that repairs the loss, so does one that takes part. */
     void dieTwice(long durationNs) {
         die(world.pick(cluster.machines), durationNs);
-        Method<?, ?> step = world.pick(SWAP_STEPS);
+        String step = world.pick(SWAP_STEPS);
         var struck = new AtomicBoolean();
         String role = world.pick(List.of("driver", "newcomer", "survivor"));
         var offers = new ArrayList<Wires.Packet>();
+        var accepts = new HashSet<Long>();
         world.wires.watch(packet -> {
             if (ended || struck.get()) {
                 return;
             }
-            if (offers.isEmpty() && packet.asks(Consensus.OFFER) && cluster.isNode(packet.from())) {
+            if (offers.isEmpty() && offerIn(packet) != null) {
                 offers.add(packet);
             }
-            if (!offers.isEmpty() && packet.from() == offers.get(0).from() && packet.asks(step)) {
+            if (!offers.isEmpty() && isAt(step, packet, offers.get(0).from(), accepts)) {
                 struck.set(true);
-                world.reach("second death: the " + role + ", at the " + step.name());
+                world.reach("second death: the " + role + ", at the " + step);
                 Machine victim = cluster.machine(playerOf(role, offers.get(0)));
                 world.clock.after(world.random.nextLong(2 * Scheduler.MS), () -> die(victim, durationNs));
             }
         });
+    }
+
+    /** A swap is decided when the members answer the driver's accepts, whose exchanges are noted for that. */
+    private static boolean isAt(String step, Wires.Packet packet, int driver, Set<Long> accepts) {
+        List<Step> sent = packet.from() == driver ? packet.steps() : List.of();
+        boolean asksForVotes = packet.from() == driver && packet.asksForVotes();
+        if (asksForVotes) {
+            accepts.add(packet.exchange());
+        }
+        return switch (step) {
+            case "offer" -> sent.stream().anyMatch(Step.OfferSeat.class::isInstance);
+            case "prepare" -> sent.stream().anyMatch(Step.AskPromise.class::isInstance);
+            case "accept" -> asksForVotes;
+            case "decision" -> !packet.isRequest() && accepts.contains(packet.exchange());
+            default -> sent.stream().anyMatch(Step.InstallState.class::isInstance);
+        };
+    }
+
+    /** The state of the first cell that the packet offers a seat in, or null. */
+    private static CellState offerIn(Wires.Packet packet) {
+        for (Step step : packet.steps()) {
+            if (step instanceof Step.OfferSeat offer) {
+                return offer.state();
+            }
+        }
+        return null;
     }
 
     private int playerOf(String role, Wires.Packet offer) {
@@ -110,7 +135,7 @@ final class Disasters {
             case "driver" -> offer.from();
             case "newcomer" -> offer.to();
             default ->
-                world.pick(Offer.read(offer.requestBody()).existing().get(0).membership().nodes().stream()
+                world.pick(offerIn(offer).membership().nodes().stream()
                         .filter(node -> node != offer.from() && !dead.contains(node))
                         .toList());
         };

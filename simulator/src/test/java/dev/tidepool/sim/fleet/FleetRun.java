@@ -30,6 +30,12 @@ public final class FleetRun implements Nemesis.Targets {
     private static final long TIMEOUT_NS = 10 * SECOND;
     private static final int MAX_READ_BACK = 100;
 
+    /** Such a run takes as long as ten others. It has enough cells for their swaps to share batches. */
+    private static final double CROWDED_SHARE = 0.04;
+
+    private static final int CROWDED_VOLUMES = 150;
+    private static final int NODES_PER_CORE = 4;
+
     private final World world;
     private final Cluster.Size size;
     private final Chronicle chronicle;
@@ -56,10 +62,19 @@ public final class FleetRun implements Nemesis.Targets {
 
     /** Holds and retention last seconds instead of minutes, so that they end in the middle of the faults. */
     public static void runSmall(World world) {
-        int nodes = world.pick(List.of(7, 8, 9, 10, 12, 12, 18, 24));
+        boolean crowded = world.chance(CROWDED_SHARE);
+        int nodes = world.pick(crowded ? List.of(36, 48, 72) : List.of(7, 8, 9, 10, 12, 12, 18, 24));
+        if (crowded) {
+            world.reach("fleet: over 32 nodes on shared cores");
+        }
         int racks = world.pick(List.of(1, 3, 4, 6, 6));
         var size = new Cluster.Size(
-                nodes, racks, racks % 3 == 0 ? world.pick(List.of(1, 3)) : 1, 1 + world.random.nextInt(2), 4);
+                nodes,
+                racks,
+                racks % 3 == 0 ? world.pick(List.of(1, 3)) : 1,
+                1 + world.random.nextInt(2),
+                crowded ? CROWDED_VOLUMES : 4,
+                crowded ? NODES_PER_CORE : Cluster.Size.NO_CPU_MODEL);
         var health = new HealthSettings(world.anyScale(3 * SECOND, 20 * SECOND), world.anyScale(SECOND, 5 * SECOND));
         var repair = new RepairSettings(
                 world.anyScale(SECOND / 10, 5 * SECOND),
@@ -78,7 +93,7 @@ public final class FleetRun implements Nemesis.Targets {
 
     /** The largest fleet that Tidepool is meant for, with its default settings. */
     public static void runFullSize(World world) {
-        var size = new Cluster.Size(2_800, 66, 3, 16, 10_000);
+        var size = new Cluster.Size(2_800, 66, 3, 16, 10_000, Cluster.Size.NO_CPU_MODEL);
         var run = new FleetRun(world, size, HealthSettings.DEFAULT, RepairSettings.DEFAULT);
         run.open(0);
         run.traffic.begin(run.cells, Scheduler.MS);

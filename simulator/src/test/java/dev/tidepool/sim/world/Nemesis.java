@@ -84,7 +84,7 @@ public final class Nemesis {
         double onAccept = world.noneOrUpTo(0.3);
         double onDecision = world.noneOrUpTo(0.3);
         world.wires.watch(packet -> {
-            double share = packet.asks(Consensus.ACCEPT) ? onAccept : packet.asks(Consensus.DECIDE) ? onDecision : 0;
+            double share = packet.asksForVotes() ? onAccept : packet.asks(Consensus.DECIDE) ? onDecision : 0;
             if (active && world.chance(share)) {
                 world.clock.after(0, this::strike);
             }

@@ -2,6 +2,7 @@ package dev.tidepool.sim.world;
 
 import dev.tidepool.consensus.Consensus;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.repair.batch.StepBatch;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.wire.WireReader;
 import java.util.Arrays;
@@ -13,8 +14,13 @@ import org.jspecify.annotations.Nullable;
 
 /** What happened, as a fingerprint of every delivery and, for a reader, as text. */
 public final class Trace {
-    private static final List<Method<?, ?>> DECODED =
-            List.of(Consensus.PREPARE, Consensus.ACCEPT, Consensus.DECIDE, Consensus.OFFER, Consensus.INSTALL);
+    private static final List<Method<?, ?>> DECODED = List.of(
+            Consensus.PREPARE,
+            Consensus.ACCEPT,
+            Consensus.DECIDE,
+            Consensus.OFFER,
+            Consensus.INSTALL,
+            StepBatch.METHOD);
     private static final int MAX_LINE_CHARS = 600;
 
     private final Scheduler clock;

@@ -43,10 +43,10 @@ public record Weather(
     }
 
     double lossOf(Wires.Packet packet) {
-        return loss + (packet.asks(Consensus.ACCEPT) ? acceptLoss : packet.asks(Consensus.DECIDE) ? decisionLoss : 0);
+        return loss + (packet.asksForVotes() ? acceptLoss : packet.asks(Consensus.DECIDE) ? decisionLoss : 0);
     }
 
     double latenessOf(Wires.Packet packet) {
-        return lateness + (packet.asks(Consensus.ACCEPT) ? acceptLateness : 0);
+        return lateness + (packet.asksForVotes() ? acceptLateness : 0);
     }
 }

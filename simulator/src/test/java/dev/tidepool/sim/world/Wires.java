@@ -4,8 +4,11 @@ import dev.tidepool.consensus.Consensus;
 import dev.tidepool.consensus.Decision;
 import dev.tidepool.env.Network;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.repair.batch.Step;
+import dev.tidepool.repair.batch.StepBatch;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.Rpc;
+import dev.tidepool.testing.SimCore;
 import dev.tidepool.testing.SimScheduler;
 import dev.tidepool.wire.WireReader;
 import java.util.ArrayList;
@@ -45,6 +48,15 @@ public final class Wires {
     public record Packet(int from, long run, int to, boolean isRequest, byte[] bytes) {
         public boolean asks(Method<?, ?> method) {
             return isRequest && bytes[0] == method.code();
+        }
+
+        /** Those of a batch of repair, and none for any other message. */
+        public List<Step> steps() {
+            return asks(StepBatch.METHOD) ? StepBatch.read(requestBody()).steps() : List.of();
+        }
+
+        public boolean asksForVotes() {
+            return asks(Consensus.ACCEPT) || steps().stream().anyMatch(Step.AskVote.class::isInstance);
         }
 
         public long exchange() {
@@ -135,7 +147,7 @@ public final class Wires {
         if (packet.bytes != lastMessage) {
             lastMessage = packet.bytes;
             watchers.forEach(watcher -> watcher.accept(packet));
-            stallNs = packet.asks(Consensus.ACCEPT) && world.chance(weather.acceptStall())
+            stallNs = packet.asksForVotes() && world.chance(weather.acceptStall())
                     ? world.random.nextLong(LONGEST_STALL_NS)
                     : 0;
         }
@@ -193,7 +205,9 @@ public final class Wires {
             if (port == null || port.loop.killed()) {
                 return;
             }
-            if (port.loop.paused()) {
+            if (port.core != null) {
+                port.core.hear(packet.bytes.length, () -> port.loop.after(0, () -> port.hear(packet)));
+            } else if (port.loop.paused()) {
                 port.loop.after(0, () -> port.hear(packet));
             } else {
                 port.hear(packet);
@@ -210,6 +224,7 @@ public final class Wires {
         private ReplyListener replies = (node, reply) -> {};
 
         private IntPredicate knownAddresses = node -> true;
+        private @Nullable SimCore core;
 
         private Port(int id, long run, SimScheduler.Party loop) {
             this.id = id;
@@ -220,6 +235,12 @@ public final class Wires {
         /** Drops requests to other nodes than these, as an address book that lacks them does. */
         public void knowOnly(IntPredicate nodes) {
             knownAddresses = nodes;
+        }
+
+        /** From now on its messages take time on the core, and so do the timers of the returned scheduler. */
+        public Scheduler runOn(SimCore shared) {
+            core = shared;
+            return shared.timersOf(loop);
         }
 
         public Rpc newRpc() {

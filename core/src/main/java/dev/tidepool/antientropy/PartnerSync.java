@@ -1,0 +1,297 @@
+package dev.tidepool.antientropy;
+
+import dev.tidepool.antientropy.SyncRequest.Known;
+import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Seat;
+import dev.tidepool.env.Scheduler;
+import dev.tidepool.health.Health;
+import dev.tidepool.health.NodeState;
+import dev.tidepool.member.Replica;
+import dev.tidepool.member.ReplicaRow;
+import dev.tidepool.member.Replicas;
+import dev.tidepool.rpc.Priority;
+import dev.tidepool.rpc.Rpc;
+import dev.tidepool.store.Store;
+import dev.tidepool.store.Table;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes what is newer from the other members of a node's cells, in bulk by partner. A partner that is silent is not
+ * waited for, and is asked when it returns.
+ */
+public final class PartnerSync {
+    /** About a millisecond of the loop. */
+    private static final int SLICE_ROWS = 1_024;
+
+    /** The pass over the table waits while this many questions do, at some 40 bytes each. */
+    private static final int MOST_QUEUED = 128 * 1024;
+
+    private static final long FIRST_ANSWER_NS = 800 * Scheduler.MS;
+
+    /** A partner that has answered is busy, and not dead. */
+    private static final long LATER_ANSWER_NS = 3 * Scheduler.SECOND;
+
+    private static final long PROBE_NS = 200 * Scheduler.MS;
+    private static final long PROBE_EVERY_NS = Scheduler.SECOND;
+
+    private final Store store;
+    private final Replicas replicas;
+    private final Health health;
+    private final Scheduler scheduler;
+    private final Mode mode;
+
+    /** Those of the pass under way. */
+    private final Map<Integer, Partner> partners = new LinkedHashMap<>();
+
+    /** Partners that were silent. They are caught up with when they return, whether or not the node votes by then. */
+    private final Set<Integer> missed = new LinkedHashSet<>();
+
+    private final ArrayDeque<Runnable> waiting = new ArrayDeque<>();
+    private LongConsumer onOpenSlot = cell -> {};
+    private IntPredicate wanted = node -> true;
+    private Scheduler.Timer nextRound = () -> {};
+    private long cursor;
+    private int queued;
+    private int probes;
+    private int requests;
+    private boolean begun;
+    private boolean scanned;
+    private boolean paused;
+    private boolean stopped;
+
+    /** Whom a round asks, for what, and how fast. */
+    public interface Mode {
+        List<Integer> partnersAmong(List<Seat> seats);
+
+        /** {@code done} hears null if the node does not answer in time. */
+        void ask(int node, List<Known> cells, long patienceNs, Consumer<SyncRequest.@Nullable Reply> done);
+
+        /** How many may be under way. */
+        default int mostRequests() {
+            return Integer.MAX_VALUE;
+        }
+
+        void pause(Runnable nextSlice);
+    }
+
+    public PartnerSync(Store store, Replicas replicas, Health health, Scheduler scheduler, Mode mode) {
+        this.store = store;
+        this.replicas = replicas;
+        this.health = health;
+        this.scheduler = scheduler;
+        this.mode = mode;
+    }
+
+    /** Takes every partner's states, promises and votes, at full speed. Whatever an old disk has lost was also on three of them. */
+    public static Mode everything(Rpc rpc) {
+        return new Mode() {
+            @Override
+            public List<Integer> partnersAmong(List<Seat> seats) {
+                var nodes = new ArrayList<Integer>(seats.size());
+                seats.forEach(seat -> nodes.add(seat.node()));
+                return nodes;
+            }
+
+            @Override
+            public void ask(int node, List<Known> cells, long patienceNs, Consumer<SyncRequest.@Nullable Reply> done) {
+                rpc.ask(List.of(node), SyncRequest.METHOD, Priority.CLIENT, new SyncRequest(cells), patienceNs, done);
+            }
+
+            @Override
+            public void pause(Runnable nextSlice) {
+                rpc.scheduler().after(0, nextSlice);
+            }
+        };
+    }
+
+    public void onOpenSlot(LongConsumer listener) {
+        onOpenSlot = listener;
+    }
+
+    /** {@code done} runs once the node has synced all that it can learn from the partners that answer from now on. */
+    public void catchUp(Runnable done) {
+        waiting.add(done);
+        if (waiting.size() == 1) {
+            beginRound();
+        }
+    }
+
+    /** As {@link #catchUp}, but the partners that earlier rounds heard are asked again too. */
+    public void catchUpAfresh(Runnable done) {
+        begun = false;
+        catchUp(done);
+    }
+
+    public void stop() {
+        stopped = true;
+    }
+
+    private void beginRound() {
+        nextRound.cancel();
+        scanned = false;
+        if (!begun) {
+            begun = true;
+            wanted = node -> true;
+            missed.clear();
+            scheduler.soon(this::scan);
+            return;
+        }
+        // A pass over the table is made only for partners that are back.
+        var back = new HashSet<Integer>();
+        wanted = back::contains;
+        missed.removeIf(node -> health.state(node) == NodeState.DOWN);
+        List<Integer> asked =
+                missed.stream().filter(node -> !health.diagnosis(node).silent()).toList();
+        probes = asked.size();
+        for (int node : asked) {
+            mode.ask(node, List.of(), PROBE_NS, reply -> {
+                if (reply != null) {
+                    back.add(node);
+                    missed.remove(node);
+                }
+                if (--probes == 0 && back.isEmpty()) {
+                    endRound();
+                } else if (probes == 0) {
+                    scan();
+                }
+            });
+        }
+        if (asked.isEmpty()) {
+            endRound();
+        }
+    }
+
+    private void endRound() {
+        partners.clear();
+        store.whenDurable(() -> scheduler.soon(() -> {
+            Runnable done = waiting.remove();
+            if (!waiting.isEmpty()) {
+                beginRound();
+            } else if (!missed.isEmpty() && !stopped) {
+                nextRound = scheduler.after(PROBE_EVERY_NS, () -> catchUp(() -> {}));
+            }
+            done.run();
+        }));
+    }
+
+    private void scan() {
+        cursor = store.scan(Table.REPLICAS, cursor, SLICE_ROWS, (cell, bytes) -> {
+            ReplicaRow row = ReplicaRow.of(bytes, replicas.node());
+            if (row != null) {
+                var known = new Known(cell, row.slot());
+                for (int node : mode.partnersAmong(row.seats())) {
+                    if (wanted.test(node)) {
+                        enqueue(node, known);
+                    }
+                }
+            }
+        });
+        scanned = cursor == 0 || stopped;
+        paused = !scanned && queued >= MOST_QUEUED;
+        if (!scanned && !paused) {
+            mode.pause(this::scan);
+        }
+        goOn();
+    }
+
+    private void enqueue(int node, Known known) {
+        if (node != replicas.node()) {
+            Partner partner = partners.computeIfAbsent(node, Partner::new);
+            if (!partner.silent) {
+                partner.questions.add(known);
+                queued++;
+            }
+        }
+    }
+
+    private void goOn() {
+        List.copyOf(partners.values()).forEach(Partner::ask);
+        finishIfDone();
+    }
+
+    private void finishIfDone() {
+        if (paused && queued < MOST_QUEUED / 2) {
+            paused = false;
+            mode.pause(this::scan);
+        } else if (scanned && queued == 0) {
+            endRound();
+        }
+    }
+
+    /** Returns whether the cell has new members, who may know more. */
+    private boolean take(SyncRequest.News news) {
+        CellState before = replicas.state(news.cell());
+        Replica replica = replicas.catchUp(news.cell(), news.state());
+        CellState state = replica == null ? null : replica.state();
+        if (before == null || replica == null || state == null || replica.seat(replicas.node()) == null) {
+            return false;
+        }
+        if (news.pledge() != null && replicas.overhear(state, news.pledge())) {
+            onOpenSlot.accept(state.cell());
+        }
+        boolean moved = state.generation() > before.generation();
+        if (moved) {
+            mode.partnersAmong(state.membership().seats())
+                    .forEach(node -> enqueue(node, new Known(state.cell(), state.slot())));
+        }
+        return moved;
+    }
+
+    private final class Partner {
+        private final int node;
+        private final ArrayDeque<Known> questions = new ArrayDeque<>();
+        private boolean asked;
+        private boolean heard;
+        private boolean silent;
+
+        Partner(int node) {
+            this.node = node;
+        }
+
+        /** The first request goes at once, so that all silent partners are waited for at the same time. */
+        void ask() {
+            boolean worthIt = !heard || scanned || paused || questions.size() >= SyncRequest.MAX_CELLS;
+            if (asked || questions.isEmpty() || !worthIt || requests == mode.mostRequests()) {
+                return;
+            }
+            asked = true;
+            requests++;
+            List<Known> cells = questions.stream().limit(SyncRequest.MAX_CELLS).toList();
+            mode.ask(node, cells, heard ? LATER_ANSWER_NS : FIRST_ANSWER_NS, this::answered);
+        }
+
+        private void answered(SyncRequest.@Nullable Reply reply) {
+            boolean othersWait = requests-- == mode.mostRequests();
+            asked = false;
+            heard = true;
+            silent = reply == null || reply.compared() == 0;
+            if (silent) {
+                missed.add(node);
+            }
+            for (int left = silent || reply == null ? questions.size() : reply.compared(); left > 0; left--) {
+                queued -= questions.poll() == null ? 0 : 1;
+            }
+            boolean moved = false;
+            for (SyncRequest.News news : reply == null ? List.<SyncRequest.News>of() : reply.news()) {
+                moved |= take(news);
+            }
+            if (moved || othersWait) {
+                goOn();
+            } else {
+                ask();
+                finishIfDone();
+            }
+        }
+    }
+}

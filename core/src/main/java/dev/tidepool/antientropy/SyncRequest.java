@@ -1,0 +1,96 @@
+package dev.tidepool.antientropy;
+
+import dev.tidepool.cell.CellState;
+import dev.tidepool.member.Pledge;
+import dev.tidepool.member.ReplicaRow;
+import dev.tidepool.member.Replicas;
+import dev.tidepool.rpc.Dispatcher;
+import dev.tidepool.rpc.Method;
+import dev.tidepool.store.Store;
+import dev.tidepool.store.Table;
+import dev.tidepool.wire.Bytes;
+import dev.tidepool.wire.WireReader;
+import dev.tidepool.wire.WireWriter;
+import dev.tidepool.wire.Writable;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Asks a partner for all that it has of some cells beyond the asker's states. */
+public record SyncRequest(List<Known> cells) implements Writable {
+    public static final Method<SyncRequest, Reply> METHOD =
+            new Method<>(37, "witness.sync", SyncRequest::read, Reply::read);
+
+    /** Fits one datagram. */
+    static final int MAX_CELLS = 100;
+
+    /** The news that passes this is the reply's last. */
+    private static final int MAX_REPLY_BYTES = 8 * 1024;
+
+    public record Known(long cell, long slot) {}
+
+    /** The state is there if it is newer, and the pledge if a slot is open. */
+    public record News(
+            long cell, @Nullable CellState state, @Nullable Pledge pledge) implements Writable {
+        static News read(WireReader in) {
+            return new News(
+                    in.int64(),
+                    in.optional(CellState::read),
+                    in.optional(each -> each.bytes().reader().whole(Pledge::read)));
+        }
+
+        @Override
+        public void write(WireWriter out) {
+            out.int64(cell).optional(state, WireWriter::value);
+            out.optional(pledge, (each, value) -> each.bytes(Bytes.wrap(value.encode())));
+        }
+    }
+
+    /** Answers for the first {@code compared} cells. */
+    public record Reply(int compared, List<News> news) implements Writable {
+        static Reply read(WireReader in) {
+            return new Reply(in.upTo(MAX_CELLS), in.list(News::read));
+        }
+
+        @Override
+        public void write(WireWriter out) {
+            out.varint(compared).list(news);
+        }
+    }
+
+    /** Serves it, and {@link Compare}. */
+    public static void serve(Dispatcher dispatcher, Store store, Replicas replicas) {
+        dispatcher.serve(METHOD, (request, responder) -> responder.answer(request.answer(store, replicas, true)));
+        dispatcher.serve(Compare.METHOD, (request, responder) -> responder.answer(request.answer(store, replicas)));
+    }
+
+    Reply answer(Store store, Replicas replicas, boolean withPledges) {
+        var found = new ArrayList<News>();
+        var size = new WireWriter();
+        int compared = 0;
+        for (; compared < Math.min(cells.size(), MAX_CELLS) && size.size() < MAX_REPLY_BYTES; compared++) {
+            Known known = cells.get(compared);
+            ReplicaRow row = ReplicaRow.of(store.get(Table.REPLICAS, known.cell()), replicas.node());
+            long slot = row == null ? -1 : row.slot();
+            byte[] pledge = !withPledges || slot < known.slot() ? null : store.get(Table.PLEDGES, known.cell());
+            if (slot > known.slot() || pledge != null) {
+                var news = new News(
+                        known.cell(),
+                        slot > known.slot() ? replicas.state(known.cell()) : null,
+                        pledge == null ? null : Pledge.decode(pledge));
+                found.add(news);
+                size.value(news);
+            }
+        }
+        return new Reply(compared, found);
+    }
+
+    private static SyncRequest read(WireReader in) {
+        return new SyncRequest(in.list(each -> new Known(each.int64(), each.varint())));
+    }
+
+    @Override
+    public void write(WireWriter out) {
+        out.list(cells, (each, known) -> each.int64(known.cell()).varint(known.slot()));
+    }
+}

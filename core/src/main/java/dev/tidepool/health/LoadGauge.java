@@ -1,0 +1,25 @@
+package dev.tidepool.health;
+
+import dev.tidepool.env.Scheduler;
+
+/**
+ * How late a node's timers have lately run. Whatever keeps the loop from them keeps it from requests too, be it its own
+ * work, a collector, or a neighbour on the same core.
+ */
+public final class LoadGauge {
+    /** A sample counts for at most this much, plus four times the average, so one pause, however long, is no load. */
+    private static final long SURPRISE_NS = 8 * Scheduler.MS;
+
+    private static final int SAMPLES_AVERAGED = 8;
+
+    private long lateNs;
+
+    /** Heartbeats give a sample a few times a second. Repair gives more while it has work. */
+    public void sample(long timerLateNs) {
+        lateNs += (Math.max(0, Math.min(timerLateNs, SURPRISE_NS + 4 * lateNs)) - lateNs) / SAMPLES_AVERAGED;
+    }
+
+    public long lateNs() {
+        return lateNs;
+    }
+}

@@ -1,0 +1,238 @@
+package dev.tidepool.repair.batch;
+
+import dev.tidepool.cell.CellState;
+import dev.tidepool.env.Scheduler;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The steps that wait for one node. One batch is under way at a time, so the slower the node, the fuller its batches. */
+final class Link {
+    /** A whole wave fits twice. */
+    private static final int ROOMY_STEPS = 256;
+
+    /** Steps past this are refused. Those that nobody needs any more count until the next batch. */
+    private static final int MAX_STEPS = 4 * ROOMY_STEPS;
+
+    /** After a miss a batch is one datagram, since it is lost with any of its parts. */
+    private static final int LEAST_BYTES = 1_000;
+
+    private static final long ABSENT_CHECK_NS = 2 * Scheduler.SECOND;
+
+    /** A node that was given up is tried until nobody has asked after it for this long. */
+    private static final long FORGET_NS = 30 * Scheduler.SECOND;
+
+    private final int node;
+    private final Links links;
+    private final Scheduler scheduler;
+    private final ArrayDeque<Entry> waiting = new ArrayDeque<>(0);
+    private final HintedHandoff hints = new HintedHandoff();
+    private Backoff backoff = new Backoff();
+
+    /** Set while a batch is awaited, or the node is left alone. */
+    private Scheduler.@Nullable Timer timer;
+
+    private @Nullable Flight awaited;
+    private int mostBytes = StepBatch.MAX_BYTES;
+    private long wantedAtNs;
+
+    /** One node's part in a call. */
+    private static final class Entry {
+        final StepCall call;
+        boolean settled;
+
+        Entry(StepCall call) {
+            this.call = call;
+        }
+    }
+
+    Link(int node, Links links) {
+        this.node = node;
+        this.links = links;
+        scheduler = links.rpc.scheduler();
+    }
+
+    boolean hasRoom() {
+        wantedAtNs = scheduler.nowNs();
+        sendWhenFree();
+        return takesSteps() && waiting.size() < ROOMY_STEPS;
+    }
+
+    boolean isSlow() {
+        return backoff.isSlow();
+    }
+
+    /** Returns false if the node is not worth asking. The call then hears nothing from it. */
+    boolean add(StepCall call) {
+        wantedAtNs = scheduler.nowNs();
+        boolean taken = takesSteps() && waiting.size() < MAX_STEPS;
+        if (taken) {
+            waiting.add(new Entry(call));
+        } else {
+            remember(call);
+        }
+        sendWhenFree();
+        return taken;
+    }
+
+    /** For a node that has started anew, of which the past says nothing. */
+    void reset() {
+        backoff = new Backoff();
+        if (awaited == null) {
+            pause(0);
+        }
+    }
+
+    /** All drivers hear of a return at once, and the node may have been silent because they swamped it. */
+    void mayHaveReturned() {
+        if (timer == null && backoff.hasGivenUp() && links.isUp(node)) {
+            pause(links.rpc.random().nextLong(backoff.patienceNs(links.rpc.random())));
+        }
+    }
+
+    /** Returns whether it sent a batch whose answer can be expected soon. */
+    boolean send() {
+        if (timer != null) {
+            return false;
+        }
+        if (!links.isUp(node)) {
+            giveUp();
+            // From behind a cut every node looks absent, and none of them will compare.
+            if (!links.health.cutOff()) {
+                hints.nodeIsAbsent(scheduler.nowNs());
+            }
+            pause(hints.isEmpty() ? 0 : ABSENT_CHECK_NS);
+            return false;
+        }
+        List<Entry> entries = nextBatch();
+        if (entries.isEmpty() && scheduler.nowNs() - wantedAtNs >= FORGET_NS) {
+            backoff.forgetMisses();
+        }
+        if (entries.isEmpty() && !backoff.hasGivenUp()) {
+            backoff.forgetMisses();
+            return false;
+        }
+        var flight = new Flight(entries);
+        awaited = flight;
+        timer = scheduler.after(backoff.patienceNs(links.rpc.random()), flight::missed);
+        return !backoff.isSlow();
+    }
+
+    private boolean takesSteps() {
+        return !backoff.hasGivenUp() && links.isUp(node);
+    }
+
+    private List<Entry> nextBatch() {
+        var entries = new ArrayList<Entry>();
+        for (int bytes = 0; bytes < mostBytes && entries.size() < StepBatch.MAX_STEPS; ) {
+            Entry entry = waiting.isEmpty() ? nextHint() : waiting.remove();
+            if (entry == null) {
+                break;
+            }
+            if (!entry.settled && entry.call.isWanted()) {
+                entries.add(entry);
+                bytes += entry.call.bytes;
+            }
+        }
+        return entries;
+    }
+
+    private @Nullable Entry nextHint() {
+        while (!hints.isEmpty()) {
+            CellState state = links.replicas.state(hints.take());
+            if (state != null) {
+                return new Entry(new StepCall(new Step.InstallState(state), (by, answer) -> {}));
+            }
+        }
+        return null;
+    }
+
+    private void remember(StepCall call) {
+        if (call.step instanceof Step.InstallState install) {
+            hints.add(install.state().cell(), scheduler.nowNs());
+        }
+    }
+
+    private void giveUp() {
+        List<Entry> entries = List.copyOf(waiting);
+        waiting.clear();
+        entries.forEach(entry -> settle(entry, null));
+    }
+
+    private void settle(Entry entry, Step.@Nullable Answer answer) {
+        if (!entry.settled) {
+            entry.settled = true;
+            if (answer == null) {
+                remember(entry.call);
+            }
+            entry.call.heard(node, answer);
+        }
+    }
+
+    private void pause(long pauseNs) {
+        if (timer != null) {
+            timer.cancel();
+        }
+        timer = pauseNs == 0 ? null : scheduler.after(pauseNs, () -> pause(0));
+        sendWhenFree();
+    }
+
+    private void sendWhenFree() {
+        if (timer == null && (!waiting.isEmpty() || !hints.isEmpty() || (backoff.hasGivenUp() && links.isUp(node)))) {
+            links.ready(this);
+        }
+    }
+
+    /** One batch, sent once, so that its answer tells how long the node takes. */
+    private final class Flight {
+        private final List<Entry> entries;
+        private final long sentNs = scheduler.nowNs();
+        private final Runnable close;
+
+        Flight(List<Entry> entries) {
+            this.entries = entries;
+            var steps = new ArrayList<Step>(entries.size());
+            entries.forEach(entry -> steps.add(entry.call.step));
+            close = links.batches.send(node, steps, this::answered);
+        }
+
+        private void answered(List<Step.Answer> answers) {
+            close.run();
+            long pauseNs = backoff.answered(scheduler.nowNs() - sentNs, links.rpc.random());
+            mostBytes = Math.min(2 * mostBytes, StepBatch.MAX_BYTES);
+            for (int i = 0; i < Math.min(answers.size(), entries.size()); i++) {
+                settle(entries.get(i), answers.get(i));
+            }
+            if (awaited == this) {
+                putBack();
+                end(pauseNs);
+            }
+        }
+
+        private void missed() {
+            scheduler.after(Backoff.LONGEST_NS, close); // A late answer is as good as any.
+            backoff.missed(scheduler.nowNs() - sentNs);
+            mostBytes = LEAST_BYTES;
+            putBack();
+            if (backoff.hasGivenUp()) {
+                giveUp();
+            }
+            end(0);
+        }
+
+        private void putBack() {
+            for (int i = entries.size() - 1; i >= 0; i--) {
+                if (!entries.get(i).settled) {
+                    waiting.addFirst(entries.get(i));
+                }
+            }
+        }
+
+        private void end(long pauseNs) {
+            awaited = null;
+            pause(pauseNs);
+            links.ended(Link.this);
+        }
+    }
+}

@@ -1,0 +1,217 @@
+package dev.tidepool.repair.batch;
+
+import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Seat;
+import dev.tidepool.consensus.Install;
+import dev.tidepool.env.Scheduler;
+import dev.tidepool.health.Health;
+import dev.tidepool.health.NodeState;
+import dev.tidepool.member.Replicas;
+import dev.tidepool.roster.RosterListener;
+import dev.tidepool.roster.RosterView;
+import dev.tidepool.rpc.Rpc;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A driver's links to all nodes. They send together, and the next steps are held until the answers are in. So a wave
+ * of cells stays in step, and costs each node one message for each phase.
+ */
+public final class Links {
+    /** A fraction of a millisecond, after which the loop serves clients again. */
+    private static final int SENDS_PER_TURN = 16;
+
+    /** Once half of the nodes have answered, the rest get this many times as long again. */
+    private static final int GRACE = 2;
+
+    final Rpc rpc;
+    final Health health;
+    final Replicas replicas;
+    final BatchRpc batches;
+    private final Scheduler scheduler;
+    private final Map<Integer, Link> byNode = new HashMap<>();
+    private final Set<Link> ready = new LinkedHashSet<>();
+    private final Set<Link> awaited = new HashSet<>();
+    private Scheduler.@Nullable Timer grace;
+    private long sentNs;
+    private int sent;
+    private boolean sending;
+    private boolean corked;
+
+    /** Hears what one node holds. */
+    public interface InstallListener {
+        void reported(int node, Install.Holding holding);
+    }
+
+    public Links(Rpc rpc, RosterView roster, Health health, Replicas replicas) {
+        this.rpc = rpc;
+        this.health = health;
+        this.replicas = replicas;
+        scheduler = rpc.scheduler();
+        batches = new BatchRpc(rpc, roster);
+        health.onChange(node -> {
+            Link link = byNode.get(node);
+            if (link != null) {
+                link.mayHaveReturned();
+            }
+        });
+        roster.listen(new RosterListener() {
+            @Override
+            public void incarnationChanged(int node) {
+                Link link = byNode.get(node);
+                if (link != null) {
+                    link.reset();
+                }
+            }
+        });
+    }
+
+    /** Whether prepares and accepts may be sent. */
+    public boolean carryConsensus() {
+        return batches.carriesConsensus();
+    }
+
+    /** Returns how many of the nodes took the call. The others are silent, or far behind with their steps. */
+    public int send(Collection<Integer> nodes, StepCall call) {
+        int taken = 0;
+        for (int node : nodes) {
+            taken +=
+                    byNode.computeIfAbsent(node, first -> new Link(first, this)).add(call) ? 1 : 0;
+        }
+        return taken;
+    }
+
+    /**
+     * Hands the state to the nodes, and later to those that miss it now. {@code done} hears true as soon as a majority
+     * of its members has synced it.
+     */
+    public void install(CellState state, Collection<Integer> nodes, InstallListener listener, Consumer<Boolean> done) {
+        var progress = new InstallProgress(state, listener, done);
+        progress.unheard = send(nodes, new StepCall(new Step.InstallState(state), progress));
+        if (progress.unheard == 0) {
+            scheduler.soon(() -> done.accept(false));
+        }
+    }
+
+    /** Whether a new swap that needs the node would get an answer, if perhaps late. */
+    public boolean haveRoomFor(int node) {
+        Link link = byNode.get(node);
+        return link == null || link.hasRoom();
+    }
+
+    /** Whether the node has missed its last batch, or is being left alone for longer than a swap should take. */
+    public boolean isSlow(int node) {
+        Link link = byNode.get(node);
+        return link != null && (!link.hasRoom() || link.isSlow());
+    }
+
+    public long slowNodes() {
+        return byNode.entrySet().stream()
+                .filter(link -> link.getValue().isSlow() && isUp(link.getKey()))
+                .count();
+    }
+
+    /** Holds all steps until {@link #uncork}. It refuses while earlier ones are on their way to nodes that are not slow. */
+    public boolean cork() {
+        corked = !sending && awaited.isEmpty();
+        return corked;
+    }
+
+    public void uncork() {
+        corked = false;
+        sendIfAllAreIn();
+    }
+
+    boolean isUp(int node) {
+        return health.state(node) == NodeState.UP;
+    }
+
+    void ready(Link link) {
+        ready.add(link);
+        sendIfAllAreIn();
+    }
+
+    /** The link's batch was answered, or missed. */
+    void ended(Link link) {
+        awaited.remove(link);
+        if (!sending && grace == null && !awaited.isEmpty() && awaited.size() <= sent / 2) {
+            grace = scheduler.after(GRACE * (scheduler.nowNs() - sentNs), () -> {
+                awaited.clear();
+                sendIfAllAreIn();
+            });
+        }
+        sendIfAllAreIn();
+    }
+
+    private void sendIfAllAreIn() {
+        if (corked || sending || !awaited.isEmpty()) {
+            return;
+        }
+        if (grace != null) {
+            grace.cancel();
+            grace = null;
+        }
+        if (!ready.isEmpty()) {
+            sending = true;
+            scheduler.soon(() -> {
+                sent = 0;
+                sentNs = scheduler.nowNs();
+                var links = new ArrayDeque<>(ready);
+                ready.clear();
+                sendSome(links);
+            });
+        }
+    }
+
+    private void sendSome(ArrayDeque<Link> links) {
+        for (int left = SENDS_PER_TURN; left > 0 && !links.isEmpty(); left--) {
+            Link link = links.remove();
+            if (link.send()) {
+                awaited.add(link);
+                sent++;
+            }
+        }
+        if (links.isEmpty()) {
+            sending = false;
+            sendIfAllAreIn();
+        } else {
+            scheduler.after(0, () -> sendSome(links));
+        }
+    }
+
+    private static final class InstallProgress implements StepCall.Listener {
+        private final CellState state;
+        private final InstallListener listener;
+        private final Consumer<Boolean> done;
+        private int unheard;
+        private int synced;
+
+        InstallProgress(CellState state, InstallListener listener, Consumer<Boolean> done) {
+            this.state = state;
+            this.listener = listener;
+            this.done = done;
+        }
+
+        @Override
+        public void heard(int node, Step.@Nullable Answer answer) {
+            unheard--;
+            Install.Holding holding = answer == null ? null : answer.holding();
+            if (holding != null) {
+                listener.reported(node, holding);
+            }
+            boolean holds = holding == Install.Holding.SEATED || holding == Install.Holding.AHEAD;
+            if (holds && state.membership().seatOf(node) != null && ++synced == Seat.MAJORITY) {
+                done.accept(true);
+            } else if (unheard == 0 && synced < Seat.MAJORITY) {
+                done.accept(false);
+            }
+        }
+    }
+}

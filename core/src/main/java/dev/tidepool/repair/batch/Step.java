@@ -1,0 +1,90 @@
+package dev.tidepool.repair.batch;
+
+import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Seat;
+import dev.tidepool.consensus.Accept;
+import dev.tidepool.consensus.AcceptorState;
+import dev.tidepool.consensus.Install;
+import dev.tidepool.consensus.Prepare;
+import dev.tidepool.wire.Bytes;
+import dev.tidepool.wire.MalformedException;
+import dev.tidepool.wire.WireReader;
+import dev.tidepool.wire.WireWriter;
+import dev.tidepool.wire.Writable;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What a driver asks of one node for one cell. Each means what the request of that name in {@link Consensus} does. */
+public sealed interface Step extends Writable {
+    static Step read(WireReader in) {
+        return switch (in.int8()) {
+            case AskPromise.CODE -> new AskPromise(in.bytes().reader().whole(Prepare::read));
+            case AskVote.CODE -> new AskVote(Accept.read(in));
+            case OfferSeat.CODE -> new OfferSeat(CellState.read(in), in.bool());
+            case InstallState.CODE -> new InstallState(CellState.read(in));
+            default -> throw new MalformedException("a step is of an unknown kind");
+        };
+    }
+
+    /** The first phase. */
+    record AskPromise(Prepare prepare) implements Step {
+        static final int CODE = 0;
+
+        @Override
+        public void write(WireWriter out) {
+            // A prepare reads to the end of its input, so its length goes first.
+            out.int8(CODE).bytes(Bytes.wrap(prepare.encode()));
+        }
+    }
+
+    /** The second phase. */
+    record AskVote(Accept accept) implements Step {
+        static final int CODE = 1;
+
+        @Override
+        public void write(WireWriter out) {
+            out.int8(CODE).value(accept);
+        }
+    }
+
+    /** Asks for a seat in the generation after this state's. A cell with no slack may use a full node's reserve. */
+    record OfferSeat(CellState state, boolean hasNoSlack) implements Step {
+        static final int CODE = 2;
+
+        @Override
+        public void write(WireWriter out) {
+            out.int8(CODE).value(state).bool(hasNoSlack);
+        }
+    }
+
+    /** Hands over a decided state. */
+    record InstallState(CellState state) implements Step {
+        static final int CODE = 3;
+
+        @Override
+        public void write(WireWriter out) {
+            out.int8(CODE).value(state);
+        }
+    }
+
+    /** A node's answer: the one part that fits the step, or none if the node refused it. */
+    record Answer(@Nullable AcceptorState status, @Nullable Seat seat, Install.@Nullable Holding holding)
+            implements Writable {
+        private static final List<Install.Holding> HOLDINGS = List.of(Install.Holding.values());
+
+        static Answer read(WireReader in) {
+            return new Answer(
+                    in.optional(each -> each.bytes().reader().whole(AcceptorState::read)),
+                    in.optional(Seat::read),
+                    in.optional(each -> each.oneOf(HOLDINGS)));
+        }
+
+        @Override
+        public void write(WireWriter out) {
+            // A status reads to the end of its input, so its length goes first.
+            out.optional(status, (each, value) -> each.bytes(Bytes.wrap(value.encode())));
+            out.optional(seat, WireWriter::value);
+            out.optional(holding, (each, value) -> each.varint(HOLDINGS.indexOf(value)));
+        }
+    }
+}

@@ -1,0 +1,38 @@
+package dev.tidepool.repair.batch;
+
+import org.jspecify.annotations.Nullable;
+
+/** One step, put to any number of nodes. */
+public final class StepCall {
+    final Step step;
+    final int bytes;
+    private final Listener listener;
+    private boolean wanted = true;
+
+    /** Hears once of each node that took the call. */
+    public interface Listener {
+        /** The answer is null if the node gave none. */
+        void heard(int node, Step.@Nullable Answer answer);
+    }
+
+    public StepCall(Step step, Listener listener) {
+        this.step = step;
+        this.listener = listener;
+        bytes = step.encode().length;
+    }
+
+    /** The listener hears no more, and nodes that were too slow to be sent the step are spared it. */
+    public void cancel() {
+        wanted = false;
+    }
+
+    boolean isWanted() {
+        return wanted;
+    }
+
+    void heard(int node, Step.@Nullable Answer answer) {
+        if (wanted) {
+            listener.heard(node, answer);
+        }
+    }
+}

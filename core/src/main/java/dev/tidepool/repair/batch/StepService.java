@@ -1,0 +1,78 @@
+package dev.tidepool.repair.batch;
+
+import dev.tidepool.consensus.Vote;
+import dev.tidepool.member.Acceptor;
+import dev.tidepool.member.Answer;
+import dev.tidepool.member.Replicas;
+import dev.tidepool.member.Seating;
+import dev.tidepool.rpc.Dispatcher;
+import dev.tidepool.rpc.Responder;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Takes the steps of a batch by the member's own rules, and answers them all after one sync. */
+public final class StepService {
+    private final Replicas replicas;
+    private final Acceptor acceptor;
+    private final Seating seating;
+
+    public StepService(Replicas replicas, Acceptor acceptor, Seating seating) {
+        this.replicas = replicas;
+        this.acceptor = acceptor;
+        this.seating = seating;
+    }
+
+    public void serve(Dispatcher dispatcher) {
+        dispatcher.serve(StepBatch.METHOD, replicas.unlessFaulty(this::onBatch));
+    }
+
+    private void onBatch(StepBatch batch, Responder<StepBatch.Answers> responder) {
+        var answering = new Answering();
+        for (Step step : batch.steps()) {
+            answering.take(step);
+            if (answering.answers.size() == StepBatch.MAX_STEPS || answering.bytes >= StepBatch.MAX_BYTES) {
+                break;
+            }
+        }
+        responder.tellOf(replicas.limits().notice());
+        var reply = new StepBatch.Answers(answering.answers);
+        if (answering.needsSync) {
+            acceptor.afterSync(() -> responder.answer(reply));
+        } else {
+            responder.answer(reply);
+        }
+    }
+
+    private final class Answering {
+        final List<Step.Answer> answers = new ArrayList<>();
+        boolean needsSync;
+
+        /** Of the answers that have a state or a vote, since only those can be large. */
+        int bytes;
+
+        void take(Step step) {
+            if (step instanceof Step.AskPromise ask) {
+                add(acceptor.prepare(ask.prepare(), false));
+            } else if (step instanceof Step.AskVote ask) {
+                add(acceptor.accept(ask.accept(), false));
+            } else if (step instanceof Step.OfferSeat offer) {
+                needsSync = true;
+                answers.add(new Step.Answer(null, seating.offer(offer.state(), offer.hasNoSlack()), null));
+            } else if (step instanceof Step.InstallState install) {
+                needsSync = true;
+                answers.add(new Step.Answer(null, null, seating.install(install.state())));
+            }
+        }
+
+        private void add(Answer answer) {
+            needsSync |= answer.when() == Answer.When.AFTER_SYNC;
+            boolean refused = answer.when() != Answer.When.NOW && answer.when() != Answer.When.AFTER_SYNC;
+            answers.add(new Step.Answer(refused ? null : answer.decode(), null, null));
+            Vote vote = answer.fields().highestKnown();
+            if (answer.state() != null
+                    || (vote != null && !vote.value().commands().isEmpty())) {
+                bytes += answer.encode().length;
+            }
+        }
+    }
+}

@@ -1,0 +1,185 @@
+package dev.tidepool.repair.detect;
+
+import dev.tidepool.cell.Seat;
+import dev.tidepool.health.NodeState;
+import dev.tidepool.placement.Placement;
+import dev.tidepool.topology.NodeInfo;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** What one node believed of all nodes at one moment. It never changes, so a pass over the cells sees one world. */
+public final class ClusterView {
+    public static final ClusterView UNKNOWN = of(List.of(), false);
+
+    /** In ascending order. A pass looks up seven for each row, so these need no boxed key. */
+    private final int[] ids;
+
+    private final Belief[] beliefs;
+    private final int usableCount;
+    private final boolean cutOff;
+    private @Nullable Placement placement;
+
+    /** The incarnation is 0 until the node has announced one. */
+    public record Belief(NodeInfo info, NodeState state, boolean draining, int incarnation) {
+        boolean usable() {
+            return state == NodeState.UP && !draining;
+        }
+    }
+
+    public enum SeatHealth {
+        HEALTHY,
+        /** Healthy, but on a node that is being emptied. */
+        DRAINING,
+        /** Of an earlier incarnation of a node that is up: suspect, or lost with its disk. */
+        STALE,
+        HELD,
+        DOWN
+    }
+
+    /** What was believed of a node, if it was known, and what is now. */
+    private record Change(@Nullable Belief before, Belief after) {
+        boolean worsens() {
+            return before == null || (before.state() == NodeState.UP && !staysUp());
+        }
+
+        /** Nothing is repaired for a node that is only held, nor when it returns as it was. */
+        boolean callsForSwaps() {
+            return before == null
+                    || before.state() == NodeState.DOWN
+                    || after.state() == NodeState.DOWN
+                    || before.incarnation() != after.incarnation()
+                    || before.draining() != after.draining();
+        }
+
+        boolean altersUsable() {
+            boolean wasUsable = before != null && before.usable();
+            boolean relabelled = before != null && !before.info().equals(after.info());
+            return wasUsable != after.usable() || (wasUsable && relabelled);
+        }
+
+        private boolean staysUp() {
+            return before != null
+                    && before.state() == NodeState.UP
+                    && after.state() == NodeState.UP
+                    && before.incarnation() == after.incarnation();
+        }
+    }
+
+    private ClusterView(int[] ids, Belief[] beliefs, int usableCount, boolean cutOff) {
+        this.ids = ids;
+        this.beliefs = beliefs;
+        this.usableCount = usableCount;
+        this.cutOff = cutOff;
+    }
+
+    /** The beliefs must be in order of id. */
+    public static ClusterView of(List<Belief> beliefs, boolean cutOff) {
+        return new ClusterView(
+                beliefs.stream().mapToInt(belief -> belief.info().id()).toArray(),
+                beliefs.toArray(Belief[]::new),
+                (int) beliefs.stream().filter(Belief::usable).count(),
+                cutOff);
+    }
+
+    /** With new beliefs of some known nodes, whose labels are the same. All that is known of the others is shared. */
+    public ClusterView with(List<Belief> news) {
+        Belief[] next = beliefs.clone();
+        var usableById = new HashMap<Integer, Boolean>();
+        int count = usableCount;
+        for (Belief belief : news) {
+            int at = Arrays.binarySearch(ids, belief.info().id());
+            count += Boolean.compare(belief.usable(), next[at].usable());
+            usableById.put(ids[at], belief.usable());
+            next[at] = belief;
+        }
+        var view = new ClusterView(ids, next, count, cutOff);
+        view.placement = placement == null ? null : placement.with(usableById);
+        return view;
+    }
+
+    public SeatHealth of(Seat seat) {
+        Belief belief = beliefIn(seat.node());
+        if (belief == null || belief.state() == NodeState.HELD) {
+            return SeatHealth.HELD;
+        }
+        if (belief.state() == NodeState.DOWN) {
+            return SeatHealth.DOWN;
+        }
+        if (belief.incarnation() != 0 && belief.incarnation() != seat.incarnation()) {
+            return SeatHealth.STALE;
+        }
+        return belief.draining() ? SeatHealth.DRAINING : SeatHealth.HEALTHY;
+    }
+
+    public boolean isUsable(int node) {
+        Belief belief = beliefIn(node);
+        return belief != null && belief.usable();
+    }
+
+    public boolean isDraining(int node) {
+        Belief belief = beliefIn(node);
+        return belief != null && belief.draining();
+    }
+
+    public boolean isUp(int node) {
+        Belief belief = beliefIn(node);
+        return belief != null && belief.state() == NodeState.UP;
+    }
+
+    public boolean callsForSwapsSince(ClusterView earlier) {
+        return changesSince(earlier).stream().anyMatch(Change::callsForSwaps);
+    }
+
+    /** Whether some nodes that were up are now held, and nothing else has changed. */
+    public boolean onlyHoldsMoreThan(ClusterView earlier) {
+        List<Change> changes = changesSince(earlier);
+        return cutOff == earlier.cutOff
+                && !changes.isEmpty()
+                && changes.stream().allMatch(change -> change.worsens() && !change.callsForSwaps());
+    }
+
+    /** How many nodes may be given seats. */
+    public int usableCount() {
+        return usableCount;
+    }
+
+    public boolean sameUsableAs(ClusterView earlier) {
+        return changesSince(earlier).stream().noneMatch(Change::altersUsable);
+    }
+
+    public boolean cutOff() {
+        return cutOff;
+    }
+
+    public boolean sameAs(ClusterView earlier) {
+        return cutOff == earlier.cutOff && changesSince(earlier).isEmpty();
+    }
+
+    public Placement placement() {
+        if (placement == null) {
+            placement = new Placement(Arrays.stream(beliefs).map(Belief::info).toList(), node -> isUsable(node.id()));
+        }
+        return placement;
+    }
+
+    /** No node is ever forgotten, so these are all the differences. */
+    private List<Change> changesSince(ClusterView earlier) {
+        var changes = new ArrayList<Change>();
+        for (int at = 0; at < ids.length; at++) {
+            Belief before = ids == earlier.ids ? earlier.beliefs[at] : earlier.beliefIn(ids[at]);
+            if (!Objects.equals(beliefs[at], before)) {
+                changes.add(new Change(before, beliefs[at]));
+            }
+        }
+        return changes;
+    }
+
+    private @Nullable Belief beliefIn(int node) {
+        int at = Arrays.binarySearch(ids, node);
+        return at < 0 ? null : beliefs[at];
+    }
+}

@@ -1,0 +1,129 @@
+package dev.tidepool.repair.detect;
+
+import dev.tidepool.env.Scheduler;
+import dev.tidepool.health.Health;
+import dev.tidepool.roster.NodeRole;
+import dev.tidepool.roster.Roster;
+import dev.tidepool.roster.RosterListener;
+import dev.tidepool.store.Trust;
+import dev.tidepool.topology.NodeInfo;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Follows health and the roster, and keeps a {@link ClusterView} that is at most a second or two behind them. */
+public final class ClusterViewTracker {
+    /** Lets the news of a whole machine or rack arrive as one change. */
+    private static final long GATHER_NS = 50 * Scheduler.MS;
+
+    /** The news of a silent rack trickles in for about this long. Nothing is repaired for it, so it is counted once. */
+    private static final long GATHER_HOLDS_NS = 1_200 * Scheduler.MS;
+
+    /** Each change costs every node a pass, and a larger cluster has more changes. 2,800 take one in at most every 1.4 s. */
+    private static final long REST_NS_PER_NODE = Scheduler.MS / 2;
+
+    private final Roster roster;
+    private final Health health;
+    private final Trust trust;
+    private final Scheduler scheduler;
+    private final Map<Integer, NodeInfo> nodes = new TreeMap<>();
+    private final List<BiConsumer<ClusterView, ClusterView>> listeners = new ArrayList<>();
+    private final Set<Integer> changed = new HashSet<>();
+    private ClusterView view = ClusterView.UNKNOWN;
+    private long restUntilNs;
+    private @Nullable Long gatherHoldsUntilNs;
+    private boolean refreshDue;
+    private boolean allChanged;
+
+    public ClusterViewTracker(Roster roster, Health health, Trust trust, Scheduler scheduler) {
+        this.roster = roster;
+        this.health = health;
+        this.trust = trust;
+        this.scheduler = scheduler;
+        restUntilNs = scheduler.nowNs();
+        health.onChange(node -> {
+            changed.add(node);
+            refreshSoon();
+        });
+        roster.view().followNodes(node -> {
+            nodes.put(node.id(), node);
+            refreshAllSoon();
+        });
+        roster.view().listen(new RosterListener() {
+            @Override
+            public void becameReady() {
+                refreshAllSoon();
+            }
+        });
+    }
+
+    public ClusterView now() {
+        return view;
+    }
+
+    /** The listener hears the view before and after. */
+    public void onChange(BiConsumer<ClusterView, ClusterView> listener) {
+        listeners.add(listener);
+    }
+
+    private void refreshAllSoon() {
+        allChanged = true;
+        refreshSoon();
+    }
+
+    private void refreshSoon() {
+        if (!refreshDue) {
+            refreshDue = true;
+            scheduler.after(Math.max(GATHER_NS, restUntilNs - scheduler.nowNs()), this::refresh);
+        }
+    }
+
+    private void refresh() {
+        refreshDue = false;
+        if (!allChanged && changed.isEmpty()) {
+            return;
+        }
+        ClusterView before = view;
+        ClusterView after = allChanged || health.cutOff() != before.cutOff()
+                ? ClusterView.of(beliefsIn(nodes.keySet()), health.cutOff())
+                : before.with(beliefsIn(changed));
+        if (!allChanged && after.onlyHoldsMoreThan(before) && gathersHolds()) {
+            return;
+        }
+        restUntilNs = scheduler.nowNs() + nodes.size() * REST_NS_PER_NODE;
+        gatherHoldsUntilNs = null;
+        allChanged = false;
+        changed.clear();
+        if (!after.sameAs(before)) {
+            view = after;
+            listeners.forEach(listener -> listener.accept(before, after));
+        }
+    }
+
+    private boolean gathersHolds() {
+        if (gatherHoldsUntilNs == null) {
+            gatherHoldsUntilNs = scheduler.nowNs() + GATHER_HOLDS_NS;
+            scheduler.after(GATHER_HOLDS_NS, this::refreshSoon);
+        }
+        return gatherHoldsUntilNs - scheduler.nowNs() > 0;
+    }
+
+    private List<ClusterView.Belief> beliefsIn(Set<Integer> ids) {
+        int self = roster.self().id();
+        var beliefs = new ArrayList<ClusterView.Belief>();
+        for (int id : ids) {
+            NodeInfo info = nodes.get(id);
+            if (info != null) {
+                boolean draining = roster.view().role(id) != NodeRole.ACTIVE;
+                int incarnation = id == self ? trust.incarnation() : health.incarnation(id);
+                beliefs.add(new ClusterView.Belief(info, health.state(id), draining, incarnation));
+            }
+        }
+        return beliefs;
+    }
+}

@@ -1,0 +1,102 @@
+package dev.tidepool.repair.detect;
+
+import dev.tidepool.cell.CellState;
+import dev.tidepool.repair.detect.ClusterView.SeatHealth;
+import dev.tidepool.repair.schedule.RepairTask;
+import dev.tidepool.roster.RosterView;
+import dev.tidepool.topology.NodeInfo;
+import dev.tidepool.topology.Site;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** Works out a cell's next members. Members that believe the same of the nodes plan the same. */
+public final class Planner {
+    private final RosterView roster;
+
+    public Planner(RosterView roster) {
+        this.roster = roster;
+    }
+
+    /** Replaces dead seats and renews stale ones. A draining seat goes too, if the cell has slack and is then whole. */
+    public @Nullable Plan mend(CellState state, ClusterView view, IntPredicate welcome) {
+        var needs = new RepairNeed(state, view);
+        RepairTask need = needs.task();
+        if (need == null) {
+            return null;
+        }
+        // The dead come first, so they get the replacements if there are too few.
+        List<Integer> mustGo = needs.nodes(SeatHealth.DOWN);
+        int dead = mustGo.size();
+        if (needs.nodes(SeatHealth.HELD).isEmpty() && !need.endangered()) {
+            needs.answering().stream().filter(node -> !view.isUsable(node)).forEach(mustGo::add);
+        }
+        List<Integer> nodes = view.placement()
+                .replace(
+                        state.cell(),
+                        primary(state),
+                        secondary(state),
+                        state.membership().nodes(),
+                        mustGo,
+                        welcome);
+        return Plan.of(state, nodes, needs.nodes(SeatHealth.STALE), mustGo.size() == dead);
+    }
+
+    /** Takes a cell that needs no mending to where a new one would be placed. */
+    public @Nullable Plan move(CellState state, ClusterView view) {
+        return move(state, view, node -> true);
+    }
+
+    /** The same, with the next best in the place of each newcomer that is not welcome. */
+    public @Nullable Plan move(CellState state, ClusterView view, IntPredicate welcome) {
+        var needs = new RepairNeed(state, view);
+        // Between a promote and the next attach nobody knows where the second copy will be.
+        boolean awaitsSecondary =
+                state.record().secondary() == null && state.record().epoch() > 1;
+        if (awaitsSecondary || needs.task() != null || !view.placement().canPlace()) {
+            return null;
+        }
+        Site primary = primary(state);
+        Site secondary = secondary(state);
+        List<Integer> members = state.membership().nodes();
+        List<Integer> best = view.placement().place(state.cell(), primary, secondary);
+        IntPredicate allowed = welcome.or(members::contains);
+        List<Integer> unwelcome =
+                best.stream().filter(node -> !allowed.test(node)).toList();
+        if (!unwelcome.isEmpty()) {
+            best = view.placement().replace(state.cell(), primary, secondary, best, unwelcome, allowed);
+        }
+        Plan plan = Plan.of(state, inTheOrderOf(members, best), List.of(), false);
+        List<Integer> held = needs.nodes(SeatHealth.HELD);
+        if (plan.asked().isEmpty() || held.stream().anyMatch(node -> isIn(node, primary) || isIn(node, secondary))) {
+            return null;
+        }
+        // Silent members are left behind only for a better shape, as when a copy has left their rack.
+        return held.isEmpty() || view.placement().isBetter(primary, secondary, plan.nodes(), members) ? plan : null;
+    }
+
+    /** Members that stay keep their positions, so the cell mostly keeps its driver, who counts it in the census. */
+    private static List<Integer> inTheOrderOf(List<Integer> members, List<Integer> chosen) {
+        Iterator<Integer> newcomers =
+                chosen.stream().filter(node -> !members.contains(node)).iterator();
+        var ordered = new ArrayList<>(members);
+        ordered.replaceAll(node -> chosen.contains(node) ? node : newcomers.next());
+        return ordered;
+    }
+
+    private boolean isIn(int node, @Nullable Site site) {
+        NodeInfo info = roster.node(node);
+        return info == null || info.site().equals(site);
+    }
+
+    private @Nullable Site primary(CellState state) {
+        return state.isSystem() ? null : roster.server(state.record().primary());
+    }
+
+    private @Nullable Site secondary(CellState state) {
+        String secondary = state.record().secondary();
+        return secondary == null ? null : roster.server(secondary);
+    }
+}

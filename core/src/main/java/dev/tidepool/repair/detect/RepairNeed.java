@@ -1,0 +1,111 @@
+package dev.tidepool.repair.detect;
+
+import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Seat;
+import dev.tidepool.repair.detect.ClusterView.SeatHealth;
+import dev.tidepool.repair.schedule.RepairTask;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The condition of one cell's seats, what that calls for, and whose turn it is. */
+public final class RepairNeed {
+    private final long cell;
+    private final List<Seat> seats;
+    private final ClusterView view;
+    private final SeatHealth[] conditions = new SeatHealth[Seat.PER_CELL];
+
+    public RepairNeed(CellState state, ClusterView view) {
+        this(state.cell(), state.membership().seats(), view);
+    }
+
+    RepairNeed(long cell, List<Seat> seats, ClusterView view) {
+        this.cell = cell;
+        this.seats = seats;
+        this.view = view;
+        for (int i = 0; i < conditions.length; i++) {
+            conditions[i] = view.of(seats.get(i));
+        }
+    }
+
+    int healthy() {
+        return count(SeatHealth.HEALTHY) + count(SeatHealth.DRAINING);
+    }
+
+    /** Whether the cell has no majority that is surely good, and some of its members are silent. */
+    boolean mayBeStuck() {
+        return healthy() < Seat.MAJORITY && healthy() + count(SeatHealth.STALE) < Seat.PER_CELL;
+    }
+
+    /** The swap that the cell needs and could get, if any. */
+    public @Nullable RepairTask task() {
+        if (count(SeatHealth.HEALTHY) == Seat.PER_CELL) {
+            return null;
+        }
+        int healthy = healthy();
+        int stale = count(SeatHealth.STALE);
+        if (healthy + stale < Seat.MAJORITY) {
+            return null;
+        }
+        if (stale > 0 || (count(SeatHealth.DOWN) > 0 && hasSpare())) {
+            if (mayBeStuck()) {
+                return RepairTask.MEND_IN_DOUBT; // Only the stale members know whether their disks were vouched for.
+            }
+            int missing = Seat.PER_CELL - healthy;
+            return missing == 1 ? RepairTask.MEND_ONE : missing == 2 ? RepairTask.MEND_TWO : RepairTask.MEND_NO_SLACK;
+        }
+        return healthy == Seat.PER_CELL && hasSpare() ? RepairTask.DRAIN : null;
+    }
+
+    /**
+     * The node's place in the line of members that may drive the cell; 7 if it is not in it. The line starts at a seat
+     * picked by the cell's id, so that the work is spread evenly. Stale members come last, as they may have been wiped.
+     */
+    public int turnOf(int node) {
+        int first = Math.floorMod(cell, Seat.PER_CELL);
+        int turn = 0;
+        for (int step = 0; step < 2 * Seat.PER_CELL; step++) {
+            int i = (first + step) % Seat.PER_CELL;
+            boolean inLine = step < Seat.PER_CELL
+                    ? conditions[i] == SeatHealth.HEALTHY || conditions[i] == SeatHealth.DRAINING
+                    : conditions[i] == SeatHealth.STALE;
+            if (inLine && seats.get(i).node() == node) {
+                return turn;
+            }
+            turn += inLine ? 1 : 0;
+        }
+        return Seat.PER_CELL;
+    }
+
+    List<Integer> nodes(SeatHealth... wanted) {
+        var nodes = new ArrayList<Integer>();
+        for (SeatHealth condition : wanted) {
+            for (int i = 0; i < conditions.length; i++) {
+                if (conditions[i] == condition) {
+                    nodes.add(seats.get(i).node());
+                }
+            }
+        }
+        return nodes;
+    }
+
+    public List<Integer> answering() {
+        return nodes(SeatHealth.HEALTHY, SeatHealth.DRAINING, SeatHealth.STALE);
+    }
+
+    private boolean hasSpare() {
+        int usableMembers = 0;
+        for (Seat seat : seats) {
+            usableMembers += view.isUsable(seat.node()) ? 1 : 0;
+        }
+        return view.usableCount() > usableMembers;
+    }
+
+    private int count(SeatHealth wanted) {
+        int count = 0;
+        for (SeatHealth condition : conditions) {
+            count += condition == wanted ? 1 : 0;
+        }
+        return count;
+    }
+}

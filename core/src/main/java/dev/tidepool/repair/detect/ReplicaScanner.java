@@ -1,0 +1,201 @@
+package dev.tidepool.repair.detect;
+
+import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Seat;
+import dev.tidepool.env.Scheduler;
+import dev.tidepool.member.Replica;
+import dev.tidepool.member.ReplicaRow;
+import dev.tidepool.member.Replicas;
+import dev.tidepool.repair.schedule.Pacer;
+import dev.tidepool.store.Store;
+import dev.tidepool.store.Table;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds work and keeps the census. It passes over the table, a slice at a time, only after something has happened to
+ * the nodes. Between passes each change to a row adjusts the counts.
+ */
+public final class ReplicaScanner implements Replicas.Listener {
+    /** About 0.5 ms of the loop, so a failover never waits long behind it. */
+    private static final int SLICE_ROWS = 256;
+
+    private static final long SLICE_PAUSE_NS = Scheduler.MS;
+
+    /** What a slice is charged on a loaded node. */
+    private static final long SLICE_COST_NS = Scheduler.MS / 8;
+
+    /** In a pass that is in no hurry, or also works out where each cell belongs. */
+    private static final long SLOW_SLICE_PAUSE_NS = 10 * Scheduler.MS;
+
+    /**
+     * All nodes hear the same news at once, several on one core, and that of a silent rack amid its failovers. So a pass
+     * that is not expected to find work is spread over this time, in smaller slices.
+     */
+    private static final long GENTLE_PASS_NS = Scheduler.SECOND;
+
+    private static final int LEAST_SLICE_ROWS = 32;
+
+    private final Store store;
+    private final Scheduler scheduler;
+    private final ClusterViewTracker cluster;
+    private final Pacer pacer;
+    private final TaskSelector selector;
+    private final int self;
+    private Consumer<CellState> onPointer = state -> {};
+    private RowCounts counts;
+    private @Nullable Pass pass;
+    private boolean passWanted;
+    private boolean movesWanted;
+    private boolean swapsExpected;
+
+    public ReplicaScanner(
+            int self,
+            Store store,
+            Scheduler scheduler,
+            ClusterViewTracker cluster,
+            Pacer pacer,
+            TaskSelector selector) {
+        this.self = self;
+        this.store = store;
+        this.scheduler = scheduler;
+        this.cluster = cluster;
+        this.pacer = pacer;
+        this.selector = selector;
+        counts = new RowCounts(self, ClusterView.UNKNOWN);
+        request(false);
+    }
+
+    /** The listener hears the state of each forwarding pointer that a pass meets. */
+    public void onPointer(Consumer<CellState> listener) {
+        onPointer = listener;
+    }
+
+    /** As of the last whole pass, with every change to a row since. */
+    public RowCounts counts() {
+        return counts;
+    }
+
+    public boolean upToDate() {
+        return counts.view.equals(cluster.now()) && !counts.view.equals(ClusterView.UNKNOWN);
+    }
+
+    /** A pass under way is finished first, so that flapping nodes cannot keep the end of the table unseen. */
+    public void request(boolean lookForMoves) {
+        passWanted = true;
+        movesWanted |= lookForMoves;
+        swapsExpected = cluster.now().callsForSwapsSince(counts.view);
+        if (pass == null) {
+            // A pass that follows a change among the nodes must be quick, so moves are left to one after it.
+            boolean moves = movesWanted && upToDate();
+            pass = new Pass(new RowCounts(self, cluster.now()), moves);
+            passWanted = movesWanted = movesWanted && !moves;
+            scheduler.after(SLICE_PAUSE_NS, pass::slice);
+        }
+    }
+
+    @Override
+    public void learned(Replica before, Replica after) {
+        CellState old = before.state();
+        CellState state = Objects.requireNonNull(after.state());
+        if (old == null || old.generation() != state.generation() || old.deleted() != state.deleted()) {
+            recount(state.cell(), before, after);
+        }
+        selector.changed(before, after);
+    }
+
+    @Override
+    public void dropped(long cell, Replica before) {
+        recount(cell, before, Replica.NOTHING);
+    }
+
+    private void recount(long cell, Replica before, Replica after) {
+        counts.count(before, -1);
+        counts.count(after, 1);
+        if (pass != null) {
+            pass.recount(cell, before, after);
+        }
+    }
+
+    /** Counts each row as it was when the pass began, and each change since on top, so the order does not matter. */
+    private final class Pass {
+        private final RowCounts next;
+        private boolean lookForMoves;
+        private final Map<Long, Replica> atStart = new HashMap<>();
+        private long cursor;
+
+        Pass(RowCounts next, boolean lookForMoves) {
+            this.next = next;
+            this.lookForMoves = lookForMoves;
+        }
+
+        void recount(long cell, Replica before, Replica after) {
+            atStart.putIfAbsent(cell, before);
+            next.count(before, -1);
+            next.count(after, 1);
+            // A row that is gone may never be visited, and then would not be counted in.
+            passWanted |= after.state() == null && before.seat(self) != null && !isDeleted(before);
+        }
+
+        void slice() {
+            if (lookForMoves && !next.view.equals(cluster.now())) {
+                lookForMoves = false; // The next pass may find cells in need, and must not wait for this one.
+                movesWanted = true;
+            }
+            long size = Math.max(1, store.size(Table.REPLICAS));
+            boolean gentle = !swapsExpected && counts.inNeed() == 0 && next.inNeed() == 0;
+            int rows = gentle ? gentleSliceRows(size) : SLICE_ROWS;
+            cursor = store.scan(Table.REPLICAS, cursor, rows, this::visit);
+            if (cursor != 0) {
+                long wantedNs = lookForMoves ? SLOW_SLICE_PAUSE_NS : gentle ? GENTLE_PASS_NS * rows / size : 0;
+                long calmNs = Math.max(SLICE_PAUSE_NS, Math.min(SLOW_SLICE_PAUSE_NS, wantedNs));
+                pacer.pause(calmNs, SLICE_COST_NS, this::slice);
+                return;
+            }
+            counts = next;
+            pass = null;
+            if (passWanted) {
+                request(false);
+            }
+        }
+
+        private static int gentleSliceRows(long tableRows) {
+            long rows = tableRows * SLOW_SLICE_PAUSE_NS / GENTLE_PASS_NS;
+            return (int) Math.max(LEAST_SLICE_ROWS, Math.min(SLICE_ROWS, rows));
+        }
+
+        private void visit(long cell, byte[] bytes) {
+            Replica earlier = atStart.isEmpty() ? null : atStart.get(cell);
+            if (earlier != null) {
+                next.count(earlier, 1);
+            }
+            ReplicaRow row = ReplicaRow.of(bytes, self);
+            Seat seat = row == null || row.deleted() ? null : row.seat();
+            if (row == null || seat == null) {
+                visitOdd(cell, Replica.decode(bytes));
+                return;
+            }
+            var needs = new RepairNeed(cell, row.seats(), cluster.now());
+            if (earlier == null) {
+                next.count(next.view.equals(cluster.now()) ? needs : new RepairNeed(cell, row.seats(), next.view), 1);
+            }
+            if (!selector.takesOn(cell, needs, seat) && lookForMoves && needs.turnOf(self) == 0) {
+                selector.considerMoving(row.state());
+            }
+        }
+
+        private void visitOdd(long cell, Replica replica) {
+            selector.foundOdd(cell, replica);
+            if (replica.state() != null && !isDeleted(replica)) {
+                onPointer.accept(replica.state());
+            }
+        }
+
+        private static boolean isDeleted(Replica replica) {
+            return replica.state() != null && replica.state().deleted();
+        }
+    }
+}

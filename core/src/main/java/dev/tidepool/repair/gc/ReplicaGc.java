@@ -1,0 +1,157 @@
+package dev.tidepool.repair.gc;
+
+import dev.tidepool.catalog.CatalogClient;
+import dev.tidepool.catalog.Entries;
+import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Location;
+import dev.tidepool.driver.Route;
+import dev.tidepool.env.Scheduler;
+import dev.tidepool.member.Replica;
+import dev.tidepool.member.Replicas;
+import dev.tidepool.repair.batch.Links;
+import dev.tidepool.repair.reconfigure.CellDriver;
+import dev.tidepool.repair.reconfigure.LocationPublisher;
+import dev.tidepool.repair.reconfigure.Reconfigurer;
+import dev.tidepool.repair.schedule.RepairQueue;
+import dev.tidepool.repair.schedule.RepairTask;
+import dev.tidepool.rpc.Priority;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Frees abandoned seats, forwarding pointers, and cells that the catalog does not name. */
+public final class ReplicaGc {
+    private static final long CATALOG_NS = 5 * Scheduler.SECOND;
+
+    private final Replicas replicas;
+    private final CellDriver driver;
+    private final Links links;
+    private final LocationPublisher locations;
+    private final Reconfigurer reconfigurer;
+    private final RepairQueue queue;
+    private final CatalogClient catalog;
+
+    public ReplicaGc(
+            Replicas replicas,
+            CellDriver driver,
+            Links links,
+            Reconfigurer reconfigurer,
+            LocationPublisher locations,
+            RepairQueue queue,
+            CatalogClient catalog) {
+        this.replicas = replicas;
+        this.driver = driver;
+        this.links = links;
+        this.locations = locations;
+        this.reconfigurer = reconfigurer;
+        this.queue = queue;
+        this.catalog = catalog;
+    }
+
+    /** Finds out what became of an offered seat, and if its swap was abandoned, has it decided. */
+    public boolean followUp(Replica replica, CellState state, Runnable done) {
+        if (replica.seat(replicas.node()) != null) {
+            return false;
+        }
+        queue.add(RepairTask.RETIRE, state.cell());
+        if (!replica.hasOpenOffer()) {
+            return false;
+        }
+        driver.read(new Route(state), newest -> {
+            Replica now = replicas.get(state.cell());
+            if (newest == null) {
+                done.run(); // Retiring asks again.
+            } else if (now != null && now.hasOpenOffer() && now.seat(replicas.node()) == null) {
+                reconfigurer.fence(newest, done);
+            } else {
+                locations.publish(newest, published -> {}); // Its driver may have died before it could.
+                done.run();
+            }
+        });
+        return true;
+    }
+
+    /** Drops a cell that the catalog will never name again, or a pointer that nobody needs. */
+    public boolean retire(CellState state, Runnable done) {
+        if (state.isSystem()) {
+            return retirePointer(state.cell(), done);
+        }
+        catalog.settle(state, Priority.BACKGROUND, CATALOG_NS, fate -> {
+            switch (fate) {
+                case DISOWNED -> replicas.drop(state.cell());
+                case RIVALLED -> {
+                    retireIfRivalAnswers(state, done);
+                    return;
+                }
+                case UNKNOWN -> queue.add(RepairTask.RETIRE, state.cell());
+                case NAMED -> {
+                    if (retirePointer(state.cell(), done)) {
+                        return;
+                    }
+                }
+            }
+            done.run();
+        });
+        return true;
+    }
+
+    /**
+     * A recovery seals a cell before it builds the replacement, and may claim the name any time later. So only a rival
+     * that still answers shows that this cell is nobody's replacement. A sealed cell, too, stays until its own answers.
+     */
+    private void retireIfRivalAnswers(CellState state, Runnable done) {
+        Consumer<@Nullable CellState> judge = rival -> {
+            if (rival == null) {
+                queue.add(RepairTask.RETIRE, state.cell());
+            } else {
+                replicas.drop(state.cell());
+            }
+            done.run();
+        };
+        catalog.lookUp(List.of(state.name()), true, Priority.BACKGROUND, CATALOG_NS, reply -> {
+            Entries entries = reply.answer();
+            Location named = entries == null ? null : entries.first().location();
+            if (named == null || named.cell() == state.cell()) {
+                judge.accept(null);
+            } else {
+                driver.read(new Route(state.name(), named, null), judge);
+            }
+        });
+    }
+
+    /** A former member's state may be the only copy of a swap, and the only way from a stale location to the cell. */
+    private boolean retirePointer(long cell, Runnable done) {
+        Replica replica = replicas.get(cell);
+        CellState state = replica == null ? null : replica.state();
+        if (replica == null || state == null || replica.seat(replicas.node()) != null) {
+            return false;
+        }
+        queue.add(replica.hasOpenOffer() ? RepairTask.FOLLOW_UP : RepairTask.RETIRE, cell); // In case any step fails.
+        driver.read(new Route(state), newest -> {
+            if (newest == null) {
+                done.run();
+                return;
+            }
+            links.install(newest, newest.membership().nodes(), (node, holding) -> {}, synced -> {
+                if (synced) {
+                    locations.publish(newest, published -> dropIf(published, newest));
+                }
+                done.run();
+            });
+        });
+        return true;
+    }
+
+    private void dropIf(boolean published, CellState secured) {
+        Replica replica = replicas.get(secured.cell());
+        CellState state = replica == null ? null : replica.state();
+        if (published
+                && replica != null
+                && state != null
+                && replica.grants().isEmpty()
+                && state.generation() <= secured.generation()) {
+            replicas.drop(secured.cell());
+            queue.remove(RepairTask.RETIRE, secured.cell());
+        }
+    }
+}

@@ -1,0 +1,46 @@
+package dev.tidepool.repair.reconfigure;
+
+import dev.tidepool.cell.Action;
+import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Transaction;
+import dev.tidepool.driver.Driver;
+import dev.tidepool.driver.Outcome;
+import dev.tidepool.driver.Request;
+import dev.tidepool.driver.Route;
+import dev.tidepool.env.Scheduler;
+import dev.tidepool.member.Replicas;
+import dev.tidepool.rpc.Priority;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Runs one cell's rounds through the node's driver, which shares no messages but copes with any rival. */
+public final class CellDriver {
+    private static final long TIMEOUT_NS = 2 * Scheduler.SECOND;
+
+    private final Driver driver;
+    private final Replicas replicas;
+
+    public CellDriver(Driver driver, Replicas replicas) {
+        this.driver = driver;
+        this.replicas = replicas;
+    }
+
+    /** Gives the cell's newest state, having finished any slot left open; or null. */
+    public void read(Route route, Consumer<@Nullable CellState> done) {
+        run(route, Transaction.READ, done);
+    }
+
+    void run(Route route, Action action, Consumer<@Nullable CellState> done) {
+        driver.submit(route, new Request(action, Priority.BACKGROUND, TIMEOUT_NS), outcome -> {
+            CellState state = outcome instanceof Outcome.Answered answered ? answered.state() : null;
+            learn(state);
+            done.accept(state);
+        });
+    }
+
+    void learn(@Nullable CellState decided) {
+        if (decided != null) {
+            replicas.catchUp(decided.cell(), decided);
+        }
+    }
+}

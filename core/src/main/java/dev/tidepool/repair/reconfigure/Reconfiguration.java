@@ -1,0 +1,272 @@
+package dev.tidepool.repair.reconfigure;
+
+import dev.tidepool.cell.Action;
+import dev.tidepool.cell.Batch;
+import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Command;
+import dev.tidepool.cell.Membership;
+import dev.tidepool.cell.Seat;
+import dev.tidepool.consensus.Accept;
+import dev.tidepool.consensus.AcceptorState;
+import dev.tidepool.consensus.Ballot;
+import dev.tidepool.consensus.Prepare;
+import dev.tidepool.consensus.Vote;
+import dev.tidepool.driver.Route;
+import dev.tidepool.driver.Tally;
+import dev.tidepool.env.Scheduler;
+import dev.tidepool.repair.batch.Links;
+import dev.tidepool.repair.batch.Step;
+import dev.tidepool.repair.batch.StepCall;
+import dev.tidepool.repair.detect.Plan;
+import dev.tidepool.rpc.Rpc;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides one cell's next generation by steps that travel in batches: the offers together with the first phase, and
+ * then the second. A cell that turns out to be contended is left to the {@link CellDriver}, and so is every cell of a
+ * cluster that is below protocol level 2.
+ */
+final class Reconfiguration {
+    /** Enough to outbid a promise that was left over, and to bring the members up to a decision that they lacked. */
+    private static final int MAX_BALLOTS = 3;
+
+    /** How long the other members have to make up a quorum, once a majority has answered and is none. */
+    private static final long GRACE_NS = 50 * Scheduler.MS;
+
+    /** After a jump of the clock this may be a resumed copy of a process that gave the ballot another value. */
+    private static final long CLOCK_JUMP_NS = 50 * Scheduler.MS;
+
+    private final Rpc rpc;
+    private final Links links;
+    private final CellDriver driver;
+    private final Plan plan;
+    private final long generation;
+    private final long wallOffsetNs;
+    private final Consumer<@Nullable CellState> done;
+    private final Map<Integer, Seat> granted = new HashMap<>();
+    private CellState state;
+    private @Nullable StepCall offers;
+
+    /** Null once the cell is left to the driver. */
+    private @Nullable Phase phase;
+
+    private int offersAwaited;
+    private boolean offerRefused;
+    private int ballots;
+
+    /** {@code done} gets a state past this one's generation, whether this plan or a rival's decided it; or null. */
+    Reconfiguration(
+            Rpc rpc, Links links, CellDriver driver, CellState state, Plan plan, Consumer<@Nullable CellState> done) {
+        this.rpc = rpc;
+        this.links = links;
+        this.driver = driver;
+        this.state = state;
+        this.plan = plan;
+        this.done = done;
+        generation = state.generation();
+        wallOffsetNs = rpc.scheduler().wallOffsetNs();
+    }
+
+    void start(boolean hasNoSlack) {
+        offers = new StepCall(new Step.OfferSeat(state, hasNoSlack), this::onOfferAnswered);
+        offersAwaited = links.send(plan.asked(), offers);
+        if (links.carryConsensus()) {
+            prepare(Ballot.NONE);
+        } else if (offersAwaited == 0) {
+            rpc.scheduler().soon(this::advance);
+        }
+    }
+
+    private void onOfferAnswered(int node, Step.@Nullable Answer answer) {
+        Seat seat = answer == null ? null : answer.seat();
+        if (seat != null && seat.node() == node) {
+            granted.put(node, seat);
+        }
+        offerRefused |= answer != null && seat == null;
+        if (--offersAwaited == 0) {
+            advance();
+        }
+    }
+
+    private void prepare(Ballot rival) {
+        Ballot ballot = Ballot.draw(rival.round() + 1, false, rpc.random());
+        CellState carried = ballots++ == 0 ? null : state;
+        var prepare = new Prepare(state.cell(), state.slot(), ballot, Action.ANY_EPOCH, null, carried);
+        begin(new Phase(ballot, null, carried != null, new Step.AskPromise(prepare)));
+    }
+
+    private void accept(Ballot ballot, Membership next) {
+        var value = new Batch(List.of(new Command(Command.ANONYMOUS, 0, new Action.Reseat(next))));
+        var accept = new Accept(state.cell(), state.slot() + 1, new Vote(ballot, value), null);
+        begin(new Phase(ballot, value, false, new Step.AskVote(accept)));
+    }
+
+    private void begin(Phase next) {
+        endPhase();
+        phase = next;
+        next.awaited = links.send(state.membership().nodes(), next.call);
+        if (next.awaited == 0) {
+            next.timer = rpc.scheduler().after(0, this::advance);
+        }
+    }
+
+    private void advance() {
+        Membership next = offersAwaited > 0 ? null : plan.with(granted, state.membership());
+        if (offersAwaited == 0 && next == null) {
+            endWithoutSeats();
+        } else if (phase != null) {
+            count(phase, next);
+        } else if (next != null) {
+            driver.run(new Route(state), new Action.Reseat(next), this::end);
+        }
+    }
+
+    private void count(Phase counted, @Nullable Membership next) {
+        var tally = new Tally(state, counted.replies::get);
+        Ballot ballot = counted.ballot;
+        if (counted.value != null) {
+            if (state.slot() == counted.slot && tally.votedIn(ballot)) {
+                learn(counted.value.applyTo(state));
+                return;
+            }
+        } else if (tally.promised(ballot) && promisersKnowNoVote(tally, ballot)) {
+            counted.stopTimer();
+            if (Math.abs(rpc.scheduler().wallOffsetNs() - wallOffsetNs) > CLOCK_JUMP_NS) {
+                end(null);
+            } else if (next != null) {
+                accept(ballot, next);
+            }
+            return;
+        } else {
+            // As after a takeover, whose decision nobody has announced yet.
+            Vote chosen = tally.chosen();
+            if (chosen != null) {
+                if (learn(chosen.value().applyTo(state))) {
+                    tryAgain(Ballot.NONE);
+                }
+                return;
+            }
+        }
+        if (counted.awaited == 0) {
+            missedQuorum(counted);
+        } else if (counted.timer == null && counted.replies.size() >= Seat.MAJORITY && mayDoBetter(counted, tally)) {
+            counted.timer = rpc.scheduler().after(GRACE_NS, () -> missedQuorum(counted));
+        }
+    }
+
+    private static boolean promisersKnowNoVote(Tally tally, Ballot ballot) {
+        return tally.highestVote(status -> status.promised().equals(ballot)) == null;
+    }
+
+    private boolean mayDoBetter(Phase counted, Tally tally) {
+        boolean carried = counted.carries && counted.slot == state.slot();
+        return tally.highestPromise().outranks(counted.ballot)
+                || (counted.value == null ? tally.highestVote(status -> true) != null : state.slot() > counted.slot)
+                || (!carried && counted.replies.values().stream().anyMatch(status -> status.slot() < state.slot()));
+    }
+
+    private void missedQuorum(Phase counted) {
+        var tally = new Tally(state, counted.replies::get);
+        if (counted.replies.size() < Seat.MAJORITY || !mayDoBetter(counted, tally)) {
+            end(null);
+        } else if (counted.value == null && tally.highestVote(status -> true) != null) {
+            leaveToDriver(); // Another's value may have to be finished first.
+        } else {
+            tryAgain(tally.highestPromise());
+        }
+    }
+
+    /** The driver knows how to give way to a promote. */
+    private void tryAgain(Ballot rival) {
+        if (ballots == MAX_BALLOTS || rival.isUrgent()) {
+            leaveToDriver();
+        } else {
+            prepare(rival);
+        }
+    }
+
+    private void leaveToDriver() {
+        endPhase();
+        advance();
+    }
+
+    /** A node refuses a seat if it is full, or if it knows that the generation is decided already. */
+    private void endWithoutSeats() {
+        endPhase();
+        if (offerRefused) {
+            driver.read(new Route(state), this::end);
+        } else {
+            end(null);
+        }
+    }
+
+    /** Returns whether the generation is still open. */
+    private boolean learn(CellState decided) {
+        state = decided;
+        driver.learn(decided);
+        if (decided.generation() > generation) {
+            end(decided);
+        }
+        return decided.generation() <= generation;
+    }
+
+    private void end(@Nullable CellState newest) {
+        endPhase();
+        Objects.requireNonNull(offers).cancel();
+        done.accept(newest != null && newest.generation() > generation ? newest : null);
+    }
+
+    private void endPhase() {
+        if (phase != null) {
+            phase.call.cancel();
+            phase.stopTimer();
+            phase = null;
+        }
+    }
+
+    /** One phase of one ballot, and the members' replies. Only the second has a value. */
+    private final class Phase {
+        final Ballot ballot;
+        final @Nullable Batch value;
+        final boolean carries;
+        final long slot = state.slot();
+        final StepCall call;
+        final Map<Integer, AcceptorState> replies = new HashMap<>();
+        int awaited;
+        Scheduler.@Nullable Timer timer;
+
+        Phase(Ballot ballot, @Nullable Batch value, boolean carries, Step step) {
+            this.ballot = ballot;
+            this.value = value;
+            this.carries = carries;
+            call = new StepCall(step, this::heard);
+        }
+
+        void stopTimer() {
+            if (timer != null) {
+                timer.cancel();
+                timer = null;
+            }
+        }
+
+        private void heard(int node, Step.@Nullable Answer answer) {
+            awaited--;
+            AcceptorState status = answer == null ? null : answer.status();
+            CellState news = status == null ? null : status.state();
+            if (news != null && news.canFollow(state) && !learn(news)) {
+                return;
+            }
+            if (status != null && status.slot() <= state.slot()) {
+                replies.put(node, status);
+            }
+            if (awaited == 0 || replies.size() >= Seat.MAJORITY) {
+                advance();
+            }
+        }
+    }
+}

@@ -1,0 +1,165 @@
+package dev.tidepool.repair.reconfigure;
+
+import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Seat;
+import dev.tidepool.limits.Pressure;
+import dev.tidepool.repair.batch.Links;
+import dev.tidepool.repair.detect.ClusterViewTracker;
+import dev.tidepool.repair.detect.Plan;
+import dev.tidepool.repair.detect.Planner;
+import dev.tidepool.repair.detect.RepairNeed;
+import dev.tidepool.repair.schedule.RepairQueue;
+import dev.tidepool.repair.schedule.RepairTask;
+import dev.tidepool.rpc.Rpc;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Swaps seats: picks the plan, has it decided, installs the result, and publishes it. A swap cut short anywhere leaves a
+ * cell that works. Each method returns false if it starts nothing, and otherwise runs {@code done} once, later.
+ */
+public final class Reconfigurer {
+    private final Rpc rpc;
+    private final ClusterViewTracker cluster;
+    private final Planner planner;
+    private final RepairQueue queue;
+    private final Links links;
+    private final CellDriver driver;
+    private final LocationPublisher locations;
+    private long swapped;
+
+    public Reconfigurer(
+            Rpc rpc,
+            ClusterViewTracker cluster,
+            Planner planner,
+            RepairQueue queue,
+            Links links,
+            CellDriver driver,
+            LocationPublisher locations) {
+        this.rpc = rpc;
+        this.cluster = cluster;
+        this.planner = planner;
+        this.queue = queue;
+        this.links = links;
+        this.driver = driver;
+        this.locations = locations;
+    }
+
+    public long swapped() {
+        return swapped;
+    }
+
+    /** Replaces dead seats, renews stale ones, and moves draining ones away. */
+    public boolean mend(RepairTask task, CellState state, Runnable done) {
+        var needs = new RepairNeed(state, cluster.now());
+        RepairTask need = needs.task();
+        if (need == null) {
+            return false;
+        }
+        // A drain that can never succeed must not go on at a drain's pace.
+        Runnable again = need.urgent()
+                ? () -> queue.retry(need, state.cell())
+                : () -> queue.add(RepairTask.MEND_IN_DOUBT, state.cell());
+        Plan plan = need == RepairTask.MEND_IN_DOUBT && task != need ? null : planMending(state, need);
+        return swap(state, needs, plan, done, again);
+    }
+
+    /** Null if the cell has to wait for room. */
+    private @Nullable Plan planMending(CellState state, RepairTask need) {
+        Plan best = planner.mend(state, cluster.now(), node -> true);
+        Plan plan = best;
+        if (best == null || best.asksOnly(node -> hasRoom(node) && !links.isSlow(node))) {
+            return best;
+        }
+        if (!best.asksOnly(this::hasRoom)) {
+            plan = planner.mend(state, cluster.now(), this::hasRoom);
+            if (need.endangered()
+                    && (plan == null || plan.asked().size() < best.asked().size())) {
+                plan = planner.mend(
+                        state, cluster.now(), node -> rpc.shortages().of(node) != Pressure.EXHAUSTED);
+            }
+        }
+        if (plan == null || plan.asked().isEmpty()) {
+            return null;
+        }
+        // A second-best newcomer now is worth more than the best one later. The cell moves to its place afterwards.
+        Plan other = planner.mend(state, cluster.now(), node -> hasRoom(node) && !links.isSlow(node));
+        return other != null && other.asked().size() == plan.asked().size() ? other : plan;
+    }
+
+    /** Takes the cell to where a new one would be placed. */
+    public boolean move(CellState state, Runnable done) {
+        Plan plan = planner.move(state, cluster.now(), this::hasRoom);
+        Runnable again = () -> queue.add(RepairTask.FOLLOW, state.cell());
+        return plan != null && swap(state, new RepairNeed(state, cluster.now()), plan, done, again);
+    }
+
+    /** Gives every member that answers a new seat, and so all that need one. The scrub repeats it if it fails. */
+    public boolean renew(CellState state, Runnable done) {
+        var needs = new RepairNeed(state, cluster.now());
+        return swap(state, needs, Plan.of(state, state.membership().nodes(), needs.answering(), true), done, () -> {});
+    }
+
+    /** Decides the next generation without the seats that were offered for it, which frees them. */
+    public boolean fence(CellState state, Runnable done) {
+        Runnable again = () -> queue.add(RepairTask.FOLLOW_UP, state.cell());
+        return swap(state, new RepairNeed(state, cluster.now()), Plan.sameSeats(state), done, again);
+    }
+
+    private boolean hasRoom(int node) {
+        return rpc.shortages().hasRoom(node);
+    }
+
+    private boolean swap(CellState state, RepairNeed needs, @Nullable Plan whole, Runnable done, Runnable again) {
+        Plan plan = whole == null ? null : withoutWaiting(whole);
+        if (plan == null || !canReachMajority(state)) {
+            again.run();
+            return false;
+        }
+        Consumer<@Nullable CellState> decided = next -> {
+            if (next == null) {
+                again.run();
+                done.run();
+            } else {
+                install(state, plan, next, done);
+            }
+        };
+        new Reconfiguration(rpc, links, driver, state, plan, decided).start(needs.task() == RepairTask.MEND_NO_SLACK);
+        return true;
+    }
+
+    /** A slow node gets its seat in a swap of its own, so that the others need not wait for theirs. */
+    private @Nullable Plan withoutWaiting(Plan whole) {
+        Plan quick = whole.askingOnly(node -> !links.isSlow(node));
+        return quick != null ? quick : whole.askingOnly(links::haveRoomFor);
+    }
+
+    private boolean canReachMajority(CellState state) {
+        int reachable = 0;
+        for (Seat seat : state.membership().seats()) {
+            reachable += links.haveRoomFor(seat.node()) ? 1 : 0;
+        }
+        return reachable >= Seat.MAJORITY;
+    }
+
+    private void install(CellState before, Plan plan, CellState next, Runnable done) {
+        // Those that left learn where the cell went, and those that were passed over free their seats.
+        List<Integer> former = before.membership().nodes();
+        List<Integer> members = next.membership().nodes();
+        var concerned = new LinkedHashSet<>(members);
+        concerned.addAll(former);
+        concerned.addAll(plan.asked());
+        links.install(next, concerned, (node, holding) -> {}, synced -> {
+            swapped++;
+            if (!synced) {
+                queue.add(RepairTask.SCRUB, next.cell());
+            } else if (!members.equals(former)) {
+                // After a mere renewal the catalog still names the right nodes, and the scrub can tell it.
+                locations.announceAfterTheOthers(next);
+            }
+            done.run();
+        });
+    }
+}

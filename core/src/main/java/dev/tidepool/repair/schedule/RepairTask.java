@@ -1,0 +1,71 @@
+package dev.tidepool.repair.schedule;
+
+import dev.tidepool.env.Scheduler;
+import dev.tidepool.repair.RepairSettings;
+import java.util.List;
+
+/** The kinds of work on a cell, most pressing first. */
+public enum RepairTask {
+    /** One more loss would stop the cell. */
+    MEND_NO_SLACK(64),
+    MEND_TWO(16),
+    MEND_ONE(8),
+    DRAIN(1),
+    /** This node was offered a seat, or has left the cell, and has heard no more since. */
+    FOLLOW_UP(0.4),
+    /** The cell may lack a quorum, so most tries fail. */
+    MEND_IN_DOUBT(0.4),
+    /** A member has lost its seat without changing its incarnation. */
+    RENEW(1),
+    /** The copies have moved. */
+    FOLLOW(1),
+    /** The usable nodes have changed. */
+    REBALANCE(1),
+    /** The row may be of no more use. */
+    RETIRE(0.4),
+    SCRUB(0.4),
+    /** This node's seat may have lost a promise in a power cut. It counts in full, but its writes take a round more. */
+    RESTORE_SHORTCUTS(0.2);
+
+    static final List<RepairTask> ALL = List.of(values());
+
+    private final double weight;
+
+    RepairTask(double weight) {
+        this.weight = weight;
+    }
+
+    /** How fast it goes, where a drain has 1. */
+    double weight() {
+        return weight;
+    }
+
+    /** Whether it gives a cell back its slack. */
+    public boolean urgent() {
+        return compareTo(MEND_ONE) <= 0;
+    }
+
+    public boolean endangered() {
+        return this == MEND_NO_SLACK;
+    }
+
+    /** Whether one event calls for it in many cells. */
+    public boolean comesInBulk() {
+        return urgent() || this == DRAIN || this == REBALANCE;
+    }
+
+    public boolean changesSeats() {
+        return this != FOLLOW_UP && this != RETIRE && this != SCRUB;
+    }
+
+    long delayNs(RepairSettings settings) {
+        return switch (this) {
+            case MEND_NO_SLACK, MEND_TWO, MEND_ONE, DRAIN, RENEW, REBALANCE, SCRUB, RESTORE_SHORTCUTS -> 0;
+            case MEND_IN_DOUBT -> 2 * Scheduler.SECOND;
+            // Longer than a swap takes, so that none under way is fenced.
+            case FOLLOW_UP -> 5 * Scheduler.SECOND;
+            case FOLLOW -> settings.followNs();
+            case RETIRE -> settings.retentionNs();
+        };
+    }
+}

@@ -1,0 +1,124 @@
+package dev.tidepool.repair.sync;
+
+import dev.tidepool.antientropy.Compare;
+import dev.tidepool.antientropy.PartnerSync;
+import dev.tidepool.antientropy.SyncRequest;
+import dev.tidepool.cell.Seat;
+import dev.tidepool.env.Scheduler;
+import dev.tidepool.health.Diagnosis;
+import dev.tidepool.health.Health;
+import dev.tidepool.member.Replicas;
+import dev.tidepool.repair.detect.ClusterView.SeatHealth;
+import dev.tidepool.repair.detect.ClusterViewTracker;
+import dev.tidepool.repair.schedule.Pacer;
+import dev.tidepool.roster.Roster;
+import dev.tidepool.rpc.Rpc;
+import dev.tidepool.store.Store;
+import dev.tidepool.topology.NodeInfo;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** After a start or an absence, compares every row with two other members': that brings missed writes and lost seats. */
+public final class CatchUp {
+    /** The second makes up for one that is behind too, or does not answer. */
+    private static final int PARTNERS = 2;
+
+    /** In a large cluster there are a thousand partners, whose answers a slow node could not take all at once. */
+    private static final int MAX_REQUESTS = 8;
+
+    private static final long SLICE_PAUSE_NS = 5 * Scheduler.MS;
+    private static final long SLICE_COST_NS = Scheduler.MS;
+
+    private final Rpc rpc;
+    private final Roster roster;
+    private final ClusterViewTracker cluster;
+    private final Pacer pacer;
+    private final PartnerSync partners;
+    private boolean wanted = true;
+    private boolean running;
+
+    public CatchUp(
+            Store store,
+            Replicas replicas,
+            Rpc rpc,
+            Roster roster,
+            Health health,
+            ClusterViewTracker cluster,
+            Pacer pacer) {
+        this.rpc = rpc;
+        this.roster = roster;
+        this.cluster = cluster;
+        this.pacer = pacer;
+        partners = new PartnerSync(store, replicas, health, rpc.scheduler(), new StatesOnly());
+        int self = replicas.node();
+        // A paused or cut-off node hears afterwards that it was found silent, and overrides that a moment later.
+        health.onChange(node -> {
+            wanted |= node == self && health.diagnosis(self) != Diagnosis.FIT;
+            rpc.scheduler().soon(this::startIfWanted);
+        });
+        cluster.onChange((before, after) -> {
+            wanted |= after.cutOff();
+            startIfWanted();
+        });
+    }
+
+    public boolean behind() {
+        return wanted || running;
+    }
+
+    private void startIfWanted() {
+        if (wanted && !running && cluster.now().usableCount() > 0) {
+            wanted = false;
+            running = true;
+            partners.catchUpAfresh(() -> {
+                running = false;
+                startIfWanted();
+            });
+        }
+    }
+
+    private final class StatesOnly implements PartnerSync.Mode {
+        @Override
+        public List<Integer> partnersAmong(List<Seat> seats) {
+            var ranked = new TreeMap<Long, Integer>();
+            for (Seat seat : seats) {
+                if (seat.node() != roster.self().id() && cluster.now().isUp(seat.node())) {
+                    ranked.put(rankOf(seat), seat.node());
+                }
+            }
+            return new ArrayList<>(ranked.values()).subList(0, Math.min(PARTNERS, ranked.size()));
+        }
+
+        /**
+         * A stale member may have been wiped, and a node of this one's rack may have been away with it. Otherwise the
+         * order is this node's own and the same for all cells, which fills the requests.
+         */
+        private long rankOf(Seat seat) {
+            NodeInfo partner = roster.view().node(seat.node());
+            long stale = cluster.now().of(seat) == SeatHealth.STALE ? 2 : 0;
+            long sameRack =
+                    partner == null || partner.site().equals(roster.self().site()) ? 1 : 0;
+            return ((stale + sameRack) << Integer.SIZE)
+                    + Integer.toUnsignedLong(seat.node() ^ roster.self().id());
+        }
+
+        @Override
+        public void ask(
+                int node, List<SyncRequest.Known> cells, long patienceNs, Consumer<SyncRequest.@Nullable Reply> done) {
+            Compare.ask(rpc, node, cells, patienceNs, done);
+        }
+
+        @Override
+        public int mostRequests() {
+            return MAX_REQUESTS;
+        }
+
+        @Override
+        public void pause(Runnable nextSlice) {
+            pacer.pause(SLICE_PAUSE_NS, SLICE_COST_NS, nextSlice);
+        }
+    }
+}

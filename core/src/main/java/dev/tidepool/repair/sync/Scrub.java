@@ -1,0 +1,157 @@
+package dev.tidepool.repair.sync;
+
+import dev.tidepool.catalog.Entries;
+import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Location;
+import dev.tidepool.cell.Seat;
+import dev.tidepool.consensus.Install.Holding;
+import dev.tidepool.driver.Route;
+import dev.tidepool.env.Scheduler;
+import dev.tidepool.member.Replica;
+import dev.tidepool.repair.Parts;
+import dev.tidepool.repair.batch.Links;
+import dev.tidepool.repair.detect.ClusterViewTracker;
+import dev.tidepool.repair.detect.RepairNeed;
+import dev.tidepool.repair.detect.TaskSelector;
+import dev.tidepool.repair.reconfigure.CellDriver;
+import dev.tidepool.repair.reconfigure.LocationPublisher;
+import dev.tidepool.repair.schedule.RepairQueue;
+import dev.tidepool.repair.schedule.RepairTask;
+import dev.tidepool.rpc.Priority;
+import dev.tidepool.store.Table;
+import dev.tidepool.topology.NodeInfo;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Slowly visits every cell, to find what no event announced: an open slot, a member behind or gone, a stale catalog. */
+public final class Scrub {
+    /** A visit wakes seven nodes, so a long period is also taken in fewer ticks: one in 6 s for 6 hours. */
+    private static final long TICKS_PER_PERIOD = 3_600;
+
+    private static final long MIN_TICK_NS = Scheduler.SECOND;
+    private static final long CATALOG_NS = 2 * Scheduler.SECOND;
+
+    /** As a node drives one row in seven, even a small one scrubs about a cell a tick. */
+    private static final int MIN_ROWS_PER_TICK = Seat.PER_CELL;
+
+    /** The other members scrub a cell this much less often, in case its first driver has no row for it. */
+    private static final int OTHERS_ONE_IN = 16;
+
+    /** While this many wait, as on a loaded node, the scrub does not go on. */
+    private static final int MAX_WAITING = 256;
+
+    private final Parts parts;
+    private final CellDriver driver;
+    private final Links links;
+    private final LocationPublisher locations;
+    private final TaskSelector selector;
+    private final ClusterViewTracker cluster;
+    private final RepairQueue queue;
+    private Consumer<String> alarm = message -> {};
+    private long divergent;
+    private long cursor;
+    private long passes;
+
+    public Scrub(
+            Parts parts,
+            CellDriver driver,
+            Links links,
+            LocationPublisher locations,
+            ClusterViewTracker cluster,
+            TaskSelector selector,
+            RepairQueue queue) {
+        this.parts = parts;
+        this.driver = driver;
+        this.links = links;
+        this.locations = locations;
+        this.selector = selector;
+        this.cluster = cluster;
+        this.queue = queue;
+    }
+
+    public void start(long periodNs) {
+        long tickNs = Math.max(MIN_TICK_NS, periodNs / TICKS_PER_PERIOD);
+        parts.rpc().scheduler().after(tickNs, () -> start(periodNs));
+        if (queue.count(task -> task == RepairTask.SCRUB) >= MAX_WAITING) {
+            return;
+        }
+        long rows = Math.max(MIN_ROWS_PER_TICK, 1 + parts.store().size(Table.REPLICAS) * tickNs / periodNs);
+        cursor = parts.store().scan(Table.REPLICAS, cursor, (int) rows, this::consider);
+        passes += cursor == 0 ? 1 : 0;
+    }
+
+    public void onDivergence(Consumer<String> listener) {
+        alarm = listener;
+    }
+
+    public long divergent() {
+        return divergent;
+    }
+
+    private void consider(long cell, byte[] row) {
+        Replica replica = Replica.decode(row);
+        CellState state = replica.state();
+        int self = parts.replicas().node();
+        Seat seat = replica.seat(self);
+        if (state == null || seat == null) {
+            queue.add(RepairTask.RETIRE, cell);
+        } else if (selector.lacksShortcuts(seat)) {
+            queue.add(RepairTask.RESTORE_SHORTCUTS, cell);
+        } else if (new RepairNeed(state, cluster.now()).turnOf(self) == 0
+                || Math.floorMod(cell + self + passes, OTHERS_ONE_IN) == 0) {
+            queue.add(RepairTask.SCRUB, cell);
+        }
+    }
+
+    public boolean visit(CellState known, Runnable done) {
+        if (known.isSystem()) {
+            level(known, done);
+            return true;
+        }
+        parts.catalog().client().lookUp(List.of(known.name()), false, Priority.BACKGROUND, CATALOG_NS, reply -> {
+            Entries entries = reply.answer();
+            Location listed = entries == null ? null : entries.first().location();
+            if (entries != null && (known.deleted() || listed == null || listed.cell() != known.cell())) {
+                queue.add(RepairTask.RETIRE, known.cell());
+                done.run();
+                return;
+            }
+            if (listed != null && listed.generation() < known.generation()) {
+                locations.publish(known, published -> {});
+            }
+            level(known, done);
+        });
+        return true;
+    }
+
+    private void level(CellState known, Runnable done) {
+        driver.read(new Route(known), newest -> {
+            // Without a quorum, a decided state still does good: members that missed their first one may make it up.
+            CellState state = newest == null ? known : newest;
+            var needs = new RepairNeed(state, cluster.now());
+            if (needs.answering().isEmpty()) {
+                done.run();
+                return;
+            }
+            if (needs.task() != null) {
+                queue.add(RepairTask.MEND_IN_DOUBT, state.cell());
+            } else if (needs.turnOf(parts.replicas().node()) == 0) {
+                queue.add(RepairTask.FOLLOW, state.cell());
+            }
+            links.install(
+                    state, needs.answering(), (node, holding) -> judge(state, node, holding), synced -> done.run());
+        });
+    }
+
+    private void judge(CellState state, int node, Holding holding) {
+        if (holding == Holding.DIVERGED) {
+            divergent++;
+            NodeInfo other = parts.roster().view().node(node);
+            alarm.accept("node " + (other == null ? Integer.toString(node) : other.name())
+                    + " holds another state for slot " + state.slot() + " of cell " + Long.toHexString(state.cell())
+                    + " (" + state.name().replace("\0", "") + ")");
+        } else if ((holding == Holding.ABSENT || holding == Holding.UNSEATED) && !state.deleted()) {
+            queue.add(RepairTask.RENEW, state.cell());
+        }
+    }
+}

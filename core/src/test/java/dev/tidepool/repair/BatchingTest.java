@@ -1,0 +1,110 @@
+package dev.tidepool.repair;
+
+import static dev.tidepool.env.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidepool.cell.Action;
+import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Transaction;
+import dev.tidepool.driver.Driver;
+import dev.tidepool.driver.Outcome;
+import dev.tidepool.driver.Request;
+import dev.tidepool.driver.Route;
+import dev.tidepool.rpc.RequestCount;
+import dev.tidepool.store.Standing;
+import dev.tidepool.wire.Bytes;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+
+/** What swaps cost, and the cells that a batch cannot simply decide. */
+class BatchingTest {
+    @Test
+    void aSwapTakesAboutOneRequest() {
+        var pool = new Pool(1, 12, 6, 1, 8_600);
+        long before = requests(pool, "repair.steps", "query", "accept", "decide", "offer", "install");
+        pool.kill(pool.id(5));
+        pool.becomesWholeWithin(4 * SECOND);
+        assertThat(requests(pool, "repair.steps", "query", "accept", "decide", "offer", "install") - before)
+                .isLessThan(3 * pool.census().swapped() / 2);
+    }
+
+    @Test
+    void aClusterBelowTheNewLevelRepairsWithTheOldMessages() {
+        Pool pool = Pool.heldAtV1(2, 12, 6, 1_000);
+        pool.kill(pool.id(5));
+        pool.startEmpty(pool.id(6));
+        pool.becomesWholeWithin(6 * SECOND);
+        assertThat(requests(pool, "repair.steps")).isZero();
+    }
+
+    /** Their decisions are announced only much later, so the members hold nothing but votes. */
+    @Test
+    void takeoversThatNobodyAnnouncedAreKept() {
+        var pool = new Pool(3, 12, 6, 1, 300);
+        var driver = new Driver(pool.client, (lost, priority) -> {});
+        for (Route route : pool.routes) {
+            String secondary = Objects.requireNonNull(
+                    Objects.requireNonNull(route.record()).secondary());
+            Outcome outcome = pool.await(
+                    done -> driver.submit(route, Request.of(new Action.Promote(secondary, 1), SECOND), done));
+            assertThat(outcome).isInstanceOf(Outcome.Answered.class);
+        }
+        long before = requests(pool, "accept");
+        pool.kill(pool.id(5));
+        pool.within(4 * SECOND, pool::whole);
+
+        assertThat(requests(pool, "accept") - before)
+                .as("accepts outside batches")
+                .isLessThan(pool.census().swapped());
+        for (int volume = 0; volume < pool.routes.size(); volume++) {
+            assertThat(pool.answer(volume, Transaction.READ).state().record().epoch())
+                    .isEqualTo(2);
+        }
+    }
+
+    @Test
+    void aCellThatIsWrittenWithoutAPauseIsRepaired() {
+        var pool = new Pool(4, 12, 6, 1, 1);
+        keepWriting(pool, new Driver(pool.client, (lost, priority) -> {}));
+        pool.kill(pool.members(0).get(2));
+        pool.within(6 * SECOND, pool::whole);
+    }
+
+    @Test
+    void shortcutsReturnMinutesAfterAPowerCutWithOneSwapForEachCell() {
+        var pool = new Pool(5, 12, 6, 1, 2_000);
+        pool.infos.forEach(node -> pool.losePower(node.id()));
+        pool.infos.forEach(node -> pool.start(node.id()));
+        pool.clock.runFor(60 * SECOND);
+        assertThat(pool.census().swapped()).isZero();
+
+        pool.clock.runFor(120 * SECOND);
+        for (Route route : pool.routes) {
+            CellState state = pool.newest(route.cell());
+            assertThat(state.generation()).isOne();
+            assertThat(state.membership().seats())
+                    .extracting(seat ->
+                            pool.at(seat.node()).node().replicas().trust().standing(seat.incarnation(), seat.serial()))
+                    .containsOnly(Standing.CURRENT);
+        }
+    }
+
+    private static void keepWriting(Pool pool, Driver driver) {
+        Action put = Transaction.put("s0", 1, Bytes.utf8("k"), Bytes.utf8("v" + pool.clock.nowNs()));
+        driver.submit(pool.routes.get(0), Request.of(put, 2 * SECOND), outcome -> {
+            assertThat(outcome).isInstanceOf(Outcome.Answered.class);
+            keepWriting(pool, driver);
+        });
+    }
+
+    /** Served by the nodes that survive the test. */
+    private static long requests(Pool pool, String... methods) {
+        return pool.running.entrySet().stream()
+                .filter(node -> node.getKey() != pool.id(5))
+                .flatMap(node -> node.getValue().node().requestCounts().stream())
+                .filter(count -> List.of(methods).contains(count.method()))
+                .mapToLong(RequestCount::received)
+                .sum();
+    }
+}

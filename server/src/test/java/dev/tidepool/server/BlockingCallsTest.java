@@ -59,6 +59,7 @@ class BlockingCallsTest {
                 .isSubsetOf(
                         // Before anything is served, or by an operator's command.
                         "AgentSocket",
+                        "ApiRehearsal",
                         "Authority",
                         "ClientBuilder",
                         "ClusterFile",

@@ -3,6 +3,7 @@ package dev.tidepool.cli.command;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.client.ClientBuilder;
 import dev.tidepool.client.TidepoolClient;
+import dev.tidepool.client.rehearsal.Rehearsal;
 import dev.tidepool.server.agent.Agent;
 import dev.tidepool.server.log.LogQueue;
 import dev.tidepool.workload.format.BadInputException;
@@ -12,6 +13,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -60,7 +62,7 @@ public final class AgentCommand implements Callable<Integer> {
 
     @Option(
             names = "--no-rehearsal",
-            description = "Skip the few seconds of CPU that warm its code up. Its first failovers are then slower.")
+            description = "Skip the warm-up, which takes up to 40 s of CPU in the background. Each call then takes a millisecond or two longer.")
     private boolean noRehearsal;
 
     static final class Place {
@@ -84,6 +86,9 @@ public final class AgentCommand implements Callable<Integer> {
                 LogQueue.drain();
             };
             Runtime.getRuntime().addShutdownHook(new Thread(shutDown, "shutdown"));
+            if (!noRehearsal) {
+                rehearse(agent);
+            }
             agent.stopped().join();
             return Exit.OK;
         } finally {
@@ -91,12 +96,24 @@ public final class AgentCommand implements Callable<Integer> {
         }
     }
 
+    /** Only now, since compiling would have delayed the start. Cold code is as right as warm code. */
+    private static void rehearse(Agent agent) {
+        Rehearsal.once(Rehearsal.VOLUMES_FOR_A_SHARE).join();
+        try {
+            agent.rehearse();
+        } catch (IOException e) {
+            LoggerFactory.getLogger(AgentCommand.class).warn("The warm-up failed: {}", e.toString());
+        }
+    }
+
     private Agent start() throws IOException {
-        cluster.read();
+        if (!cluster.exists()) {
+            throw new BadInputException("there is no file at " + cluster.path() + "; name one with --cluster");
+        }
         try {
             ClientBuilder options = TidepoolClient.builder()
                     .bind(new InetSocketAddress(bind, 0))
-                    .rehearse(!noRehearsal);
+                    .rehearse(false);
             if (place != null) {
                 options.site(place.zone, place.rack);
             }

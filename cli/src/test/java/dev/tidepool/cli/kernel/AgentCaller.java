@@ -13,13 +13,15 @@ import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
-import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** One HTTP/1.1 connection to an agent. The JDK's own clients cannot use a Unix socket. */
 final class AgentCaller implements AutoCloseable {
     private static final String LENGTH = "content-length: ";
+
+    private static final AtomicLong KEYS = new AtomicLong();
 
     private final SocketChannel channel;
     private final InputStream in;
@@ -30,21 +32,30 @@ final class AgentCaller implements AutoCloseable {
     }
 
     JsonNode call(String name, Map<String, Object> fields, Duration timeout) throws IOException {
+        return JsonMapper.shared().readTree(send(encode(name, fields, timeout)));
+    }
+
+    static byte[] encode(String name, Map<String, Object> fields, Duration timeout) {
         String body = JsonMapper.shared().writeValueAsString(fields);
         long nowMs = System.currentTimeMillis();
         String key = name.equals("promote")
                 ? ""
                 : "Idempotency-Key: " + nowMs / 1_000 + "."
-                        + Long.toString(1_000 + nowMs % 1_000).substring(1) + "-" + UUID.randomUUID() + "\r\n";
-        channel.write(ByteBuffer.wrap(("POST /v1/" + name + " HTTP/1.1\r\nContent-Type: application/json\r\n" + key
+                        + Long.toString(1_000 + nowMs % 1_000).substring(1) + "-" + KEYS.incrementAndGet() + "\r\n";
+        return ("POST /v1/" + name + " HTTP/1.1\r\nContent-Type: application/json\r\n" + key
                         + "Tidepool-Timeout-Ms: " + timeout.toMillis() + "\r\n" + LENGTH + body.length() + "\r\n\r\n"
                         + body)
-                .getBytes(UTF_8)));
+                .getBytes(UTF_8);
+    }
+
+    /** Returns the answer's body. */
+    String send(byte[] request) throws IOException {
+        channel.write(ByteBuffer.wrap(request));
         int length = 0;
         for (String line = line(); !line.isEmpty(); line = line()) {
             length = line.startsWith(LENGTH) ? Integer.parseInt(line.substring(LENGTH.length())) : length;
         }
-        return JsonMapper.shared().readTree(in.readNBytes(length));
+        return new String(in.readNBytes(length), UTF_8);
     }
 
     @Override

@@ -81,6 +81,11 @@ public final class Agent implements AutoCloseable {
         }
     }
 
+    /** Warms the API's code up, while the agent serves. It blocks for some seconds. */
+    public void rehearse() throws IOException {
+        ApiRehearsal.play(backend);
+    }
+
     /** Completes when the agent has been closed, or exceptionally if a bug has ended its client. */
     public CompletableFuture<Void> stopped() {
         return home.stopped();

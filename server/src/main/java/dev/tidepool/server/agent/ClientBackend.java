@@ -20,7 +20,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the API with a client's driver, and holds each volume whose record names the server. It is built on the loop. */
-final class ClientBackend implements Backend {
+class ClientBackend implements Backend {
     /** Agents outnumber nodes by far. A monotonic clock drifts some milliseconds in this time, and keys have 2 s of slack. */
     private static final long CLOCK_POLL_NS = 300 * Scheduler.SECOND;
 
@@ -39,6 +39,14 @@ final class ClientBackend implements Backend {
         clock = new ClusterClock(
                 rpc(), () -> directory.loaded() ? directory.nodeIds() : seeds, NodeProcess::wallClockUs, CLOCK_POLL_NS);
         volumes().export().forEach(route -> held.add(route.name()));
+    }
+
+    /** One with the same client and clock. */
+    ClientBackend(ClientBackend other) {
+        server = other.server;
+        client = other.client;
+        internals = other.internals;
+        clock = other.clock;
     }
 
     @Override

@@ -82,6 +82,16 @@ class AgentTest {
         }
     }
 
+    /** The rehearsal throws unless its HTTP and gRPC calls are all granted. */
+    @Test
+    void itsRehearsalTouchesNoVolume() throws IOException {
+        operator.create(new NewVolume("v", "west", "east")).join();
+        try (var agent = start(null)) {
+            agent.rehearse();
+            assertThat(get("/v1/read?volume=v")).contains("{\"epoch\":1,\"primary\":\"west\"");
+        }
+    }
+
     @Test
     void theSocketIsItsOwnersUnlessAGroupIsNamed() throws IOException {
         try (var agent = start(null)) {

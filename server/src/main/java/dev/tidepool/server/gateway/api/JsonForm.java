@@ -10,6 +10,7 @@ import dev.tidepool.server.gateway.http.Json;
 import dev.tidepool.server.gateway.http.Problem;
 import io.netty.handler.codec.http.FullHttpResponse;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -75,14 +76,16 @@ final class JsonForm {
     static Map<String, Object> write(Message message) {
         var json = new LinkedHashMap<String, Object>();
         for (FieldDescriptor field : message.getDescriptorForType().getFields()) {
-            Object value = message.getField(field);
-            if (value instanceof List<?> list) {
+            // Each access is a reflective call, so absent fields get only one.
+            if (field.isRepeated()) {
+                var list = (List<?>) message.getField(field);
                 if (!list.isEmpty()) {
-                    json.put(
-                            field.getName(), list.stream().map(JsonForm::jsonOf).toList());
+                    var items = new ArrayList<Object>(list.size());
+                    list.forEach(item -> items.add(jsonOf(item)));
+                    json.put(field.getName(), items);
                 }
             } else if (!field.hasPresence() || message.hasField(field)) {
-                json.put(field.getName(), jsonOf(value));
+                json.put(field.getName(), jsonOf(message.getField(field)));
             }
         }
         return json;

@@ -31,7 +31,8 @@ final class RequestKeys {
         if (header == null) {
             throw malformed("a write needs an " + HEADER + " header, the same in each try");
         }
-        String key = header.replaceFirst("^\"(.*)\"$", "$1");
+        boolean quoted = header.length() > 1 && header.startsWith("\"") && header.endsWith("\"");
+        String key = quoted ? header.substring(1, header.length() - 1) : header;
         long stamp = stampOf(key);
         Writable identity = out ->
                 out.text(caller.role().label()).text(caller.name()).text(key).value(order);

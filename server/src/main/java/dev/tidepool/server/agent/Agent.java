@@ -58,14 +58,14 @@ public final class Agent implements AutoCloseable {
         var caller = new Caller(Caller.Role.SERVER, config.server());
         AutoCloseable opened = () -> {};
         try {
-            PrivateFolder.create(config.dataDir());
-            var socket = new AgentSocket(config.socket());
+            var socket = new AgentSocket(config.socket(), config.socketGroup());
             opened = socket;
+            PrivateFolder.create(config.dataDir());
             TidepoolClient client =
                     options.locationsFile(config.dataDir().resolve("locations")).open(config.clusterFile());
             var agent = new Agent(config.server(), socket, client);
             opened = agent;
-            socket.serve(config.socketGroup(), headers -> caller, agent.routes());
+            socket.serve(headers -> caller, agent.routes());
             LOG.info("The agent of {} serves HTTP and gRPC at {}", config.server(), socket.path());
             return agent;
         } catch (IOException | RuntimeException e) {

@@ -27,22 +27,25 @@ final class AgentSocket implements AutoCloseable {
     private static final int TYPE_BITS = 0170000;
     private static final int SOCKET = 0140000;
     private static final int WRITABLE_BY_OTHERS = 0022;
+    private static final int OPEN_TO_OTHERS = 0011;
     private static final int STICKY = 01000;
 
     private final Path path;
+    private final @Nullable String group;
     private final LockedFile lock;
     private @Nullable HttpServer server;
 
     /** Reserves the path. Throws {@link IllegalArgumentException} if it is not a safe one. */
-    AgentSocket(Path wanted) throws IOException {
+    AgentSocket(Path wanted, @Nullable String group) throws IOException {
+        this.group = group;
         Path absolute = wanted.toAbsolutePath();
         if (Files.exists(absolute, LinkOption.NOFOLLOW_LINKS) && (modeOf(absolute) & TYPE_BITS) != SOCKET) {
             throw new IllegalArgumentException(absolute + " exists, and is not a socket");
         }
         Path folder = Objects.requireNonNull(absolute.getParent());
-        PrivateFolder.create(folder);
+        Files.createDirectories(folder, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(group == null ? "rwx------" : "rwx--x--x")));
         folder = folder.toRealPath();
-        requireProtected(folder);
+        checkFolders(folder);
         path = folder.resolve(absolute.getFileName());
         if (path.toString().getBytes(StandardCharsets.UTF_8).length > MAX_PATH_BYTES) {
             throw new IllegalArgumentException("a socket's path takes at most " + MAX_PATH_BYTES + " bytes: " + path);
@@ -51,7 +54,7 @@ final class AgentSocket implements AutoCloseable {
     }
 
     /** A new socket has the umask's mode, so it is made where nobody can reach it, and moved once it has its own. */
-    void serve(@Nullable String group, Doorman doorman, Routes routes) throws IOException {
+    void serve(Doorman doorman, Routes routes) throws IOException {
         Path staging = Path.of(path + ".new");
         Path bound = staging.resolve("s");
         Files.deleteIfExists(bound);
@@ -97,13 +100,16 @@ final class AgentSocket implements AutoCloseable {
     }
 
     /** In a sticky folder such as /tmp, others cannot replace an entry, but could take a stopped agent's name. */
-    private static void requireProtected(Path folder) throws IOException {
+    private void checkFolders(Path folder) throws IOException {
         for (Path each = folder; each != null; each = each.getParent()) {
             PrivateFolder.requireOwn(each);
             int mode = modeOf(each);
             if ((mode & WRITABLE_BY_OTHERS) != 0 && (each.equals(folder) || (mode & STICKY) == 0)) {
                 throw new IllegalArgumentException("other users can write to " + each
                         + ", and so could put a socket of their own in the agent's place");
+            }
+            if (group != null && (mode & OPEN_TO_OTHERS) == 0) {
+                throw new IllegalArgumentException("the group " + group + " could not reach a socket under " + each);
             }
         }
     }

@@ -99,6 +99,8 @@ class AgentTest {
                     .isEqualTo("rw-------");
         }
         assertThat(socket()).doesNotExist();
+        assertThatIllegalArgumentException().isThrownBy(() -> start("root")).withMessageContaining("could not reach");
+        Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwx--x--x"));
         try (var agent = start(
                 Files.readAttributes(folder, PosixFileAttributes.class).group().getName())) {
             assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(socket())))

@@ -26,6 +26,9 @@ import picocli.CommandLine.Option;
                 "It serves a node's HTTP and gRPC, but talks to each volume's cell itself, as the Java client does. Whoever can open the socket acts as the server, with no token. It logs to standard error, and stops on SIGTERM.",
         sortOptions = false)
 public final class AgentCommand implements Callable<Integer> {
+    /** With the launcher's flags, the JVM compiles a method fully after 1,000 to 3,000 calls. */
+    private static final int REHEARSAL_ROUNDS = 2_000;
+
     @Option(names = "--server", required = true, paramLabel = "NAME", description = "This storage server.")
     private String server = "";
 
@@ -62,7 +65,8 @@ public final class AgentCommand implements Callable<Integer> {
 
     @Option(
             names = "--no-rehearsal",
-            description = "Skip the warm-up, which takes up to 40 s of CPU in the background. Each call then takes a millisecond or two longer.")
+            description =
+                    "Skip the warm-up, which takes up to 40 s of CPU in the background. Each call then takes a millisecond or two longer.")
     private boolean noRehearsal;
 
     static final class Place {
@@ -100,7 +104,7 @@ public final class AgentCommand implements Callable<Integer> {
     private static void rehearse(Agent agent) {
         Rehearsal.once(Rehearsal.VOLUMES_FOR_A_SHARE).join();
         try {
-            agent.rehearse();
+            agent.rehearse(REHEARSAL_ROUNDS);
         } catch (IOException e) {
             LoggerFactory.getLogger(AgentCommand.class).warn("The warm-up failed: {}", e.toString());
         }

@@ -6,7 +6,6 @@ import dev.tidepool.client.TidepoolClient;
 import dev.tidepool.client.rehearsal.Rehearsal;
 import dev.tidepool.creation.NewVolume;
 import dev.tidepool.wire.Bytes;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -16,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
-import tools.jackson.databind.json.JsonMapper;
 
 /** The callers of {@code kernel-test/agent-time}: the server s2, through the Java client and through its agent, in turns. */
 public final class AgentTiming {
@@ -67,10 +65,7 @@ public final class AgentTiming {
             time("put, Java", () -> java.put(ours, "s2", 2, KEY, KEY) instanceof Reply.Ok);
             time(
                     "put, agent",
-                    ask(
-                            agent,
-                            "put",
-                            Map.of("volume", its, "server", "s2", "epoch", 2, "key", "key", "value", "key")));
+                    ask(agent, "put", Map.of("volume", its, "server", "s2", "epoch", 2, "key", "key", "value", "key")));
             time("get, Java", () -> java.get(ours, KEY) instanceof Reply.Ok);
             time("get, agent", ask(agent, "get", Map.of("volume", its, "key", "key")));
         }

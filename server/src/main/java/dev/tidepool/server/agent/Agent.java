@@ -82,8 +82,8 @@ public final class Agent implements AutoCloseable {
     }
 
     /** Warms the API's code up, while the agent serves. It blocks for some seconds. */
-    public void rehearse() throws IOException {
-        ApiRehearsal.play(backend);
+    public void rehearse(int rounds) throws IOException {
+        ApiRehearsal.play(backend, rounds);
     }
 
     /** Completes when the agent has been closed, or exceptionally if a bug has ended its client. */

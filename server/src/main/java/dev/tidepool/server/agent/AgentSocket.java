@@ -43,7 +43,10 @@ final class AgentSocket implements AutoCloseable {
             throw new IllegalArgumentException(absolute + " exists, and is not a socket");
         }
         Path folder = Objects.requireNonNull(absolute.getParent());
-        Files.createDirectories(folder, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(group == null ? "rwx------" : "rwx--x--x")));
+        Files.createDirectories(
+                folder,
+                PosixFilePermissions.asFileAttribute(
+                        PosixFilePermissions.fromString(group == null ? "rwx------" : "rwx--x--x")));
         folder = folder.toRealPath();
         checkFolders(folder);
         path = folder.resolve(absolute.getFileName());

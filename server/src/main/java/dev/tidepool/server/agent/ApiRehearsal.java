@@ -34,9 +34,6 @@ import java.util.stream.IntStream;
  * calls go to a server of their own, and end before the driver. The client rehearses the rest.
  */
 final class ApiRehearsal {
-    /** With the launcher's flags, the JVM compiles a method fully after 1,000 to 3,000 calls. */
-    private static final int ROUNDS = 2_000;
-
     private static final Caller CALLER = new Caller(Caller.Role.SERVER, "s");
     private static final ByteString KEY = ByteString.copyFromUtf8("k");
 
@@ -64,14 +61,14 @@ final class ApiRehearsal {
     private ApiRehearsal() {}
 
     @SuppressWarnings("try") // The server is only called.
-    static void play(ClientBackend real) throws IOException {
+    static void play(ClientBackend real, int rounds) throws IOException {
         var routes = new Routes();
         new VolumeApi(new NoDriver(real), Quota.forOne()).addTo(routes);
         Path folder = Files.createTempDirectory("tidepool");
         var address = UnixDomainSocketAddress.of(folder.resolve("s"));
         try (var server = new HttpServer(address, null, headers -> CALLER, routes);
                 var caller = new RehearsalCaller(address)) {
-            for (int round = 0; round < ROUNDS; round++) {
+            for (int round = 0; round < rounds; round++) {
                 // Without the cluster's time, a write would wait for it.
                 for (Call call : real.clock().isKnown() ? List.of(PROMOTE, GET, PUT) : List.of(PROMOTE, GET)) {
                     String key = call.equals(PUT) ? "1000000000.000-" + round : null;

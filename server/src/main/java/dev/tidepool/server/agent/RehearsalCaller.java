@@ -51,7 +51,8 @@ final class RehearsalCaller implements AutoCloseable {
         http1.write(Unpooled.copiedBuffer(head.getBytes(UTF_8), json).nioBuffer());
         var answer = new StringBuilder();
         while (answer.indexOf("}\n") < 0) {
-            answer.append((char) fromHttp1.readByte()).append(new String(fromHttp1.readNBytes(fromHttp1.available()), UTF_8));
+            answer.append((char) fromHttp1.readByte())
+                    .append(new String(fromHttp1.readNBytes(fromHttp1.available()), UTF_8));
         }
         if (answer.indexOf("HTTP/1.1 200") != 0) {
             throw new IOException("a rehearsed call failed: " + answer);
@@ -106,7 +107,10 @@ final class RehearsalCaller implements AutoCloseable {
     }
 
     private static void writeFrame(ByteBuf out, byte type, int flags, int stream, ByteBuf payload) {
-        out.writeMedium(payload.readableBytes()).writeByte(type).writeByte(flags).writeInt(stream);
+        out.writeMedium(payload.readableBytes())
+                .writeByte(type)
+                .writeByte(flags)
+                .writeInt(stream);
         out.writeBytes(payload);
     }
 }

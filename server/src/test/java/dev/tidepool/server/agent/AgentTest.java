@@ -87,7 +87,7 @@ class AgentTest {
     void itsRehearsalTouchesNoVolume() throws IOException {
         operator.create(new NewVolume("v", "west", "east")).join();
         try (var agent = start(null)) {
-            agent.rehearse();
+            agent.rehearse(20);
             assertThat(get("/v1/read?volume=v")).contains("{\"epoch\":1,\"primary\":\"west\"");
         }
     }

@@ -50,7 +50,7 @@ public final class ClientLimiter {
     private final Scheduler scheduler;
     private final Congestion congestion;
     private final Window window;
-    private final RetryAfter flood;
+    private final RetryAfter retries;
     private final StallDetector ofCells = new StallDetector();
     private final StallDetector ofCatalog = new StallDetector();
     private final ArrayDeque<Place> held = new ArrayDeque<>(0);
@@ -66,7 +66,7 @@ public final class ClientLimiter {
         this.scheduler = rpc.scheduler();
         this.congestion = rpc.congestion();
         this.window = new Window(scheduler.nowNs(), rpc.random());
-        this.flood = new RetryAfter(scheduler.nowNs(), rpc.random());
+        this.retries = new RetryAfter(scheduler.nowNs(), rpc.random());
     }
 
     /** The round may start at once, unless the place is held. Either way it must leave the place. */
@@ -170,21 +170,21 @@ public final class ClientLimiter {
                 break;
             }
             if ((inOrder ? held.removeFirst() : held.removeLast()).isHeld() && !waits) {
-                flood.served();
+                retries.served();
                 admit(next, nowNs);
                 next.round.go();
             }
         }
         // Silence alone may be a cut, which operations wait out.
         if (isBacklogged()) {
-            flood.backlogged(nowNs);
+            retries.backlogged(held.size(), nowNs);
         }
         // The last one stays: a driver with one round at a time is no cause of the overload.
-        while (held.size() > MAX_HELD || (held.size() > 1 && flood.refuses(held.getFirst().sinceNs, nowNs))) {
+        while (held.size() > MAX_HELD || (held.size() > 1 && retries.refuses(held.getFirst().sinceNs, nowNs))) {
             Place oldest = held.removeFirst();
             if (oldest.isHeld()) {
                 oldest.stage = Stage.LEFT;
-                oldest.round.refuse(flood.bookRetryNs(oldest.round.operations(), nowNs));
+                oldest.round.refuse(retries.bookRetryNs(oldest.round.operations(), nowNs));
             }
         }
         planReview();
@@ -226,8 +226,8 @@ public final class ClientLimiter {
          */
         public long hintNs() {
             long nowNs = scheduler.nowNs();
-            boolean overloaded = (queued && isHeld()) || flood.wasRecent(nowNs) || congestion.hasHeardOfAQueue();
-            return overloaded ? flood.bookRetryNs(1, nowNs) : 0;
+            boolean overloaded = (queued && isHeld()) || retries.wasRecent(nowNs) || congestion.hasHeardOfAQueue();
+            return overloaded ? retries.bookRetryNs(1, nowNs) : 0;
         }
 
         /** Whether the round needs a new place to go on to these members, where its cell has turned out to be. */

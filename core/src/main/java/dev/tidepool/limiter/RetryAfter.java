@@ -8,8 +8,13 @@ import java.util.random.RandomGenerator;
  * within a second or two would keep a flood going long after its cause had ended.
  */
 final class RetryAfter {
-    /** A backlog that clears within this is a burst, and all of it is served. One that lasts is a flood. */
-    private static final long LONGEST_BURST_NS = 3 * Scheduler.SECOND;
+    /** A backlog that clears within this is a burst, and all of it is served. */
+    private static final long SHORT_BURST_NS = 3 * Scheduler.SECOND;
+
+    /** So is one that is shrinking fast enough to clear within this, which the usual timeout still allows. */
+    private static final long LONGEST_BURST_NS = 9 * Scheduler.SECOND;
+
+    private static final long TREND_OVER_NS = Scheduler.SECOND;
 
     /** In a flood, a round that has been held this long is refused. */
     private static final long MAX_HOLD_NS = 700 * Scheduler.MS;
@@ -32,6 +37,9 @@ final class RetryAfter {
     private long sinceNs;
     private long untilNs;
     private long served;
+    private boolean flood;
+    private int heldAtLook;
+    private long lookedNs;
     private long bookedUntilNs;
 
     RetryAfter(long nowNs, RandomGenerator random) {
@@ -40,12 +48,23 @@ final class RetryAfter {
         untilNs = nowNs - RECENT_NS;
     }
 
-    void backlogged(long nowNs) {
+    void backlogged(int held, long nowNs) {
         if (untilNs - nowNs <= 0) {
-            sinceNs = nowNs;
+            sinceNs = lookedNs = nowNs;
             served = 0;
+            flood = false;
         }
         untilNs = nowNs + GAP_NS;
+        if (nowNs - lookedNs >= TREND_OVER_NS || nowNs == sinceNs) {
+            flood |= nowNs - sinceNs >= SHORT_BURST_NS && !clearsInTime(held, nowNs);
+            heldAtLook = held;
+            lookedNs = nowNs;
+        }
+    }
+
+    private boolean clearsInTime(int held, long nowNs) {
+        double clearedPerNs = (double) (heldAtLook - held) / (nowNs - lookedNs);
+        return clearedPerNs > 0 && held / clearedPerNs < LONGEST_BURST_NS - (nowNs - sinceNs);
     }
 
     boolean wasRecent(long nowNs) {
@@ -57,7 +76,7 @@ final class RetryAfter {
     }
 
     boolean refuses(long heldSinceNs, long nowNs) {
-        return untilNs - nowNs > 0 && nowNs - sinceNs >= LONGEST_BURST_NS && nowNs - heldSinceNs >= MAX_HOLD_NS;
+        return untilNs - nowNs > 0 && flood && nowNs - heldSinceNs >= MAX_HOLD_NS;
     }
 
     /** How long until these operations have their turns. Each is booked, as their retries may not share a round. */

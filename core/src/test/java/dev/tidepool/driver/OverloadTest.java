@@ -179,10 +179,11 @@ class OverloadTest {
         }
     }
 
-    @Test
-    void aBurstThatTakesSecondsIsServedWhole() {
+    @ParameterizedTest
+    @ValueSource(ints = {2, 8})
+    void aBurstThatTakesSecondsIsServedWhole(int secondsOfWork) {
         var crowd = new Crowd(8, 40);
-        int count = 2 * Crowd.CAPACITY_PER_SECOND;
+        int count = secondsOfWork * Crowd.CAPACITY_PER_SECOND;
         List<Ended> burst = crowd.stream(0, 300, count, crowd::anyClient, crowd::anyCell, () -> Transaction.READ);
         crowd.run();
 

@@ -66,7 +66,8 @@ final class StubMember {
             votes.put(state.cell(), Vote.TAKEOVER);
         }
         CellState news = state.slot() > prepare.knownSlot() ? state : null;
-        return new AcceptorState(state.slot(), news, seat, false, promised, takeover ? Vote.TAKEOVER : null);
+        return new AcceptorState(
+                state.slot(), news, seat, false, promised, takeover ? Vote.TAKEOVER : null, false, null, takeover);
     }
 
     private AcceptorState vote(Accept accept) {

@@ -49,7 +49,7 @@ final class DecisionBroadcaster {
         }
     }
 
-    private static boolean promotes(CellState before, CellState after) {
+    static boolean promotes(CellState before, CellState after) {
         return after.record().epoch() > before.record().epoch()
                 && after.record().secondary() == null;
     }

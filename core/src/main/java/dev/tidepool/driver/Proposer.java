@@ -127,8 +127,8 @@ final class Proposer {
     }
 
     /** Only one driver can have made a slot's value, and with no secondary the next slot has no takeover. */
-    private void keepBallotAfter(CellState own) {
-        if (driver.mode == ProtocolMode.TAKEOVERS && own.record().secondary() == null) {
+    private void keepBallotAfterPromote(CellState before, CellState own) {
+        if (driver.mode == ProtocolMode.TAKEOVERS && DecisionBroadcaster.promotes(before, own)) {
             route.keep(new Route.KeptBallot(own.slot() + 1, rpc.scheduler().nowNs(), wallOffsetAtBallotNs));
         }
     }
@@ -310,7 +310,7 @@ final class Proposer {
             backlog.grantTakeover(before, after);
         }
         if (own) {
-            keepBallotAfter(after);
+            keepBallotAfterPromote(before, after);
         }
         learn(after, false);
         return after;

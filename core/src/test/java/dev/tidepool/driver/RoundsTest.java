@@ -67,6 +67,17 @@ class RoundsTest {
     }
 
     @Test
+    void anAttachBesideASecondaryLooksForItsTakeoverFirst() {
+        OneCell.Client primary = cell.client();
+        primary.run(new Action.Promote("east", 1));
+        primary.run(new Action.Attach("east", 2, "west"));
+        OneCell.Client secondary = cell.client();
+        secondary.run(Transaction.READ);
+        roundTrips(secondary, new Action.Promote("west", 3));
+        assertThat(verdict(primary.run(new Action.Attach("east", 3, "north")))).isEqualTo(Verdict.REFUSED);
+    }
+
+    @Test
     void theKeptBallotIsNotUsedAfterAJumpOfTheClock() {
         OneCell.Client client = cell.client();
         client.run(new Action.Promote("west", 1));

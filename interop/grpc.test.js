@@ -73,7 +73,7 @@ test('the secondary takes over, and the old primary is told who did', async () =
 test('bad input is explained', async () => {
   const error = await fails(call(plain, 'Promote', { server: 'west' }), 'INVALID_ARGUMENT', 'not_applied');
   assert.match(error.details, /the epoch must be from 1/);
-  await fails(call(plain, 'Get', { key: Buffer.alloc(1 << 20) }), 'INVALID_ARGUMENT', 'not_applied');
+  await fails(call(plain, 'Get', { key: Buffer.alloc(1 << 20) }), 'RESOURCE_EXHAUSTED', 'not_applied');
 });
 
 test('a deleted volume is not found', async () => {
@@ -87,7 +87,7 @@ test('without a majority, not applied, unknown and overloaded stay apart', async
   const brief = { waitMs: 5000 };
   await Promise.all([
     fails(call(plain, 'Read', {}, brief), 'UNAVAILABLE', 'not_applied'),
-    fails(call(plain, 'Put', { server: 'west', epoch: 3, key, value: key }, brief), 'UNKNOWN', 'unknown'),
+    fails(call(plain, 'Put', { server: 'west', epoch: 3, key, value: key }, brief), 'DEADLINE_EXCEEDED', 'unknown'),
   ]);
 
   const reads = Array.from({ length: 65 }, () => call(secure, 'Read', {}, { token: WEST_TOKEN, ...brief }));

@@ -24,6 +24,8 @@ import dev.tidepool.cli.command.upkeep.KeysCommand;
 import dev.tidepool.cli.command.upkeep.RemoveCommand;
 import dev.tidepool.cli.command.upkeep.RepairCommand;
 import dev.tidepool.cli.command.upkeep.SeedsCommand;
+import dev.tidepool.cli.command.upkeep.ServerCommand;
+import dev.tidepool.cli.command.upkeep.ServersCommand;
 import dev.tidepool.cli.command.upkeep.TokenCommand;
 import dev.tidepool.cli.command.upkeep.UndrainCommand;
 import dev.tidepool.cli.command.upkeep.UpgradeCommand;
@@ -33,10 +35,13 @@ import dev.tidepool.cli.command.volume.CheckCommand;
 import dev.tidepool.cli.command.volume.CreateCommand;
 import dev.tidepool.cli.command.volume.DeleteCommand;
 import dev.tidepool.cli.command.volume.GetCommand;
+import dev.tidepool.cli.command.volume.ListCommand;
 import dev.tidepool.cli.command.volume.PromoteCommand;
 import dev.tidepool.cli.command.volume.PutCommand;
 import dev.tidepool.cli.command.volume.ReadCommand;
+import dev.tidepool.cli.command.volume.SwitchoverCommand;
 import dev.tidepool.cli.command.volume.TxnCommand;
+import dev.tidepool.cli.command.volume.WatchCommand;
 import dev.tidepool.cli.console.CommandFailure;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.store.DiskException;
@@ -93,13 +98,20 @@ public final class Tidepool {
             RestoreCommand.class,
             RecoverCommand.class,
             AddServersCommand.class,
+            ServersCommand.class,
+            ServerCommand.Bar.class,
+            ServerCommand.Unbar.class,
+            ServerCommand.Remove.class,
             TokenCommand.class,
             CreateCommand.class,
             DeleteCommand.class,
+            ListCommand.class,
             ReadCommand.class,
+            WatchCommand.class,
             CheckCommand.class,
             PromoteCommand.class,
             AttachCommand.class,
+            SwitchoverCommand.class,
             GetCommand.class,
             PutCommand.class,
             CasCommand.class,

@@ -74,6 +74,28 @@ class CommandsTest {
 
     @Test
     @Order(1)
+    void aServerIsAddedSwitchedToBarredAndRemoved() throws IOException {
+        Path csv = Files.writeString(folder.resolve("more.csv"), "server,zone,rack\nfar,nowhere,r9\n");
+        assertThat(run("add-servers", csv).err()).contains("no node is in 1 zone of these servers: nowhere");
+        run("create moved s1 far").exitsWith(Exit.OK);
+        String switched = "epoch 3, primary far, secondary s1";
+        assertThat(run("switchover moved --server s1 --epoch 1").exitsWith(Exit.OK))
+                .endsWith(switched);
+        assertThat(run("watch moved --epoch 1").exitsWith(Exit.OK)).isEqualTo(switched);
+        assertThat(run("list --server far").exitsWith(Exit.OK)).isEqualTo("moved: " + switched);
+        assertThat(run("what-if server:far --json").out()).contains("\"fail_over\":1,");
+        run("list --server faar").exitsWith(Exit.BAD_INPUT);
+        run("remove-server far").exitsWith(Exit.REFUSED);
+
+        run("bar far").exitsWith(Exit.OK);
+        run("promote moved --server far --epoch 3").exitsWith(Exit.REFUSED);
+        assertThat(run("list --prefix mov --one-copy").out()).isEqualTo("moved: epoch 4, primary s1, no secondary");
+        assertThat(run("servers").exitsWith(Exit.OK)).contains("far: zone nowhere, rack r9, barred");
+        run("remove-server far").exitsWith(Exit.OK);
+    }
+
+    @Test
+    @Order(1)
     void everyTokenExpiresAndAServersOnlyWhenItWasToldTo() {
         assertThat(expiryOf("token operator ops")).isCloseTo(Instant.now().plus(1, DAYS), within(1, HOURS));
         assertThat(expiryOf("token monitor page")).isCloseTo(Instant.now().plus(365, DAYS), within(1, HOURS));

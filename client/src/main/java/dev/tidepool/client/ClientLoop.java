@@ -1,6 +1,8 @@
 package dev.tidepool.client;
 
+import dev.tidepool.catalog.Contacts;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.inventory.Inventory;
 import dev.tidepool.roster.NodeDirectory;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.topology.NodeInfo;
@@ -21,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * A thread, a socket and the list of nodes. A client has its own unless it is given one to share, as a load generator
@@ -146,6 +149,12 @@ public final class ClientLoop implements AutoCloseable {
             seekObstacles(found -> found.forEach(line -> ClientLog.log(System.Logger.Level.WARNING, line)));
         }
         failedBefore = true;
+    }
+
+    /** Use it only on the loop. */
+    public Inventory newInventory(Rpc clientsOwn) {
+        Supplier<List<NodeInfo>> nodes = () -> directory.loaded() ? directory.nodes() : List.of();
+        return new Inventory(clientsOwn, Contacts.of(directory, null), nodes, cluster.seedIds(), this::learnAddress);
     }
 
     Creations newCreations(Rpc clientsOwn) {

@@ -30,6 +30,14 @@ public interface Operations<R> {
         return submit(volume, new Action.Attach(primary, epoch, secondary));
     }
 
+    /**
+     * Makes the primary and the secondary change places in one step, two epochs on, if {@code primary} and {@code epoch}
+     * are current and there is a secondary. The primary must first have stopped taking writes, and mirrored all it took.
+     */
+    default R switchover(String volume, String primary, long epoch) {
+        return submit(volume, new Action.Switchover(primary, epoch));
+    }
+
     /** Returns the epoch, primary and secondary. */
     default R read(String volume) {
         return submit(volume, Transaction.READ);

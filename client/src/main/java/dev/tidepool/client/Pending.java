@@ -3,9 +3,12 @@ package dev.tidepool.client;
 import dev.tidepool.driver.Effort;
 import java.time.Duration;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** One client's unfinished work. It bounds that work, and ends each piece exactly once. Any thread may use it. */
 final class Pending {
@@ -46,6 +49,20 @@ final class Pending {
         } catch (RejectedExecutionException e) {
             ticket.end(FULL);
         }
+    }
+
+    /** Admits ordinary work whose result is not a reply. {@code callbacks} complete the future. */
+    <T> CompletableFuture<T> future(Function<Reply, T> ifUnanswered, Executor callbacks, Consumer<Consumer<T>> work) {
+        var result = new CompletableFuture<T>();
+        admit(
+                false,
+                reply -> callbacks.execute(() -> result.complete(ifUnanswered.apply(reply))),
+                ticket -> work.accept(value -> {
+                    if (ticket.claim()) {
+                        callbacks.execute(() -> result.complete(value));
+                    }
+                }));
+        return result;
     }
 
     void close() {

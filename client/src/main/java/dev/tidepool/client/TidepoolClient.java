@@ -13,6 +13,7 @@ import dev.tidepool.topology.Names;
 import dev.tidepool.transport.KeyWatcher;
 import dev.tidepool.transport.Party;
 import dev.tidepool.volumes.Volumes;
+import dev.tidepool.watch.Watcher;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.nio.file.Path;
@@ -42,7 +43,9 @@ public final class TidepoolClient implements Operations<CompletableFuture<Reply>
     private final Pending pending;
     private final Rpc rpc;
     private final Volumes volumes;
+    private final InventoryClient inventory;
     private @Nullable Creations creations;
+    private @Nullable Watcher watcher;
 
     TidepoolClient(ClientBuilder options, ClientLoop home, boolean ownsHome, @Nullable Path clusterFile) {
         this.home = home;
@@ -58,6 +61,7 @@ public final class TidepoolClient implements Operations<CompletableFuture<Reply>
         volumes.holdLazily(options.preloaded);
         pending = new Pending(home);
         home.enrol(pending);
+        inventory = new InventoryClient(() -> home.newInventory(rpc), pending, this::callBack, timeoutNs);
         saver = options.locationsFile == null
                 ? null
                 : new LocationsSaver(options.locationsFile, options.refreshEvery, this::encodeLocations);
@@ -133,6 +137,16 @@ public final class TidepoolClient implements Operations<CompletableFuture<Reply>
             volumes.keepFresh(refreshNs);
         });
         return read(volume).whenComplete((reply, never) -> locationsChanged());
+    }
+
+    /** Tells the listener of the volume's record, and then of each new epoch as it is granted. It outlasts any outage. */
+    public VolumeWatch watch(String volume, VolumeWatch.Listener listener) {
+        return new VolumeWatch(listener, this::callBack).start(Names.check("volume", volume), home::run, this::watcher);
+    }
+
+    /** Lists of volumes and of storage servers. */
+    public InventoryClient inventory() {
+        return inventory;
     }
 
     /** Says that this server no longer holds a copy of the volume. */
@@ -221,16 +235,7 @@ public final class TidepoolClient implements Operations<CompletableFuture<Reply>
     }
 
     private <T> CompletableFuture<T> creating(Function<Creation, T> ifUnanswered, Consumer<Consumer<T>> work) {
-        var result = new CompletableFuture<T>();
-        pending.admit(
-                false,
-                reply -> callBack(() -> result.complete(ifUnanswered.apply(Replies.asCreation(reply)))),
-                ticket -> work.accept(value -> {
-                    if (ticket.claim()) {
-                        callBack(() -> result.complete(value));
-                    }
-                }));
-        return result;
+        return pending.future(reply -> ifUnanswered.apply(Replies.asCreation(reply)), this::callBack, work);
     }
 
     private void callBack(Runnable callback) {
@@ -246,5 +251,12 @@ public final class TidepoolClient implements Operations<CompletableFuture<Reply>
             creations = home.newCreations(rpc);
         }
         return creations;
+    }
+
+    private Watcher watcher() {
+        if (watcher == null) {
+            watcher = new Watcher(rpc, volumes);
+        }
+        return watcher;
     }
 }

@@ -47,7 +47,7 @@ public final class ShardMap implements Contacts {
 
     @Override
     public boolean hasServer(String server) {
-        return roster.server(server) != null;
+        return roster.takesCopies(server);
     }
 
     List<Integer> inOrder(Location shard, RandomGenerator random) {

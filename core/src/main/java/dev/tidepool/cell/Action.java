@@ -126,6 +126,39 @@ public interface Action extends Writable {
         }
     }
 
+    /**
+     * The primary and the secondary change places, two epochs on. No cell is sent this: {@link Batch#proposing} spells it
+     * in actions that every release can read.
+     */
+    record Switchover(String server, long epoch) implements Action {
+        static final int CODE = 8;
+
+        public Switchover {
+            Names.check("server", server);
+        }
+
+        @Override
+        public Effect effectOn(CellState state) {
+            String secondary = state.record().secondary();
+            return state.record().isPrimary(server, epoch) && secondary != null
+                    ? new Attach(/* server= */ secondary, epoch + 1, /* secondary= */ server)
+                            .effectOn(new Promote(secondary, epoch)
+                                    .effectOn(state)
+                                    .state())
+                    : Effect.of(Verdict.REFUSED, state);
+        }
+
+        @Override
+        public long lastEpoch() {
+            return epoch;
+        }
+
+        @Override
+        public void write(WireWriter out) {
+            out.int8(CODE).text(server).varint(epoch);
+        }
+    }
+
     /** Ends the volume for good. Its record stays, so that a reused name can start above its epoch. */
     record Delete() implements Action {
         static final int CODE = 5;

@@ -14,6 +14,32 @@ public record Batch(List<Command> commands) implements Writable {
     /** The only value that ballot 0 ever carries. */
     public static final Batch TAKEOVER = new Batch(List.of(new Command(Command.ANONYMOUS, 0, new Action.Takeover())));
 
+    /**
+     * These commands as the value for the slot after this state. A switchover becomes the secondary's promote and its
+     * attach, or else a refusal. That is exact, since a value is applied to no state but this one.
+     */
+    public static Batch proposing(CellState before, List<Command> commands) {
+        var spelled = new ArrayList<Command>(commands.size());
+        for (Command command : commands) {
+            if (!(command.action() instanceof Action.Switchover switchover)) {
+                spelled.add(command);
+                continue;
+            }
+            CellState soFar = new Batch(spelled).applyTo(before);
+            Result result = switchover.applyTo(soFar).result();
+            Action last = Transaction.REFUSAL;
+            if (result.verdict() == Verdict.OK
+                    && isNew(command, before.receipts(), soFar.receipts().recent())) {
+                String secondary = result.record().primary();
+                spelled.add(new Command(Command.ANONYMOUS, 0, new Action.Promote(secondary, switchover.epoch())));
+                last = new Action.Attach(
+                        /* server= */ secondary, switchover.epoch() + 1, /* secondary= */ switchover.server());
+            }
+            spelled.add(new Command(command.id(), command.stamp(), last));
+        }
+        return new Batch(spelled);
+    }
+
     public static Batch read(WireReader in) {
         return new Batch(in.list(Command::read));
     }

@@ -5,7 +5,7 @@ import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
 import org.jspecify.annotations.Nullable;
 
-/** Who holds a volume. The epoch rises by one at each change. */
+/** Who holds a volume. The epoch rises by one at each change, and by two at a switchover. */
 public record VolumeRecord(
         long epoch, String primary, @Nullable String secondary) implements Writable {
     public static VolumeRecord read(WireReader in) {

@@ -120,6 +120,11 @@ public final class Creator {
             if (volume.leastEpoch() < 1 || volume.leastEpoch() > MAX_FIRST_EPOCH) {
                 throw new IllegalArgumentException("the first epoch must be from 1 to " + MAX_FIRST_EPOCH);
             }
+            for (String server : volume.servers()) {
+                if (roster.barred(server) && volume.heritage().equals(Heritage.NONE)) {
+                    throw new IllegalArgumentException("the storage server " + server + " is barred");
+                }
+            }
             long leastEpoch = Math.max(volume.leastEpoch(), roster.number(RosterView.FIRST_EPOCH, 1));
             return new ShardJob.Order(
                     volume,

@@ -246,7 +246,7 @@ final class Backlog {
                 commands.add(operation.propose(before));
             }
         }
-        return new Batch(commands);
+        return Batch.proposing(before, commands);
     }
 
     void abandon(Outcome.Reason reason) {

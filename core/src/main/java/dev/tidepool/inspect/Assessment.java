@@ -137,6 +137,6 @@ final class Assessment {
 
     private boolean stops(String server) {
         Site site = stopping.isEmpty() ? null : roster.server(server);
-        return site != null && stopping.stream().anyMatch(scope -> scope.covers(site));
+        return stopping.stream().anyMatch(scope -> scope.covers(server, site));
     }
 }

@@ -9,6 +9,7 @@ import dev.tidepool.wire.Writable;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /** A part of the fleet that might be stopped. A rack or zone takes its storage servers with it. */
 public record Scope(Level level, String name) implements Writable {
@@ -19,7 +20,9 @@ public record Scope(Level level, String name) implements Writable {
         NODE,
         MACHINE,
         RACK,
-        ZONE
+        ZONE,
+        /** A storage server. */
+        SERVER
     }
 
     /** Reads the likes of {@code rack:r7}. Throws {@link IllegalArgumentException} for anything else. */
@@ -30,7 +33,8 @@ public record Scope(Level level, String name) implements Writable {
                 return new Scope(level, text.substring(prefix.length()));
             }
         }
-        throw new IllegalArgumentException("'" + text + "' is not node:NAME, machine:NAME, rack:NAME or zone:NAME");
+        throw new IllegalArgumentException(
+                "'" + text + "' is not node:NAME, machine:NAME, rack:NAME, zone:NAME or server:NAME");
     }
 
     public boolean covers(NodeInfo node) {
@@ -38,7 +42,12 @@ public record Scope(Level level, String name) implements Writable {
             case NODE -> node.name().equals(name);
             case MACHINE -> node.machine().equals(name);
             case RACK, ZONE -> covers(node.site());
+            case SERVER -> false;
         };
+    }
+
+    boolean covers(String server, @Nullable Site site) {
+        return level == Level.SERVER ? server.equals(name) : site != null && covers(site);
     }
 
     boolean covers(Site site) {
@@ -48,6 +57,9 @@ public record Scope(Level level, String name) implements Writable {
 
     /** Whether it holds any node or storage server. A mistyped name must not pass for one that is safe to stop. */
     public boolean existsIn(RosterView roster) {
+        if (level == Level.SERVER) {
+            return roster.server(name) != null;
+        }
         var sites = new HashSet<Site>();
         roster.forEachServer((server, site) -> sites.add(site));
         return roster.nodes().stream().anyMatch(this::covers) || sites.stream().anyMatch(this::covers);

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A node's rows for cells, and the one way that a newer decided state gets into them. */
@@ -27,6 +28,8 @@ public final class Replicas {
     private final Trust trust;
     private final List<Listener> listeners = new ArrayList<>();
     private BooleanSupplier abstains = () -> false;
+
+    private @Nullable LongConsumer onPledge;
 
     /** With no witnesses: only the store's mark speaks for the disk. */
     public Replicas(int node, Store store) {
@@ -49,6 +52,11 @@ public final class Replicas {
 
     public void listen(Listener listener) {
         listeners.add(listener);
+    }
+
+    /** The listener hears each cell whose promise or vote changes, and must only take note. Null is nobody. */
+    public void onPledge(@Nullable LongConsumer listener) {
+        onPledge = listener;
     }
 
     /** While the condition holds, the node neither votes nor takes seats, and says nothing. */
@@ -222,5 +230,8 @@ public final class Replicas {
     void put(long cell, Pledge before, Pledge after) {
         after.checkFollows(before);
         store.put(Table.PLEDGES, cell, after.encode());
+        if (onPledge != null) {
+            onPledge.accept(cell);
+        }
     }
 }

@@ -13,6 +13,7 @@ import dev.tidepool.inspect.Fact;
 import dev.tidepool.inspect.InspectService;
 import dev.tidepool.inspect.KeyUse;
 import dev.tidepool.inspect.TimeOfDay;
+import dev.tidepool.inventory.SearchService;
 import dev.tidepool.limits.Limits;
 import dev.tidepool.member.Acceptor;
 import dev.tidepool.member.Replicas;
@@ -33,6 +34,7 @@ import dev.tidepool.store.Store;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.upgrade.Upgrader;
 import dev.tidepool.volumes.Volumes;
+import dev.tidepool.watch.WatchService;
 import dev.tidepool.witness.DiskCheck;
 import dev.tidepool.witness.DiskTrust;
 import java.util.List;
@@ -101,6 +103,8 @@ public final class Node {
         new RemnantService(store, replicas, roster.view()).serve(dispatcher);
         new Upgrader(roster, rpc, dispatcher, refusal::refuse);
         new Turnstile().serve(dispatcher);
+        new SearchService(store, replicas, scheduler).serve(dispatcher);
+        new WatchService(store, replicas, scheduler).serve(dispatcher);
         new DroppedReceipts(replicas, scheduler).serve(dispatcher);
         // Its cells may have been recovered without it, and must not answer beside their successors.
         replicas.abstainWhile(() -> roster.view().role(replicas.node()) == NodeRole.REMOVED);

@@ -101,7 +101,7 @@ enum Kind {
         }
     }
 
-    /** The stored form allows for a server without a site, which counts as absent. Nothing writes one. */
+    /** A server without a site has been removed. */
     record Server(String name, @Nullable Site site) implements Writable {
         static Server read(WireReader in) {
             return new Server(in.text(), in.optional(Site::read));

@@ -24,6 +24,7 @@ public final class RosterChange {
     private final List<NodeInfo> nodes = new ArrayList<>();
     private final Map<String, NodeRole> roles = new LinkedHashMap<>();
     private final Map<String, Site> servers = new LinkedHashMap<>();
+    private final List<String> removedServers = new ArrayList<>();
     private final Map<String, String> settings = new LinkedHashMap<>();
     private final List<Entry> shards = new ArrayList<>();
     private int protocol = Protocol.V1;
@@ -46,6 +47,16 @@ public final class RosterChange {
     public RosterChange addServer(String name, Site site) {
         servers.put(Names.check("server", name), check(site));
         return this;
+    }
+
+    public RosterChange removeServer(String name) {
+        removedServers.add(Names.check("server", name));
+        return barServer(name, false);
+    }
+
+    /** A bar outlasts {@link #addServer}, so that loading an old list of servers does not lift it. */
+    public RosterChange barServer(String name, boolean barred) {
+        return set(RosterView.barSetting(Names.check("server", name)), Boolean.toString(barred));
     }
 
     /** It has no effect if a later generation is known. */
@@ -116,6 +127,7 @@ public final class RosterChange {
         }
         roles.forEach((name, role) -> put.accept(Kind.ROLE.key(NodeInfo.idOf(name)), encoding(role)));
         servers.forEach((name, site) -> put.accept(Kind.SERVER.key(name), new Server(name, site)));
+        removedServers.forEach(name -> put.accept(Kind.SERVER.key(name), new Server(name, null)));
         settings.forEach((name, value) -> put.accept(Kind.SETTING.key(name), new Setting(name, value)));
         shards.forEach(shard -> entries.merge(shard.key(), shard, (one, other) -> one.beats(other) ? one : other));
         if (protocol > view.protocol()) {

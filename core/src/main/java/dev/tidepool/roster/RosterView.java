@@ -5,6 +5,7 @@ import dev.tidepool.gossip.Entry;
 import dev.tidepool.gossip.Ledger;
 import dev.tidepool.roster.Kind.Server;
 import dev.tidepool.roster.Kind.Setting;
+import dev.tidepool.topology.Names;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.topology.Site;
 import dev.tidepool.wire.WireReader;
@@ -168,6 +169,21 @@ public final class RosterView {
     public @Nullable Site server(String name) {
         Server server = read(Kind.SERVER.key(name), Server::read);
         return server != null && server.name().equals(name) ? server.site() : null;
+    }
+
+    /** Whether an operator keeps new copies off the server. */
+    public boolean barred(String server) {
+        return Boolean.parseBoolean(setting(barSetting(server)));
+    }
+
+    /** Whether the server exists and is not barred. */
+    public boolean takesCopies(String server) {
+        return server(server) != null && !barred(server);
+    }
+
+    /** By its hash, as a setting's name can be no longer than a server's. */
+    static String barSetting(String server) {
+        return "server.barred." + Long.toHexString(Names.hash(server));
     }
 
     /** Those of the names that this copy has no server for. */

@@ -42,7 +42,7 @@ public final class ServerLookUp {
 
     private ServerReply reply(String server) {
         RosterView view = roster.view();
-        return view.server(server) != null
+        return view.takesCopies(server)
                 ? new ServerReply(view.ledger.get(Kind.SERVER.key(server)), List.of())
                 : new ServerReply(null, roster.ready() ? holders() : List.of());
     }

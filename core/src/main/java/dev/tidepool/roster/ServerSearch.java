@@ -17,7 +17,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds out whether the cluster has a storage server. Any node's yes will do, since servers are never removed. A no may
+ * Finds out whether the cluster has a storage server that takes copies. Any node's yes will do. A no may
  * be stale, so it takes most of the nodes that every change is saved on first.
  */
 public final class ServerSearch implements Rpc.Listener<ServerReply> {

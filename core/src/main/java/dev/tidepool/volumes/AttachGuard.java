@@ -9,6 +9,7 @@ import dev.tidepool.cell.Verdict;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
+import dev.tidepool.env.Scheduler;
 import dev.tidepool.roster.ServerSearch;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.topology.Names;
@@ -24,7 +25,9 @@ import java.util.function.Consumer;
  * asked first, so an attach needs nobody that it did not need anyway. If they cannot say, it goes ahead.
  */
 final class AttachGuard {
-    /** Servers are never removed, so one that was found need not be asked about again. */
+    /** A server that was found is not asked about again for this long, after which it may be barred or removed. */
+    private static final long REMEMBERED_NS = 5 * Scheduler.SECOND;
+
     private static final int MAX_REMEMBERED = 1_024;
 
     private final Rpc rpc;
@@ -32,6 +35,7 @@ final class AttachGuard {
     private final RouteCache routes;
     private final Runner runner;
     private final Set<String> found = new LinkedHashSet<>();
+    private long foundSinceNs;
 
     /** Runs a request that needs no further check. */
     interface Runner {
@@ -47,6 +51,9 @@ final class AttachGuard {
 
     void submit(String name, Request request, Action.Attach attach, Consumer<Outcome> done) {
         String server = attach.secondary();
+        if (rpc.scheduler().nowNs() - foundSinceNs > REMEMBERED_NS) {
+            found.clear();
+        }
         if (contacts.hasServer(server) || found.contains(server)) {
             runner.run(name, request, done);
             return;
@@ -91,6 +98,7 @@ final class AttachGuard {
     }
 
     private void remember(String server) {
+        foundSinceNs = found.isEmpty() ? rpc.scheduler().nowNs() : foundSinceNs;
         if (found.add(server) && found.size() > MAX_REMEMBERED) {
             found.remove(found.iterator().next());
         }

@@ -1,6 +1,8 @@
 package dev.tidepool.cli.admin;
 
 import dev.tidepool.cell.Seat;
+import dev.tidepool.cli.console.Console;
+import dev.tidepool.inspect.Words;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.topology.NodeInfo;
@@ -13,12 +15,17 @@ import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /** Turns the rows of a topology file into what the roster holds. */
 public final class Topology {
     /** Each seed that is down costs a newcomer one retry, and one that answers is enough. */
     private static final int MAX_SEEDS = 12;
+
+    private static final int MAX_NAMED = 10;
 
     private Topology() {}
 
@@ -56,6 +63,28 @@ public final class Topology {
         nodes.forEach(node -> naming(node.name(), () -> change.addNode(infoOf(node))));
         servers.forEach(server -> naming(server.name(), () -> change.addServer(server.name(), siteOf(server))));
         return change;
+    }
+
+    /** Points out the servers' zones and racks that have no node: a typing error, or cells that are far from their copies. */
+    public static void noteSitesWithoutNodes(List<NodeInfo> nodes, List<Server> servers, Console console) {
+        var zones = new TreeSet<String>();
+        var racks = new TreeSet<String>();
+        servers.forEach(server -> zones.add(server.zone()));
+        nodes.forEach(node -> zones.remove(node.site().zone()));
+        servers.stream().filter(server -> !zones.contains(server.zone())).forEach(server -> racks.add(server.rack()));
+        nodes.forEach(node -> racks.remove(node.site().rack()));
+        noteWithoutNodes("zone", zones, console);
+        noteWithoutNodes("rack", racks, console);
+    }
+
+    private static void noteWithoutNodes(String kind, Set<String> names, Console console) {
+        if (!names.isEmpty()) {
+            console.note("note: no node is in " + Words.count(names.size(), kind) + " of these servers: "
+                    + names.stream().limit(MAX_NAMED).collect(Collectors.joining(", "))
+                    + (names.size() > MAX_NAMED ? ", ..." : "")
+                    + ". Servers there cannot fail over while their " + kind
+                    + " is cut off. Check the spelling, or add nodes.");
+        }
     }
 
     public static NodeInfo infoOf(Node node) {

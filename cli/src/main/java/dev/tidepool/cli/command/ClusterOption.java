@@ -1,6 +1,7 @@
 package dev.tidepool.cli.command;
 
 import dev.tidepool.cli.admin.Operator;
+import dev.tidepool.client.TidepoolClient;
 import dev.tidepool.server.gateway.access.Authority;
 import dev.tidepool.transport.ClusterFile;
 import dev.tidepool.workload.format.BadInputException;
@@ -44,6 +45,10 @@ public final class ClusterOption {
         Files.createDirectories(Objects.requireNonNull(path().getParent()));
         Authority.create(path(), file.clusterId());
         file.write(path());
+    }
+
+    public TidepoolClient client() throws IOException {
+        return TidepoolClient.builder().rehearse(false).open(read());
     }
 
     public Operator operator() throws IOException {

@@ -68,6 +68,8 @@ public final class InitCommand implements Callable<Integer> {
                         Duration.ofSeconds(timeoutSeconds),
                         progress::reach);
                 founder.found(nodes, servers);
+                Topology.noteSitesWithoutNodes(
+                        nodes.stream().map(Topology::infoOf).toList(), servers, console);
             }
         }
         console.result(

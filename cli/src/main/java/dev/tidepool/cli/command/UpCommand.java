@@ -107,6 +107,8 @@ public final class UpCommand implements Callable<Integer> {
                     nodes.stream().map(Topology::infoOf).toList(), START_TIMEOUT, running -> local.requireNoCrash());
             if (isNew) {
                 founder.found(nodes, servers);
+                Topology.noteSitesWithoutNodes(
+                        nodes.stream().map(Topology::infoOf).toList(), servers, console);
             }
         }
         console.result(

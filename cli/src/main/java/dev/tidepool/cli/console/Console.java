@@ -2,6 +2,7 @@ package dev.tidepool.cli.console;
 
 import dev.tidepool.env.Scheduler;
 import java.io.PrintWriter;
+import java.util.List;
 import java.util.Locale;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -23,6 +24,13 @@ public final class Console {
         PrintWriter out = spec.commandLine().getOut();
         out.println(json ? toJson(value) : text.stripTrailing());
         out.flush();
+    }
+
+    /** As {@link #result}, for text that may have no lines. */
+    public void lines(List<String> lines, Object value) {
+        if (json || !lines.isEmpty()) {
+            result(String.join("\n", lines), value);
+        }
     }
 
     /** Tells the user what is going on, apart from the result. */

@@ -9,6 +9,7 @@ import dev.tidepool.server.gateway.api.Quota;
 import dev.tidepool.server.gateway.api.VolumeApi;
 import dev.tidepool.server.gateway.http.Code;
 import dev.tidepool.server.gateway.http.Exchange;
+import dev.tidepool.server.gateway.http.GrpcHealth;
 import dev.tidepool.server.gateway.http.Routes;
 import dev.tidepool.store.DiskException;
 import java.io.IOException;
@@ -106,6 +107,13 @@ public final class Agent implements AutoCloseable {
     private Routes routes() {
         var routes = new Routes();
         new VolumeApi(backend, Quota.forOne()).addTo(routes);
+        routes.post(GrpcHealth.PATH, Caller.Role.NONE, exchange -> {
+            GrpcHealth.requireKnownService(exchange);
+            exchange.ask(
+                    backend.loop(),
+                    () -> home.directory().loaded(),
+                    ready -> exchange.send(GrpcHealth.response(ready)));
+        });
         return routes.get("/healthz", Caller.Role.NONE, exchange -> probe(exchange, false))
                 .get("/readyz", Caller.Role.NONE, exchange -> probe(exchange, true));
     }

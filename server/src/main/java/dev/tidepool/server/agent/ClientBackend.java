@@ -9,6 +9,7 @@ import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.inventory.Inventory;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.server.NodeProcess;
 import dev.tidepool.server.gateway.api.Backend;
@@ -80,6 +81,11 @@ class ClientBackend implements Backend {
     @Override
     public void create(NewVolume volume, Request.@Nullable Key key, Consumer<Creation> done) {
         done.accept(new Creation(Creation.Status.BAD_INPUT, null, "an agent creates no volumes; ask a node"));
+    }
+
+    @Override
+    public Inventory newInventory() {
+        return internals.loop().newInventory(rpc());
     }
 
     int heldVolumes() {

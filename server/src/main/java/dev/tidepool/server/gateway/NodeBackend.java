@@ -1,5 +1,6 @@
 package dev.tidepool.server.gateway;
 
+import dev.tidepool.catalog.ShardMap;
 import dev.tidepool.cell.Location;
 import dev.tidepool.clock.ClusterClock;
 import dev.tidepool.creation.Creation;
@@ -8,12 +9,15 @@ import dev.tidepool.creation.NewVolume;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.index.NameIndex;
+import dev.tidepool.inventory.Inventory;
 import dev.tidepool.node.Node;
+import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.server.NodeProcess;
 import dev.tidepool.server.gateway.api.Backend;
 import dev.tidepool.transport.EventLoop;
 import dev.tidepool.volumes.Volumes;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class NodeBackend implements Backend {
     private final EventLoop loop;
     private final Node node;
+    private final List<Integer> seeds;
     private final ClusterClock clock;
     private final Creator creator;
     final NameIndex ownCells;
@@ -28,6 +33,7 @@ final class NodeBackend implements Backend {
     NodeBackend(NodeProcess process) {
         loop = process.loop();
         node = process.node();
+        seeds = process.cluster().seedIds();
         clock = new ClusterClock(node.rpc(), node.roster().view()::nodeIds, NodeProcess::wallClockUs);
         ownCells = new NameIndex(node, process.store());
         creator = new Creator(node.rpc(), node.roster().view());
@@ -65,5 +71,12 @@ final class NodeBackend implements Backend {
     @Override
     public void create(NewVolume volume, Request.@Nullable Key key, Consumer<Creation> done) {
         node.roster().servers().learn(volume.servers(), () -> creator.create(volume, key, done));
+    }
+
+    @Override
+    public Inventory newInventory() {
+        RosterView roster = node.roster().view();
+        return new Inventory(
+                node.rpc(), new ShardMap(roster, node.roster().self().site()), roster::nodes, seeds, known -> {});
     }
 }

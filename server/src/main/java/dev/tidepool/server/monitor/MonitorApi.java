@@ -9,6 +9,7 @@ import dev.tidepool.server.NodeProcess;
 import dev.tidepool.server.gateway.access.Caller;
 import dev.tidepool.server.gateway.http.Code;
 import dev.tidepool.server.gateway.http.Exchange;
+import dev.tidepool.server.gateway.http.GrpcHealth;
 import dev.tidepool.server.gateway.http.Json;
 import dev.tidepool.server.gateway.http.Problem;
 import dev.tidepool.server.gateway.http.Routes;
@@ -69,6 +70,7 @@ public final class MonitorApi {
     public void addTo(Routes routes) {
         routes.get("/healthz", Caller.Role.NONE, exchange -> probe(exchange, () -> null));
         routes.get("/readyz", Caller.Role.NONE, exchange -> probe(exchange, () -> Reading.whyNotReady(process)));
+        routes.post(GrpcHealth.PATH, Caller.Role.NONE, this::checkHealth);
         routes.get("/metrics", Caller.Role.MONITOR, this::metrics);
         routes.get("/v1/status", Caller.Role.MONITOR, exchange -> reply(exchange, Json.TYPE, status()));
         routes.get("/v1/explain", Caller.Role.MONITOR, this::explain);
@@ -84,6 +86,13 @@ public final class MonitorApi {
             }
             exchange.json(Code.OK, Map.of("outcome", "ok"));
         });
+    }
+
+    private void checkHealth(Exchange exchange) {
+        GrpcHealth.requireKnownService(exchange);
+        CompletableFuture<Boolean> ready =
+                onLoop(PROBE_PATIENCE, done -> done.accept(Reading.whyNotReady(process) == null));
+        whenDone(exchange, ready, serving -> exchange.send(GrpcHealth.response(serving)));
     }
 
     private void metrics(Exchange exchange) {

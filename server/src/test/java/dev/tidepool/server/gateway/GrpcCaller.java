@@ -1,6 +1,8 @@
 package dev.tidepool.server.gateway;
 
+import com.google.protobuf.Int32Value;
 import com.google.protobuf.Message;
+import com.google.protobuf.StringValue;
 import dev.tidepool.v1.Reply;
 import io.grpc.CallOptions;
 import io.grpc.ChannelCredentials;
@@ -42,6 +44,18 @@ final class GrpcCaller implements AutoCloseable {
 
     Future<Reply> start(String name, Message request, Map<String, String> headers) {
         return ClientCalls.futureUnaryCall(newCall(name, request, headers, Duration.ofSeconds(60)), request);
+    }
+
+    /** The status of grpc.health.v1, whose two messages are encoded as these wrappers are. */
+    int health(String service) {
+        var check = MethodDescriptor.newBuilder(
+                        ProtoUtils.marshaller(StringValue.getDefaultInstance()),
+                        ProtoUtils.marshaller(Int32Value.getDefaultInstance()))
+                .setType(MethodDescriptor.MethodType.UNARY)
+                .setFullMethodName("grpc.health.v1.Health/Check")
+                .build();
+        return ClientCalls.blockingUnaryCall(channel, check, CallOptions.DEFAULT, StringValue.of(service))
+                .getValue();
     }
 
     private ClientCall<Message, Reply> newCall(

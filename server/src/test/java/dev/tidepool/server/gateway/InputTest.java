@@ -159,11 +159,15 @@ class InputTest extends ServedCluster {
         for (Descriptors.MethodDescriptor method :
                 TidepoolProto.getDescriptor().getServices().get(0).getMethods()) {
             described.add("POST /" + method.getService().getFullName() + "/" + method.getName());
-            String body = "/paths/~1v1~1" + method.getName().toLowerCase(Locale.ROOT)
-                    + "/post/requestBody/content/application~1json";
+            String body = "/paths/~1v1~1"
+                    + method.getName()
+                            .replace("Server", "-Server")
+                            .replaceFirst("^-", "")
+                            .toLowerCase(Locale.ROOT) + "/post/requestBody/content/application~1json";
             assertThat(spec.at(body + "/schema/$ref").asString())
                     .endsWith("/" + method.getInputType().getName());
         }
+        described.add("POST /grpc.health.v1.Health/Check");
         assertThat(gateways.get(0).routes().names())
                 .filteredOn(route -> !route.equals("GET /") && !route.startsWith("GET /page/"))
                 .containsExactlyInAnyOrderElementsOf(described);

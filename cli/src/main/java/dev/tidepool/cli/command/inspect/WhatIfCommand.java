@@ -17,7 +17,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "what-if",
-        header = "Say whether a node, machine, rack or zone is safe to stop or reboot.",
+        header = "Say whether a node, machine, rack, zone or storage server is safe to stop or reboot.",
         description = {
             "The nodes count from their own cells, on top of all that is down already. A rack or zone takes its storage servers with it. Nothing is changed.",
             "Exits with 0 if every volume would keep a copy and every cell a quorum, and otherwise with 5. If a cell would be left with just 4 members, the first line says so."
@@ -32,7 +32,7 @@ public final class WhatIfCommand implements Callable<Integer> {
     @Parameters(
             paramLabel = "PART",
             arity = "1..*",
-            description = "node:NAME, machine:NAME, rack:NAME or zone:NAME. Several are stopped together.")
+            description = "node:NAME, machine:NAME, rack:NAME, zone:NAME or server:NAME. Several are stopped together.")
     private List<String> parts = List.of();
 
     @Option(names = "--keep-slack", description = "Also exit with 5 if any cell could then lose no further member.")

@@ -36,6 +36,7 @@ public final class AddServersCommand implements Callable<Integer> {
         RosterChange change = Topology.additionOf(List.of(), servers);
         try (Operator operator = cluster.operator()) {
             operator.change(change);
+            Topology.noteSitesWithoutNodes(operator.members().nodes(), servers, console);
         }
         console.result("added " + servers.size() + " servers", Map.of("servers", servers.size()));
         return Exit.OK;

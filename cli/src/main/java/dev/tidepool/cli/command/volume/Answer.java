@@ -75,12 +75,16 @@ record Answer(
             text.append(": a node of this volume has no room for more; `tidepool status` names it");
         }
         if (record != null) {
-            text.append(": epoch ").append(record.epoch()).append(", primary ").append(record.primary());
-            text.append(record.secondary() == null ? ", no secondary" : ", secondary " + record.secondary());
+            text.append(": ").append(describe(record));
         }
         values.forEach(
                 (key, value) -> text.append('\n').append(key).append(value == null ? " is absent" : " = " + value));
         console.result(text.toString(), this);
         return outcome.exitCode;
+    }
+
+    static String describe(VolumeRecord record) {
+        return "epoch " + record.epoch() + ", primary " + record.primary()
+                + (record.secondary() == null ? ", no secondary" : ", secondary " + record.secondary());
     }
 }

@@ -48,7 +48,7 @@ record Answer(Code code, Reply reply) {
                     reason == Outcome.Reason.FULL ? Code.FULL : Code.OVERLOADED, reason, unknown.retryAfterNs());
         }
         return switch (reason) {
-            case OVERLOADED, FULL, NO_MAJORITY -> retryable(Code.UNKNOWN, reason, 0);
+            case OVERLOADED, FULL, NO_MAJORITY -> retryable(Code.TIMED_OUT, reason, 0);
             case GONE, FORGOTTEN ->
                 new Answer(Code.UNKNOWN, because(Code.UNKNOWN, reason).build());
         };
@@ -65,10 +65,9 @@ record Answer(Code code, Reply reply) {
                         ? plain(Code.FULL, "full", creation.problem())
                         : plain(Code.UNAVAILABLE, "unavailable", creation.problem());
             case UNKNOWN ->
-                plain(
-                        Code.UNKNOWN,
-                        creation.equals(Creation.FORGOTTEN) ? "forgotten" : "no_majority",
-                        creation.problem());
+                creation.equals(Creation.FORGOTTEN)
+                        ? plain(Code.UNKNOWN, "forgotten", creation.problem())
+                        : plain(Code.TIMED_OUT, "no_majority", creation.problem());
         };
     }
 
@@ -85,17 +84,25 @@ record Answer(Code code, Reply reply) {
                 reply(
                         code,
                         "no_such_server",
-                        "the secondary is not a known storage server; `tidepool add-servers` adds one");
+                        "the secondary is not a known storage server, or is barred; see `tidepool servers`");
             case REFUSED, DELETED ->
                 reply(code, "condition_failed", "the server, the epoch or an expected value is not the current one");
         };
-        VolumeRecord record = result.record();
-        var shown = reply.getRecordBuilder().setEpoch(record.epoch()).setPrimary(record.primary());
-        if (record.secondary() != null) {
-            shown.setSecondary(record.secondary());
-        }
+        reply.setRecord(shown(result.record()));
         result.values().forEach(value -> reply.addValues(ByteString.copyFrom(value.toArray())));
         return new Answer(code, reply.build());
+    }
+
+    static dev.tidepool.v1.VolumeRecord.Builder shown(VolumeRecord record) {
+        var shown = dev.tidepool.v1.VolumeRecord.newBuilder()
+                .setEpoch(record.epoch())
+                .setPrimary(record.primary());
+        return record.secondary() == null ? shown : shown.setSecondary(record.secondary());
+    }
+
+    /** For a request that changes nothing. */
+    static Answer noMajority() {
+        return retryable(Code.UNAVAILABLE, Outcome.Reason.NO_MAJORITY, 0);
     }
 
     static Answer keyAhead(long byUs) {
@@ -106,7 +113,7 @@ record Answer(Code code, Reply reply) {
                         + " s ahead of the cluster's; set your clock");
     }
 
-    private static Answer plain(Code code, String reason, String message) {
+    static Answer plain(Code code, String reason, String message) {
         return new Answer(code, reply(code, reason, message).build());
     }
 
@@ -130,7 +137,7 @@ record Answer(Code code, Reply reply) {
         return reply(code).setReason(reason).setMessage(message);
     }
 
-    private static Reply.Builder reply(Code code) {
+    static Reply.Builder reply(Code code) {
         return Reply.newBuilder()
                 .setOutcome(dev.tidepool.v1.Outcome.valueOf(code.outcome().toUpperCase(Locale.ROOT)));
     }

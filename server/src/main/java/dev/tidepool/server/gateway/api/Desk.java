@@ -10,8 +10,10 @@ import dev.tidepool.creation.NewVolume;
 import dev.tidepool.driver.Effort;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
+import dev.tidepool.inventory.Inventory;
 import dev.tidepool.retry.KeyedRequests;
 import dev.tidepool.retry.KeyedWrite;
+import dev.tidepool.watch.Watcher;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +24,8 @@ final class Desk {
     private final Backend backend;
     private final ClusterClock clock;
     private final KeyedRequests keyed;
+    private @Nullable Watcher watcher;
+    private @Nullable Inventory inventory;
 
     Desk(Backend backend) {
         this.backend = backend;
@@ -47,6 +51,16 @@ final class Desk {
         } else {
             unlessAhead(key, done, () -> keyed.write(volume, request, answer));
         }
+    }
+
+    void watch(Order.Watch order, long timeoutNs, Consumer<Answer> done) {
+        watcher = watcher != null ? watcher : new Watcher(backend.rpc(), backend.volumes());
+        new WaitingWatch(watcher, order, done).start(backend.rpc().scheduler(), timeoutNs);
+    }
+
+    void run(InventoryOrder order, long timeoutNs, Consumer<Answer> done) {
+        inventory = inventory != null ? inventory : backend.newInventory();
+        order.run(inventory, timeoutNs, done);
     }
 
     /** A key is judged by the cluster's time, as this machine's clock may be just as wrong as its caller's. */

@@ -3,14 +3,19 @@ package dev.tidepool.server.gateway.api;
 import com.google.protobuf.Message;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Transaction;
+import dev.tidepool.inventory.Inventory;
 import dev.tidepool.v1.AttachRequest;
 import dev.tidepool.v1.CasRequest;
 import dev.tidepool.v1.ClaimRequest;
 import dev.tidepool.v1.CreateRequest;
 import dev.tidepool.v1.GetRequest;
+import dev.tidepool.v1.ListRequest;
 import dev.tidepool.v1.PutRequest;
+import dev.tidepool.v1.ServerRequest;
+import dev.tidepool.v1.ServersRequest;
 import dev.tidepool.v1.TransactRequest;
 import dev.tidepool.v1.VolumeRequest;
+import dev.tidepool.v1.WatchRequest;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
@@ -32,8 +37,15 @@ record Endpoint<M extends Message>(String name, M empty, Function<M, Order> mean
     static final Endpoint<TransactRequest> TRANSACT =
             new Endpoint<>("Transact", TransactRequest.getDefaultInstance(), Order::transact);
 
+    static final Endpoint<WatchRequest> WATCH = new Endpoint<>(
+            "Watch", WatchRequest.getDefaultInstance(), in -> new Order.Watch(in.getVolume(), in.getEpoch()));
+    static final Endpoint<ListRequest> LIST =
+            new Endpoint<>("List", ListRequest.getDefaultInstance(), InventoryOrder::list);
+    static final Endpoint<ServersRequest> SERVERS =
+            new Endpoint<>("Servers", ServersRequest.getDefaultInstance(), InventoryOrder::servers);
+
     /** These never write, so they are served under GET as well. */
-    static final List<Endpoint<?>> READS = List.of(READ, CHECK, GET);
+    static final List<Endpoint<?>> READS = List.of(READ, CHECK, GET, WATCH, LIST, SERVERS);
 
     static final List<Endpoint<?>> ALL = List.of(
             new Endpoint<>("Create", CreateRequest.getDefaultInstance(), Order::create),
@@ -48,10 +60,18 @@ record Endpoint<M extends Message>(String name, M empty, Function<M, Order> mean
             GET,
             new Endpoint<>("Put", PutRequest.getDefaultInstance(), Order::put),
             new Endpoint<>("Cas", CasRequest.getDefaultInstance(), Order::cas),
-            TRANSACT);
+            TRANSACT,
+            new Endpoint<>("Switchover", ClaimRequest.getDefaultInstance(), Order::switchover),
+            WATCH,
+            LIST,
+            SERVERS,
+            new Endpoint<>("Bar", ServerRequest.getDefaultInstance(), InventoryOrder.changing(Inventory::bar)),
+            new Endpoint<>("Unbar", ServerRequest.getDefaultInstance(), InventoryOrder.changing(Inventory::unbar)),
+            new Endpoint<>(
+                    "RemoveServer", ServerRequest.getDefaultInstance(), InventoryOrder.changing(Inventory::remove)));
 
     String httpPath() {
-        return "/v1/" + name.toLowerCase(Locale.ROOT);
+        return "/v1/" + name.replaceAll("(?<=.)(?=[A-Z])", "-").toLowerCase(Locale.ROOT);
     }
 
     String grpcPath() {

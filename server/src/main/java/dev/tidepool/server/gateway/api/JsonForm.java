@@ -95,6 +95,7 @@ final class JsonForm {
         return switch (field.getJavaType()) {
             case STRING -> text(json, field, "text");
             case LONG -> number(json, field);
+            case BOOLEAN -> flag(json, field);
             case BYTE_STRING -> bytes(json, field);
             case MESSAGE -> {
                 Message.Builder child = parent.newBuilderForField(field);
@@ -116,6 +117,12 @@ final class JsonForm {
         String digits = json.isString() || json.isIntegralNumber() ? json.asString() : "";
         require(DIGITS.matcher(digits).matches(), field, "a whole number that is not negative");
         return Long.parseUnsignedLong(digits);
+    }
+
+    private static boolean flag(JsonNode json, FieldDescriptor field) {
+        String word = json.isString() || json.isBoolean() ? json.asString() : "";
+        require(word.equals("true") || word.equals("false"), field, "true or false");
+        return word.equals("true");
     }
 
     private static ByteString bytes(JsonNode json, FieldDescriptor field) {

@@ -22,14 +22,26 @@ import dev.tidepool.wire.Writable;
 import java.util.ArrayList;
 import org.jspecify.annotations.Nullable;
 
-/** What a request asks for, in the terms of the driver. Building one throws if the request is not valid. Its encoding
- * goes into the id of its request key. */
-sealed interface Order extends Writable {
+/** What a request asks for, in the terms of the driver. Building one throws if the request is not valid. */
+sealed interface Order permits Order.Create, Order.Act, Order.Watch, InventoryOrder {
     /** Throws unless the caller may ask this. */
     void authorize(Caller caller);
 
-    /** A new volume. */
-    record Create(NewVolume volume) implements Order {
+    /** A wait for an epoch above this one. Like a read, it is open to every server. */
+    record Watch(String volume, long epoch) implements Order {
+        public Watch {
+            Names.check("volume", volume);
+            if (epoch < 0) {
+                throw new IllegalArgumentException("the epoch must be from 0 to " + Long.MAX_VALUE);
+            }
+        }
+
+        @Override
+        public void authorize(Caller caller) {}
+    }
+
+    /** A new volume. Its encoding goes into the id of its request key, as an {@link Act}'s does. */
+    record Create(NewVolume volume) implements Order, Writable {
         @Override
         public void write(WireWriter out) {
             out.text(volume.name()).text(volume.primary()).optional(volume.secondary(), WireWriter::text);
@@ -48,7 +60,7 @@ sealed interface Order extends Writable {
      *
      * @param server the server in whose name it is asked. The cell lets it change nothing unless that server is a copy
      */
-    record Act(String volume, @Nullable String server, Action action) implements Order {
+    record Act(String volume, @Nullable String server, Action action) implements Order, Writable {
         public Act {
             Names.check("volume", volume);
         }
@@ -79,6 +91,10 @@ sealed interface Order extends Writable {
 
     static Order promote(ClaimRequest in) {
         return new Act(in.getVolume(), in.getServer(), new Action.Promote(in.getServer(), epoch(in.getEpoch())));
+    }
+
+    static Order switchover(ClaimRequest in) {
+        return new Act(in.getVolume(), in.getServer(), new Action.Switchover(in.getServer(), epoch(in.getEpoch())));
     }
 
     static Order check(ClaimRequest in) {

@@ -28,27 +28,47 @@ public final class Quota {
     /** An agent drives only one server's work, so it can take far more of it. With the promotes, it fits the server's room. */
     private static final int MAX_OTHERS_OF_ONE = 1_536;
 
+    /** Watches wait for long, so they have room of their own: what the other lanes leave of the server's. */
+    private static final int MAX_WATCHES = 768;
+
+    private static final int MAX_WATCHES_OF_ONE = 480;
+
+    /** Each has every node pass over its rows. */
+    private static final int MAX_LISTINGS = 16;
+
+    private final Lane watches;
+    private final Lane listings;
     private final Lane promotes;
     private final Lane others;
 
-    private Quota(int mostOthers, int serverShares) {
+    private Quota(int mostOthers, int mostWatches, int serverShares) {
+        watches = new Lane(mostWatches, serverShares);
+        listings = new Lane(MAX_LISTINGS, serverShares);
         promotes = new Lane(MAX_PROMOTES, serverShares);
         others = new Lane(mostOthers, serverShares);
     }
 
     /** For a node, which anyone with a token may call. */
     public static Quota forMany() {
-        return new Quota(MAX_OTHERS, SHARES);
+        return new Quota(MAX_OTHERS, MAX_WATCHES, SHARES);
     }
 
     /** For an agent, whose one storage server may take all of it. */
     public static Quota forOne() {
-        return new Quota(MAX_OTHERS_OF_ONE, 1);
+        return new Quota(MAX_OTHERS_OF_ONE, MAX_WATCHES_OF_ONE, 1);
     }
 
     /** Returns what gives the room back, or throws if there is none. */
     Runnable take(Caller caller, boolean promote, int sizeBytes) {
         return (promote ? promotes : others).take(caller, sizeBytes);
+    }
+
+    Runnable takeWatch(Caller caller) {
+        return watches.take(caller, 0);
+    }
+
+    Runnable takeListing(Caller caller) {
+        return listings.take(caller, 0);
     }
 
     private static final class Lane {

@@ -27,7 +27,7 @@ final class RequestKeys {
     private RequestKeys() {}
 
     /** The id covers the caller and all of the request, so a key that is used again for something else is another key. */
-    static Request.Key of(@Nullable String header, Caller caller, Order order) {
+    static Request.Key of(@Nullable String header, Caller caller, Writable order) {
         if (header == null) {
             throw malformed("a write needs an " + HEADER + " header, the same in each try");
         }

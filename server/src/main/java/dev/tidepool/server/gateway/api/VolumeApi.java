@@ -57,7 +57,7 @@ public final class VolumeApi {
     /** Decodes and encodes a promote that goes nowhere, so that the first real one does not wait for this code to load. */
     private static void rehearse() {
         byte[] json = Json.write(Map.of("volume", "v", "server", "s", "epoch", 1));
-        Order order = Endpoint.PROMOTE.order(request -> JsonForm.read(Json.parse(json), request));
+        var order = (Order.Act) Endpoint.PROMOTE.order(request -> JsonForm.read(Json.parse(json), request));
         RequestKeys.of("1000000000.000-id", Caller.ANYONE, order);
         var refused = new Result(Verdict.REFUSED, new VolumeRecord(1, "s", null), List.of(Bytes.EMPTY));
         JsonForm.response(Answer.of(refused)).release();
@@ -106,34 +106,45 @@ public final class VolumeApi {
             Runnable leave = quota.take(exchange.caller(), urgent, request.checkedSizeBytes());
             onLoop(
                     urgent ? loop::executeFirst : loop,
+                    exchange,
                     leave,
-                    () -> desk.submit(
-                            act.volume(),
-                            request,
-                            answer -> exchange.resume(() -> {
-                                leave.run();
-                                reply.accept(answer);
-                            })));
+                    done -> desk.submit(act.volume(), request, done),
+                    reply);
         } else if (order instanceof Order.Create create) {
             String header = exchange.header(RequestKeys.HEADER);
-            Request.Key key = header == null ? null : RequestKeys.of(header, exchange.caller(), order);
+            Request.Key key = header == null ? null : RequestKeys.of(header, exchange.caller(), create);
             Runnable leave = quota.take(exchange.caller(), false, exchange.body().length);
+            onLoop(loop, exchange, leave, done -> desk.create(create.volume(), key, done), reply);
+        } else if (order instanceof Order.Watch watch) {
+            long timeoutNs = timeoutOf(exchange).toNanos();
             onLoop(
                     loop,
-                    leave,
-                    () -> desk.create(
-                            create.volume(),
-                            key,
-                            answer -> exchange.resume(() -> {
-                                leave.run();
-                                reply.accept(answer);
-                            })));
+                    exchange,
+                    quota.takeWatch(exchange.caller()),
+                    done -> desk.watch(watch, timeoutNs, done),
+                    reply);
+        } else if (order instanceof InventoryOrder inventory) {
+            long timeoutNs = timeoutOf(exchange).toNanos();
+            onLoop(
+                    loop,
+                    exchange,
+                    quota.takeListing(exchange.caller()),
+                    done -> desk.run(inventory, timeoutNs, done),
+                    reply);
         }
     }
 
-    private static void onLoop(Executor queue, Runnable leave, Runnable work) {
+    private static void onLoop(
+            Executor queue,
+            Exchange exchange,
+            Runnable leave,
+            Consumer<Consumer<Answer>> work,
+            Consumer<Answer> reply) {
         try {
-            queue.execute(work);
+            queue.execute(() -> work.accept(answer -> exchange.resume(() -> {
+                leave.run();
+                reply.accept(answer);
+            })));
         } catch (RejectedExecutionException e) {
             leave.run();
             throw new Problem(Code.UNAVAILABLE, "this node is stopping");

@@ -30,6 +30,9 @@ final class Intake extends SimpleChannelInboundHandler<HttpObject> {
     /** Twice the largest action, which leaves room for base64 and JSON's names. */
     static final int MAX_BODY_BYTES = 256 * 1024;
 
+    /** Without a token there is only the health check, which names a service. */
+    private static final int MAX_OPEN_BODY_BYTES = 256;
+
     /** For a body to arrive, and again for its answer to be made and taken. Then the connection or stream is closed. */
     private static final long RECEIVE_SECONDS = 10;
 
@@ -135,7 +138,9 @@ final class Intake extends SimpleChannelInboundHandler<HttpObject> {
     }
 
     private void append(Visit current, ByteBuf bytes) {
-        int limit = current.head.method().equals(HttpMethod.POST) && current.inRoom ? MAX_BODY_BYTES : 0;
+        int limit = !current.head.method().equals(HttpMethod.POST)
+                ? 0
+                : current.inRoom ? MAX_BODY_BYTES : MAX_OPEN_BODY_BYTES;
         int size = current.body.size() + bytes.readableBytes();
         if (size > limit) {
             throw new Problem(
@@ -160,6 +165,9 @@ final class Intake extends SimpleChannelInboundHandler<HttpObject> {
                         if (!keepAlive) {
                             HttpUtil.setKeepAlive(response, false);
                         }
+                    }
+                    if (current.head.method().equals(HttpMethod.HEAD)) {
+                        response.content().skipBytes(response.content().readableBytes());
                     }
                     current.lease.beginAnswer(response.content().readableBytes());
                     context.writeAndFlush(response).addListener(sent -> {

@@ -60,7 +60,7 @@ public final class Routes {
     }
 
     Route find(HttpMethod method, String path) {
-        Route route = byName.get(method.name() + " " + path);
+        Route route = byName.get((method.equals(HttpMethod.HEAD) ? HttpMethod.GET : method) + " " + path);
         if (route != null) {
             return route;
         }
@@ -71,8 +71,8 @@ public final class Routes {
     }
 
     List<String> methodsOf(String path) {
-        return List.of("GET", "POST").stream()
-                .filter(method -> byName.containsKey(method + " " + path))
+        return List.of("GET", "HEAD", "POST").stream()
+                .filter(method -> byName.containsKey(method.replace("HEAD", "GET") + " " + path))
                 .toList();
     }
 

@@ -1,0 +1,84 @@
+package dev.tidepool.cli.command.upkeep;
+
+import dev.tidepool.cli.command.ClusterOption;
+import dev.tidepool.cli.command.volume.ListCommand;
+import dev.tidepool.cli.console.BadInput;
+import dev.tidepool.cli.console.Console;
+import dev.tidepool.cli.console.Exit;
+import dev.tidepool.client.InventoryClient;
+import dev.tidepool.client.TidepoolClient;
+import dev.tidepool.inventory.ServerChange;
+import dev.tidepool.workload.format.BadInputException;
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+/** A command that changes what one storage server may do. */
+public abstract class ServerCommand implements Callable<Integer> {
+    @Mixin
+    private final Console console = new Console();
+
+    @Mixin
+    private final ClusterOption cluster = new ClusterOption();
+
+    @Parameters(paramLabel = "SERVER", description = "The storage server's name.")
+    private String server = "";
+
+    abstract CompletableFuture<ServerChange> change(InventoryClient inventory, String name);
+
+    @Override
+    public Integer call() throws IOException {
+        try (TidepoolClient client = cluster.client()) {
+            ServerChange change =
+                    BadInput.guard(() -> change(client.inventory(), server)).join();
+            if (change.status() == ServerChange.Status.NO_SUCH_SERVER) {
+                throw new BadInputException(change.message());
+            }
+            console.lines(
+                    Stream.concat(
+                                    Stream.of(change.message()),
+                                    change.remaining().stream().map(ListCommand::line))
+                            .toList(),
+                    change);
+            return switch (change.status()) {
+                case OK -> Exit.OK;
+                case IN_USE, NO_SUCH_SERVER -> Exit.REFUSED;
+                case UNKNOWN -> Exit.UNKNOWN;
+            };
+        }
+    }
+
+    @Command(
+            name = "bar",
+            header = "Keep a storage server that has lost its data from promoting.",
+            description = {
+                "Each of its volumes is handed to the other copy, in the next epoch, and no volume takes a new copy on it until `unbar`.",
+                "A volume with no other copy is left alone and listed, and the exit code is 1. It is safe to run again."
+            })
+    public static final class Bar extends ServerCommand {
+        @Override
+        CompletableFuture<ServerChange> change(InventoryClient inventory, String name) {
+            return inventory.bar(name);
+        }
+    }
+
+    @Command(name = "unbar", header = "Let a barred storage server take new copies.")
+    public static final class Unbar extends ServerCommand {
+        @Override
+        CompletableFuture<ServerChange> change(InventoryClient inventory, String name) {
+            return inventory.unbar(name);
+        }
+    }
+
+    @Command(name = "remove-server", header = "Forget a storage server that no volume names.")
+    public static final class Remove extends ServerCommand {
+        @Override
+        CompletableFuture<ServerChange> change(InventoryClient inventory, String name) {
+            return inventory.removeServer(name);
+        }
+    }
+}

@@ -1,0 +1,44 @@
+package dev.tidepool.cli.command.upkeep;
+
+import dev.tidepool.cli.command.ClusterOption;
+import dev.tidepool.cli.console.CommandFailure;
+import dev.tidepool.cli.console.Console;
+import dev.tidepool.cli.console.Exit;
+import dev.tidepool.client.TidepoolClient;
+import dev.tidepool.inventory.ServerPage;
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+@Command(
+        name = "servers",
+        header = "List the storage servers.",
+        description = "With --json, each page of 1000 is one line.")
+public final class ServersCommand implements Callable<Integer> {
+    @Mixin
+    private final Console console = new Console();
+
+    @Mixin
+    private final ClusterOption cluster = new ClusterOption();
+
+    @Override
+    public Integer call() throws IOException {
+        try (TidepoolClient client = cluster.client()) {
+            for (String after = ""; after != null; ) {
+                ServerPage page = client.inventory().servers(after).join();
+                if (!page.answered()) {
+                    throw new CommandFailure(Exit.NOT_APPLIED, "no node answers; are the nodes running?");
+                }
+                console.lines(page.servers().stream().map(ServersCommand::line).toList(), page);
+                after = page.next();
+            }
+        }
+        return Exit.OK;
+    }
+
+    private static String line(ServerPage.Server server) {
+        return server.name() + ": zone " + server.zone() + ", rack " + server.rack()
+                + (server.barred() ? ", barred" : "");
+    }
+}

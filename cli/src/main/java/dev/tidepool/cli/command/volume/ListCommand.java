@@ -1,0 +1,99 @@
+package dev.tidepool.cli.command.volume;
+
+import dev.tidepool.cell.VolumeRecord;
+import dev.tidepool.cli.command.ClusterOption;
+import dev.tidepool.cli.console.BadInput;
+import dev.tidepool.cli.console.Console;
+import dev.tidepool.cli.console.Exit;
+import dev.tidepool.client.TidepoolClient;
+import dev.tidepool.inspect.Words;
+import dev.tidepool.inventory.ServerPage;
+import dev.tidepool.inventory.VolumePage;
+import dev.tidepool.inventory.VolumeQuery;
+import dev.tidepool.workload.format.BadInputException;
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "list",
+        header = "List volumes: all, or those that meet every condition given.",
+        description = {
+            "Each record is read while the command runs. With a condition the volumes come in the order of their names. With --json, each page is one line.",
+            "Exits with 5 if a volume did not answer, or if too many nodes were silent to be sure that none is missing."
+        })
+public final class ListCommand implements Callable<Integer> {
+    @Mixin
+    private final Console console = new Console();
+
+    @Mixin
+    private final ClusterOption cluster = new ClusterOption();
+
+    @Option(names = "--prefix", paramLabel = "TEXT", description = "Only names that start with this.")
+    private String prefix = "";
+
+    @Option(names = "--server", paramLabel = "NAME", description = "Only volumes with a copy on this storage server.")
+    private @Nullable String server;
+
+    @Option(names = "--one-copy", description = "Only volumes with no secondary.")
+    private boolean oneCopy;
+
+    @Option(
+            names = "--limit",
+            paramLabel = "N",
+            description = "Print one page of up to N volumes, at most 1000. Default: all pages.")
+    private @Nullable Integer limit;
+
+    @Option(names = "--after", paramLabel = "NEXT", description = "Go on where an earlier page ended.")
+    private String after = "";
+
+    @Override
+    public Integer call() throws IOException {
+        VolumeQuery query = BadInput.guard(
+                () -> new VolumeQuery(prefix, server, oneCopy, after, limit == null ? VolumeQuery.MAX_LIMIT : limit));
+        boolean complete = true;
+        boolean allRead = true;
+        long count = 0;
+        try (TidepoolClient client = cluster.client()) {
+            String next = after;
+            do {
+                VolumePage page =
+                        client.inventory().list(query.startingAfter(next)).join();
+                console.lines(page.volumes().stream().map(ListCommand::line).toList(), page);
+                complete &= page.complete();
+                allRead &= page.volumes().stream().allMatch(volume -> volume.record() != null);
+                count += page.volumes().size();
+                next = page.next();
+            } while (next != null && limit == null);
+            if (count == 0 && server != null && complete && !isKnown(client, server)) {
+                throw new BadInputException("there is no storage server named " + server);
+            }
+            console.note(Words.count(count, "volume") + (next == null ? "" : "; for more, give --after " + next));
+        }
+        if (!complete) {
+            console.note("too many nodes are silent, so volumes may be missing; see `tidepool status`");
+        }
+        return complete && allRead ? Exit.OK : Exit.UNHEALTHY;
+    }
+
+    public static String line(VolumePage.Volume volume) {
+        VolumeRecord record = volume.record();
+        return volume.name() + ": " + (record == null ? "no answer" : Answer.describe(record));
+    }
+
+    /** A mistyped name must not pass for a server that holds nothing. */
+    private static boolean isKnown(TidepoolClient client, String name) {
+        for (String start = ""; start != null; ) {
+            ServerPage page = client.inventory().servers(start).join();
+            if (!page.answered()
+                    || page.servers().stream().anyMatch(each -> each.name().equals(name))) {
+                return true;
+            }
+            start = page.next();
+        }
+        return false;
+    }
+}

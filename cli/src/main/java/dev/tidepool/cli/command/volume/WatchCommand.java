@@ -1,0 +1,73 @@
+package dev.tidepool.cli.command.volume;
+
+import dev.tidepool.cell.VolumeRecord;
+import dev.tidepool.cli.command.ClusterOption;
+import dev.tidepool.cli.console.BadInput;
+import dev.tidepool.cli.console.Console;
+import dev.tidepool.cli.console.Exit;
+import dev.tidepool.client.Reply;
+import dev.tidepool.client.TidepoolClient;
+import dev.tidepool.client.VolumeWatch;
+import dev.tidepool.topology.Names;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "watch",
+        header = "Print a volume's record, and then each new one as it is granted.",
+        description =
+                "Epochs only rise, and may be skipped. It runs until it is stopped, and exits with 3 when there is no such volume.")
+public final class WatchCommand implements Callable<Integer> {
+    @Mixin
+    private final Console console = new Console();
+
+    @Mixin
+    private final ClusterOption cluster = new ClusterOption();
+
+    @Parameters(paramLabel = "VOLUME", description = "The volume's name.")
+    private String volume = "";
+
+    @Option(
+            names = "--epoch",
+            paramLabel = "N",
+            description = "Wait for an epoch above N, print only that record, and exit.")
+    private @Nullable Long epoch;
+
+    @Override
+    public Integer call() throws IOException {
+        BadInput.guard(() -> Names.check("volume", volume));
+        var exit = new CompletableFuture<Integer>();
+        try (TidepoolClient client = cluster.client()) {
+            // A watch waits for ever, which at the start would hide a wrong cluster file or a dead cluster.
+            Reply first = client.blocking().read(volume);
+            if (!(first instanceof Reply.Answered)) {
+                return Answer.of(first, List.of()).print(console);
+            }
+            client.watch(volume, new VolumeWatch.Listener() {
+                @Override
+                public void changed(VolumeRecord record) {
+                    if (!exit.isDone() && (epoch == null || record.epoch() > epoch)) {
+                        console.result(Answer.describe(record), record);
+                        if (epoch != null) {
+                            exit.complete(Exit.OK);
+                        }
+                    }
+                }
+
+                @Override
+                public void deleted() {
+                    console.note("the volume was deleted");
+                    exit.complete(Exit.NOT_APPLIED);
+                }
+            });
+            return exit.join();
+        }
+    }
+}

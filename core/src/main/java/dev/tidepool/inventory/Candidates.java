@@ -1,0 +1,50 @@
+package dev.tidepool.inventory;
+
+import dev.tidepool.env.Role;
+import dev.tidepool.rpc.Method;
+import dev.tidepool.wire.Bytes;
+import dev.tidepool.wire.WireReader;
+import dev.tidepool.wire.WireWriter;
+import dev.tidepool.wire.Writable;
+import java.util.List;
+
+/**
+ * The first names that match a search, by one node's states and votes.
+ *
+ * @param more whether it has further ones
+ * @param stranded whether one of its cells has a majority among the silent nodes
+ */
+record Candidates(List<Bytes> names, boolean more, boolean stranded) implements Writable {
+    static final Method<Search, Candidates> METHOD =
+            new Method<Search, Candidates>(45, "inventory.search", Search::read, Candidates::read).openTo(Role.SERVER);
+
+    /** @param id tells a repeat from a new search, which must not be answered from an earlier pass */
+    record Search(long id, Bytes prefix, Bytes server, boolean oneCopy, Bytes after, int most, List<Integer> silent)
+            implements Writable {
+        static Search read(WireReader in) {
+            return new Search(
+                    in.int64(),
+                    in.bytes(),
+                    in.bytes(),
+                    in.bool(),
+                    in.bytes(),
+                    in.upTo(VolumeQuery.MAX_LIMIT),
+                    in.list(WireReader::int32));
+        }
+
+        @Override
+        public void write(WireWriter out) {
+            out.int64(id).bytes(prefix).bytes(server).bool(oneCopy).bytes(after).varint(most);
+            out.list(silent, WireWriter::int32);
+        }
+    }
+
+    private static Candidates read(WireReader in) {
+        return new Candidates(in.list(WireReader::bytes), in.bool(), in.bool());
+    }
+
+    @Override
+    public void write(WireWriter out) {
+        out.list(names, WireWriter::bytes).bool(more).bool(stranded);
+    }
+}

@@ -1,0 +1,185 @@
+package dev.tidepool.inventory;
+
+import dev.tidepool.catalog.Page;
+import dev.tidepool.cell.Location;
+import dev.tidepool.cell.Seat;
+import dev.tidepool.cell.Transaction;
+import dev.tidepool.driver.Outcome;
+import dev.tidepool.driver.Request;
+import dev.tidepool.driver.Route;
+import dev.tidepool.env.Scheduler;
+import dev.tidepool.recovery.BoundedWork;
+import dev.tidepool.roster.RosterView;
+import dev.tidepool.rpc.Priority;
+import dev.tidepool.rpc.Rpc;
+import dev.tidepool.topology.NodeInfo;
+import dev.tidepool.volumes.Volumes;
+import dev.tidepool.wire.Bytes;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Makes one page: takes names from the catalog, or with conditions from the members, and then reads each volume. */
+final class Listing {
+    private static final int READS_AT_ONCE = 64;
+    private static final long READ_TIMEOUT_NS = 2 * Scheduler.SECOND;
+    private static final int MAX_ROUNDS = 3;
+
+    /** A node's share of a page varies, and the node with the largest ends the page. */
+    private static final int SPARE_NAMES = 32;
+
+    private final Rpc rpc;
+    private final Volumes volumes;
+    private final List<NodeInfo> nodes;
+    private final Set<Integer> silent;
+    private final VolumeQuery query;
+    private final long deadlineNs;
+
+    /** From here on no more names are sought, so that there is time to read them. */
+    private final long halfTimeNs;
+
+    private final Consumer<VolumePage> done;
+    private final List<String> names = new ArrayList<>();
+    private final Map<String, Location> locations = new HashMap<>();
+    private final List<VolumePage.Volume> found = new ArrayList<>();
+    private boolean complete = true;
+
+    /** {@code silent} are the nodes that the last search did not hear. This one updates them. */
+    Listing(
+            Rpc rpc,
+            Volumes volumes,
+            List<NodeInfo> nodes,
+            Set<Integer> silent,
+            VolumeQuery query,
+            long timeoutNs,
+            Consumer<VolumePage> done) {
+        this.rpc = rpc;
+        this.volumes = volumes;
+        this.nodes = nodes;
+        this.silent = silent;
+        this.query = query;
+        this.deadlineNs = rpc.scheduler().nowNs() + timeoutNs;
+        this.halfTimeNs = deadlineNs - timeoutNs / 2;
+        this.done = done;
+    }
+
+    void start() {
+        if (query.hasConditions()) {
+            search(1);
+        } else {
+            walkCatalog(Cursor.parse(query.after()));
+        }
+    }
+
+    private void walkCatalog(Cursor at) {
+        volumes.catalog().list(at.shard(), at.name(), leftNs(deadlineNs) / 2, reply -> {
+            Page page = reply.answer();
+            if (page == null) {
+                skipShard(at);
+                return;
+            }
+            int taken = Math.min(page.volumes().size(), query.limit() - names.size());
+            for (Page.Volume volume : page.volumes().subList(0, taken)) {
+                names.add(volume.name());
+                locations.put(volume.name(), volume.location());
+            }
+            Cursor next = page.more() || taken < page.volumes().size()
+                    ? new Cursor(at.shard(), names.get(names.size() - 1))
+                    : new Cursor(at.shard() + 1, "");
+            if (next.shard() >= page.shards()) {
+                read(null);
+            } else if (names.size() == query.limit() || leftNs(halfTimeNs) == 0) {
+                read(next);
+            } else {
+                walkCatalog(next);
+            }
+        });
+    }
+
+    /** The shard is passed over only if another answers, or a listing of a dead cluster would never end. */
+    private void skipShard(Cursor at) {
+        if (!names.isEmpty()) {
+            read(at);
+            return;
+        }
+        complete = false;
+        volumes.catalog().list(RosterView.MAX_SHARDS, "", leftNs(deadlineNs), reply -> {
+            Page none = reply.answer();
+            read(none == null || at.shard() + 1 >= none.shards() ? null : new Cursor(at.shard() + 1, ""));
+        });
+    }
+
+    private void search(int round) {
+        int share = SPARE_NAMES + 2 * Seat.PER_CELL * query.limit() / nodes.size();
+        var search = new Candidates.Search(
+                rpc.random().nextLong(),
+                Bytes.utf8(query.prefix()),
+                Bytes.utf8(Objects.requireNonNullElse(query.server(), "")),
+                query.oneCopy(),
+                Bytes.utf8(Cursor.parse(query.after()).name()),
+                // A server's cells gather on the few nodes of its rack.
+                query.server() != null ? query.limit() : Math.min(share, query.limit()),
+                List.copyOf(silent));
+        new SearchRound(rpc, nodes, search, halfTimeNs, ended -> searched(ended, round)).start();
+    }
+
+    /** Every granted change is on 4 members, so it is seen unless 4 of one cell are silent. */
+    private void searched(SearchRound ended, int round) {
+        Set<Integer> unheard = Set.copyOf(ended.silent());
+        boolean changed = !silent.equals(unheard);
+        silent.clear();
+        silent.addAll(unheard);
+        complete = unheard.size() < Seat.MAJORITY || (ended.reachedEveryCell() && heardEveryZone());
+        if (!complete && changed && round < MAX_ROUNDS && leftNs(halfTimeNs) > 0) {
+            search(round + 1);
+            return;
+        }
+        List<String> all = ended.names();
+        names.addAll(all.subList(0, Math.min(all.size(), query.limit())));
+        read(ended.more() || names.size() < all.size() ? new Cursor(0, names.get(names.size() - 1)) : null);
+    }
+
+    /** Whole cells can lie in one zone, and nobody outside it knows of them. */
+    private boolean heardEveryZone() {
+        var lead = new HashMap<String, Integer>();
+        nodes.forEach(node -> lead.merge(node.site().zone(), silent.contains(node.id()) ? -1 : 1, Integer::sum));
+        return lead.values().stream().allMatch(heard -> heard >= 0);
+    }
+
+    private void read(@Nullable Cursor next) {
+        BoundedWork.over(names, READS_AT_ONCE, this::read, () -> {
+            found.sort(Comparator.comparing(volume -> Bytes.utf8(volume.name())));
+            done.accept(new VolumePage(List.copyOf(found), next == null ? null : next.text(), complete));
+        });
+    }
+
+    /** A member's candidate is looked up by name, since its cell may be one that never got the name. */
+    private void read(String name, Runnable then) {
+        Location location = locations.get(name);
+        if (location != null) {
+            volumes.hold(new Route(name, location, null));
+        }
+        var request = new Request(Transaction.READ, Priority.CLIENT, Math.min(READ_TIMEOUT_NS, leftNs(deadlineNs)));
+        volumes.submit(name, request, outcome -> {
+            volumes.release(name);
+            if (outcome instanceof Outcome.Answered answered) {
+                if (query.matches(answered.result().record())) {
+                    found.add(new VolumePage.Volume(name, answered.result().record()));
+                }
+            } else if (!(outcome instanceof Outcome.NotApplied failed && failed.reason() == Outcome.Reason.GONE)) {
+                found.add(new VolumePage.Volume(name, null));
+            }
+            then.run();
+        });
+    }
+
+    private long leftNs(long untilNs) {
+        return Math.max(0, untilNs - rpc.scheduler().nowNs());
+    }
+}

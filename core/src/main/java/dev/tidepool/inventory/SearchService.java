@@ -1,0 +1,100 @@
+package dev.tidepool.inventory;
+
+import dev.tidepool.cell.CellState;
+import dev.tidepool.consensus.Vote;
+import dev.tidepool.env.Claims;
+import dev.tidepool.env.Scheduler;
+import dev.tidepool.member.Replica;
+import dev.tidepool.member.Replicas;
+import dev.tidepool.rpc.Denial;
+import dev.tidepool.rpc.Dispatcher;
+import dev.tidepool.rpc.Responder;
+import dev.tidepool.store.Store;
+import dev.tidepool.store.Table;
+import java.nio.charset.StandardCharsets;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** A node's side of a search: one pass over its rows for each, in slices, and one search at a time. */
+public final class SearchService {
+    private static final int MAX_WAITING = 64;
+
+    /** About a tenth of a millisecond each, which is all that a promote waits for. */
+    private static final int ROWS_PER_SLICE = 512;
+
+    private static final int VOTES_PER_SLICE = 32;
+
+    private final Store store;
+    private final Replicas replicas;
+    private final Scheduler scheduler;
+    private final Map<Long, Pass> waiting = new LinkedHashMap<>();
+
+    public SearchService(Store store, Replicas replicas, Scheduler scheduler) {
+        this.store = store;
+        this.replicas = replicas;
+        this.scheduler = scheduler;
+    }
+
+    public void serve(Dispatcher dispatcher) {
+        dispatcher.serve(Candidates.METHOD, this::onSearch);
+    }
+
+    /** A server may search only for itself, once at a time. "Busy" shows the asker that this node is alive, and so worth waiting for. */
+    private void onSearch(Candidates.Search search, Responder<Candidates> responder) {
+        Claims claims = responder.claims();
+        if (claims != null && !claims.isServer(new String(search.server().toArray(), StandardCharsets.UTF_8))) {
+            responder.deny(Denial.FORBIDDEN);
+            return;
+        }
+        boolean hasOwnWaiting =
+                claims != null && waiting.values().stream().anyMatch(pass -> claims.equals(pass.responder.claims()));
+        if (hasOwnWaiting || waiting.containsKey(search.id()) || waiting.size() == MAX_WAITING) {
+            responder.busy(0);
+            return;
+        }
+        var pass = new Pass(search, responder);
+        waiting.put(search.id(), pass);
+        if (waiting.size() == 1) {
+            pass.scanVotes(0);
+        }
+    }
+
+    /** The votes come first, since one that is decided meanwhile moves into the states. */
+    private final class Pass {
+        private final long id;
+        private final RowFilter filter;
+        private final Responder<Candidates> responder;
+
+        Pass(Candidates.Search search, Responder<Candidates> responder) {
+            this.id = search.id();
+            this.filter = new RowFilter(search);
+            this.responder = responder;
+        }
+
+        void scanVotes(long cursor) {
+            long next = store.scan(Table.PLEDGES, cursor, VOTES_PER_SLICE, (cell, row) -> visitVote(cell));
+            scheduler.after(0, next == 0 ? () -> scanStates(0) : () -> scanVotes(next));
+        }
+
+        /** A change that was granted may be no more than a vote on every member. */
+        private void visitVote(long cell) {
+            Replica replica = replicas.get(cell);
+            CellState state = replica == null ? null : replica.state();
+            Vote vote = state == null ? null : replicas.pledge(state).vote();
+            if (replica != null && state != null && vote != null) {
+                filter.visit(new Replica(replica.grants(), vote.value().applyTo(state)).encode());
+            }
+        }
+
+        private void scanStates(long cursor) {
+            long next = store.scan(Table.REPLICAS, cursor, ROWS_PER_SLICE, (cell, row) -> filter.visit(row));
+            if (next != 0) {
+                scheduler.after(0, () -> scanStates(next));
+                return;
+            }
+            responder.answer(filter.candidates());
+            waiting.remove(id);
+            waiting.values().stream().findFirst().ifPresent(following -> following.scanVotes(0));
+        }
+    }
+}

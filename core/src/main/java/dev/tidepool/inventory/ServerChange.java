@@ -1,0 +1,27 @@
+package dev.tidepool.inventory;
+
+import java.util.List;
+
+/**
+ * How the barring, unbarring or removal of a storage server ended. Each is safe to repeat.
+ *
+ * @param message what was done, or what stands in the way, for the user
+ * @param remaining the first of the volumes that still name the server, or may
+ */
+public record ServerChange(Status status, String message, List<VolumePage.Volume> remaining) {
+    public static final ServerChange UNANSWERED = of(Status.UNKNOWN, "the cluster did not answer; try again");
+
+    /** What became of it. */
+    public enum Status {
+        OK,
+        /** Volumes still name the server. A bar is in force all the same. */
+        IN_USE,
+        NO_SUCH_SERVER,
+        /** It may have been done, wholly or in part. */
+        UNKNOWN
+    }
+
+    static ServerChange of(Status status, String message) {
+        return new ServerChange(status, message, List.of());
+    }
+}

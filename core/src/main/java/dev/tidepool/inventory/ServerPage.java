@@ -1,0 +1,42 @@
+package dev.tidepool.inventory;
+
+import dev.tidepool.roster.RosterView;
+import dev.tidepool.topology.Site;
+import java.util.List;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Some storage servers, in the order of their names.
+ *
+ * @param next the name after which the next page starts, or null if this is the last
+ * @param answered false if no node gave its roster, so that there are none here
+ */
+public record ServerPage(List<Server> servers, @Nullable String next, boolean answered) {
+    public static final int MAX_SERVERS = 1_000;
+    public static final ServerPage UNANSWERED = new ServerPage(List.of(), null, false);
+
+    /** A storage server, and where it is. */
+    public record Server(String name, String zone, String rack, boolean barred) {}
+
+    static ServerPage of(RosterView roster, String after) {
+        var first = new TreeMap<String, Site>();
+        roster.forEachServer((name, site) -> {
+            if (name.compareTo(after) > 0) {
+                first.put(name, site);
+            }
+            if (first.size() > MAX_SERVERS + 1) {
+                first.pollLastEntry();
+            }
+        });
+        List<Server> servers = first.entrySet().stream()
+                .limit(MAX_SERVERS)
+                .map(each -> new Server(
+                        each.getKey(), each.getValue().zone(), each.getValue().rack(), roster.barred(each.getKey())))
+                .toList();
+        return new ServerPage(
+                servers,
+                first.size() > MAX_SERVERS ? servers.get(MAX_SERVERS - 1).name() : null,
+                true);
+    }
+}

@@ -1,0 +1,148 @@
+package dev.tidepool.watch;
+
+import dev.tidepool.cell.Location;
+import dev.tidepool.cell.VolumeRecord;
+import dev.tidepool.consensus.Quorum;
+import dev.tidepool.driver.Outcome;
+import dev.tidepool.env.Scheduler;
+import dev.tidepool.watch.Notices.Notice;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** What one party knows of one watched volume, and who is to hear of it. */
+final class Watch {
+    /** Votes that make no majority in this time may never, or their notices may be lost. */
+    private static final long VOTES_PATIENCE_NS = 50 * Scheduler.MS;
+
+    private static final long READ_AGAIN_NS = 500 * Scheduler.MS;
+
+    final String name;
+    final Set<Watcher.Listener> listeners = new LinkedHashSet<>(2);
+
+    private final Watcher watcher;
+    private final Scheduler scheduler;
+    private final Map<Notices.Round, Set<Integer>> voters = new HashMap<>(0);
+    private @Nullable VolumeRecord record;
+    private @Nullable Location location;
+    private Scheduler.@Nullable Timer timer;
+    private long votedEpoch;
+    private boolean ended;
+
+    Watch(Watcher watcher, Scheduler scheduler, String name) {
+        this.watcher = watcher;
+        this.scheduler = scheduler;
+        this.name = name;
+    }
+
+    @Nullable
+    VolumeRecord record() {
+        return record;
+    }
+
+    List<Integer> members() {
+        return location == null ? List.of() : location.nodes();
+    }
+
+    Subscription.Known known() {
+        Location at = Objects.requireNonNull(location);
+        return new Subscription.Known(at.cell(), Objects.requireNonNull(record).epoch(), at.generation());
+    }
+
+    void heard(int node, Notice notice) {
+        VolumeRecord news = notice.record();
+        Notices.Round round = notice.round();
+        if (news == null) {
+            read();
+        } else if (round == null) {
+            learn(news);
+        } else if (isNews(news)) {
+            Set<Integer> nodes = voters.computeIfAbsent(round, any -> new HashSet<>());
+            nodes.add(node);
+            votedEpoch = Math.max(votedEpoch, news.epoch());
+            if (Quorum.reached(nodes.size(), 0, 0)) {
+                learn(news);
+            } else if (timer == null) {
+                timer = scheduler.after(VOTES_PATIENCE_NS, () -> {
+                    timer = null;
+                    read();
+                });
+            }
+        }
+    }
+
+    /** The answer of a read. */
+    void heard(Outcome outcome) {
+        if (ended) {
+            return;
+        }
+        if (outcome instanceof Outcome.Answered answered) {
+            Location now = answered.state().location();
+            if (location == null || now.cell() != location.cell() || now.generation() > location.generation()) {
+                leaveMembers();
+                location = now;
+                watcher.subscribe(this, now);
+            }
+            learn(answered.state().record());
+        } else if (outcome instanceof Outcome.NotApplied failed && failed.reason() == Outcome.Reason.GONE) {
+            List<Watcher.Listener> told = List.copyOf(listeners);
+            end();
+            told.forEach(Watcher.Listener::deleted);
+        } else {
+            scheduler.after(READ_AGAIN_NS, this::read);
+        }
+    }
+
+    void end() {
+        ended = true;
+        listeners.clear();
+        cancelTimer();
+        leaveMembers();
+        watcher.forget(this);
+    }
+
+    private boolean isNews(VolumeRecord news) {
+        return record == null || news.epoch() > record.epoch();
+    }
+
+    private void learn(VolumeRecord decided) {
+        if (!isNews(decided)) {
+            return;
+        }
+        record = decided;
+        if (decided.epoch() >= votedEpoch) {
+            voters.clear();
+            cancelTimer();
+        }
+        for (Watcher.Listener listener : List.copyOf(listeners)) {
+            if (listeners.contains(listener)) {
+                listener.changed(decided);
+            }
+        }
+    }
+
+    private void read() {
+        if (!ended) {
+            watcher.read(this);
+        }
+    }
+
+    private void cancelTimer() {
+        if (timer != null) {
+            timer.cancel();
+            timer = null;
+        }
+    }
+
+    private void leaveMembers() {
+        if (location != null) {
+            watcher.unsubscribe(location);
+        }
+        voters.clear();
+    }
+}

@@ -1,0 +1,200 @@
+package dev.tidepool.watch;
+
+import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Seat;
+import dev.tidepool.consensus.Vote;
+import dev.tidepool.env.Scheduler;
+import dev.tidepool.member.Replica;
+import dev.tidepool.member.Replicas;
+import dev.tidepool.rpc.Dispatcher;
+import dev.tidepool.rpc.Responder;
+import dev.tidepool.store.Store;
+import dev.tidepool.watch.Notices.Notice;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** A member's side of watching. A vote only marks its cell; the notices are made after the grant has been answered. */
+public final class WatchService implements Replicas.Listener {
+    /** About 200 bytes each. A watcher that finds no room reads at each renewal instead. */
+    private static final int MAX_LEASES = 65_536;
+
+    /** Lets the vote's sync and its answer go first, and gathers a storm's notices into fewer packets. */
+    private static final long DELAY_NS = 10 * Scheduler.MS;
+
+    private static final int CELLS_PER_TURN = 64;
+
+    private final Store store;
+    private final Replicas replicas;
+    private final Scheduler scheduler;
+    private final Map<Long, Map<Long, Lease>> leasesByCell = new HashMap<>();
+    private final Set<Long> changed = new LinkedHashSet<>();
+    private int leases;
+
+    /** One watcher's interest in one cell, and what it has been told. */
+    private static final class Lease {
+        final Responder<Notices> responder;
+        final long endsNs;
+        long epoch;
+        long generation;
+        Notices.@Nullable Round round;
+
+        Lease(Responder<Notices> responder, long endsNs, Subscription.Known known) {
+            this.responder = responder;
+            this.endsNs = endsNs;
+            this.epoch = known.epoch();
+            this.generation = known.generation();
+        }
+    }
+
+    public WatchService(Store store, Replicas replicas, Scheduler scheduler) {
+        this.store = store;
+        this.replicas = replicas;
+        this.scheduler = scheduler;
+    }
+
+    public void serve(Dispatcher dispatcher) {
+        replicas.listen(this);
+        dispatcher.serve(Subscription.METHOD, replicas.unlessFaulty(this::onSubscription));
+    }
+
+    @Override
+    public void learned(Replica before, Replica after) {
+        if (leases > 0) {
+            mark(Objects.requireNonNull(after.state()).cell());
+        }
+    }
+
+    private void onSubscription(Subscription subscription, Responder<Notices> responder) {
+        var notices = new ArrayList<Notice>();
+        for (Subscription.Known known : subscription.cells()) {
+            var lease = new Lease(responder, scheduler.nowNs() + Subscription.LEASE_NS, known);
+            Notice notice = keep(subscription.watcher(), known.cell(), lease)
+                    ? new View(known.cell()).newsFor(lease)
+                    : Notice.unclear(known.cell());
+            if (notice != null) {
+                notices.add(notice);
+            }
+        }
+        send(Map.of(responder, notices), subscription.number());
+    }
+
+    private boolean keep(long watcher, long cell, Lease lease) {
+        if (leases == MAX_LEASES && !leasesByCell.getOrDefault(cell, Map.of()).containsKey(watcher)) {
+            return false;
+        }
+        if (leasesByCell.computeIfAbsent(cell, any -> new HashMap<>(2)).put(watcher, lease) == null && ++leases == 1) {
+            replicas.onPledge(this::mark);
+            scheduler.after(Subscription.LEASE_NS, this::dropEnded);
+        }
+        return true;
+    }
+
+    private void dropEnded() {
+        long nowNs = scheduler.nowNs();
+        leasesByCell.values().removeIf(ofCell -> {
+            leases -= ofCell.size();
+            ofCell.values().removeIf(lease -> nowNs - lease.endsNs >= 0);
+            leases += ofCell.size();
+            return ofCell.isEmpty();
+        });
+        if (leases > 0) {
+            scheduler.after(Subscription.LEASE_NS, this::dropEnded);
+        } else {
+            replicas.onPledge(null);
+        }
+    }
+
+    private void mark(long cell) {
+        if (leasesByCell.containsKey(cell) && changed.add(cell) && changed.size() == 1) {
+            scheduler.after(DELAY_NS, this::notifyOfChanges);
+        }
+    }
+
+    private void notifyOfChanges() {
+        var notices = new LinkedHashMap<Responder<Notices>, List<Notice>>();
+        Iterator<Long> cells = changed.iterator();
+        for (int i = 0; i < CELLS_PER_TURN && cells.hasNext(); i++) {
+            long cell = cells.next();
+            cells.remove();
+            var view = new View(cell);
+            for (Lease lease : leasesByCell.getOrDefault(cell, Map.of()).values()) {
+                Notice notice = view.newsFor(lease);
+                if (notice != null) {
+                    notices.computeIfAbsent(lease.responder, any -> new ArrayList<>())
+                            .add(notice);
+                }
+            }
+        }
+        send(notices, 0);
+        if (!changed.isEmpty()) {
+            scheduler.after(0, this::notifyOfChanges);
+        }
+    }
+
+    /** Four notices of one vote make it a decision, so a vote that a crash could erase is never sent. */
+    private void send(Map<Responder<Notices>, List<Notice>> notices, long subscription) {
+        Runnable send = () -> notices.forEach((responder, list) -> responder.answer(new Notices(subscription, list)));
+        if (notices.values().stream().flatMap(List::stream).anyMatch(notice -> notice.round() != null)) {
+            store.whenDurable(send);
+        } else {
+            send.run();
+        }
+    }
+
+    /** What this node has of one cell just now. */
+    private final class View {
+        private final long cell;
+        private final @Nullable CellState state;
+
+        /** The state that the node's vote leads to. */
+        private @Nullable CellState voted;
+
+        private Notices.@Nullable Round round;
+        private boolean counts;
+
+        View(long cell) {
+            this.cell = cell;
+            Replica replica = replicas.get(cell);
+            state = replica == null ? null : replica.state();
+            Vote vote = state == null ? null : replicas.pledge(state).vote();
+            if (replica != null && state != null && vote != null) {
+                voted = vote.value().applyTo(state);
+                round = new Notices.Round(voted.slot(), vote.ballot());
+                Seat seat = replica.seat(replicas.node());
+                counts = seat != null
+                        && replicas.trust()
+                                .standing(seat.incarnation(), seat.serial())
+                                .isProven();
+            }
+        }
+
+        @Nullable
+        Notice newsFor(Lease lease) {
+            if (state == null || state.deleted() || state.generation() > lease.generation) {
+                lease.generation = state == null ? lease.generation : state.generation();
+                return Notice.unclear(cell);
+            }
+            if (voted != null
+                    && !Objects.equals(round, lease.round)
+                    && (voted.deleted()
+                            || voted.record().epoch()
+                                    > Math.max(lease.epoch, state.record().epoch()))) {
+                lease.round = round;
+                return counts && !voted.deleted() ? new Notice(cell, voted.record(), round) : Notice.unclear(cell);
+            }
+            if (state.record().epoch() > lease.epoch) {
+                lease.epoch = state.record().epoch();
+                return new Notice(cell, state.record(), null);
+            }
+            return null;
+        }
+    }
+}

@@ -1,0 +1,127 @@
+package dev.tidepool.watch;
+
+import dev.tidepool.cell.Location;
+import dev.tidepool.cell.Seat;
+import dev.tidepool.cell.Transaction;
+import dev.tidepool.cell.VolumeRecord;
+import dev.tidepool.driver.Request;
+import dev.tidepool.env.Scheduler;
+import dev.tidepool.rpc.Rpc;
+import dev.tidepool.topology.Names;
+import dev.tidepool.volumes.Volumes;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+
+/** One party's watches. With none, it has no timer. */
+public final class Watcher {
+    /** Two renewals can be lost. A renewal also brings any news whose notices were. */
+    private static final long RENEW_NS = Subscription.LEASE_NS / 3;
+
+    private static final int READS_AT_ONCE = 256;
+    private static final long READ_TIMEOUT_NS = 2 * Scheduler.SECOND;
+
+    private final Rpc rpc;
+    private final Volumes volumes;
+    private final long id;
+    private final Map<String, Watch> watches = new LinkedHashMap<>();
+    private final Map<Integer, Link> links = new LinkedHashMap<>();
+    private final Set<Watch> toRead = new LinkedHashSet<>();
+    private final Set<Watch> reading = new LinkedHashSet<>();
+    private Scheduler.Timer renewal = () -> {};
+
+    /** Hears of one volume. */
+    public interface Listener {
+        /** A record that the volume has or had, in a higher epoch than the one before. Epochs may be skipped. */
+        void changed(VolumeRecord record);
+
+        /** There is no such volume, and the watch has ended. */
+        void deleted();
+    }
+
+    public Watcher(Rpc rpc, Volumes volumes) {
+        this.rpc = rpc;
+        this.volumes = volumes;
+        this.id = rpc.random().nextLong();
+    }
+
+    /** The listener first hears the newest record that is known: within this call, if the volume is watched already. */
+    public void watch(String volume, Listener listener) {
+        Watch watch = watches.get(Names.check("volume", volume));
+        if (watch == null) {
+            if (watches.isEmpty()) {
+                renewLater();
+            }
+            watch = new Watch(this, rpc.scheduler(), volume);
+            watches.put(volume, watch);
+            read(watch);
+        }
+        watch.listeners.add(listener);
+        VolumeRecord known = watch.record();
+        if (known != null) {
+            listener.changed(known);
+        }
+    }
+
+    public void unwatch(String volume, Listener listener) {
+        Watch watch = watches.get(volume);
+        if (watch != null && watch.listeners.remove(listener) && watch.listeners.isEmpty()) {
+            watch.end();
+        }
+    }
+
+    void forget(Watch watch) {
+        watches.remove(watch.name);
+        toRead.remove(watch);
+        if (watches.isEmpty()) {
+            renewal.cancel();
+        }
+    }
+
+    void subscribe(Watch watch, Location location) {
+        for (int node : location.nodes()) {
+            links.computeIfAbsent(node, any -> new Link(rpc, id, node)).add(location.cell(), watch);
+        }
+    }
+
+    void unsubscribe(Location location) {
+        for (int node : location.nodes()) {
+            links.computeIfPresent(node, (same, link) -> link.remove(location.cell()) ? null : link);
+        }
+    }
+
+    /** A read that is under way may have begun before the news, so another follows it. */
+    void read(Watch watch) {
+        toRead.add(watch);
+        startReads();
+    }
+
+    private void startReads() {
+        for (var each = toRead.iterator(); each.hasNext() && reading.size() < READS_AT_ONCE; ) {
+            Watch watch = each.next();
+            if (reading.add(watch)) {
+                each.remove();
+                volumes.submit(watch.name, Request.of(Transaction.READ, READ_TIMEOUT_NS), outcome -> {
+                    reading.remove(watch);
+                    watch.heard(outcome);
+                    startReads();
+                });
+            }
+        }
+    }
+
+    private void renewLater() {
+        renewal = rpc.scheduler().after(RENEW_NS / 2 + rpc.random().nextLong(RENEW_NS / 2), () -> {
+            // Its cell may have moved or been recovered, with nobody left to say so.
+            watches.values().stream().filter(this::lacksMajority).forEach(toRead::add);
+            startReads();
+            links.values().forEach(Link::renew);
+            renewLater();
+        });
+    }
+
+    private boolean lacksMajority(Watch watch) {
+        return watch.members().stream().map(links::get).filter(Link::isSilent).count() >= Seat.MAJORITY;
+    }
+}

@@ -1,0 +1,141 @@
+package dev.tidepool.watch;
+
+import static dev.tidepool.env.Scheduler.MS;
+import static dev.tidepool.env.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidepool.catalog.ShardMap;
+import dev.tidepool.cell.Action;
+import dev.tidepool.cell.VolumeRecord;
+import dev.tidepool.consensus.Accept;
+import dev.tidepool.consensus.Consensus;
+import dev.tidepool.consensus.Vote;
+import dev.tidepool.repair.Pool;
+import dev.tidepool.roster.NodeRole;
+import dev.tidepool.roster.RosterChange;
+import dev.tidepool.rpc.Rpc;
+import dev.tidepool.testing.SimHost;
+import dev.tidepool.volumes.Volumes;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+class WatchTest {
+    private static final int HOST = -7;
+    private static final VolumeRecord FIRST = new VolumeRecord(1, "s0", "s1");
+    private static final VolumeRecord PROMOTED = new VolumeRecord(2, "s1", null);
+
+    private final Pool pool = new Pool(1, 20, 5, 1, 10);
+    private final List<VolumeRecord> heard = new ArrayList<>();
+    private final Watcher watcher;
+    private boolean deleted;
+
+    private final Watcher.Listener listener = new Watcher.Listener() {
+        @Override
+        public void changed(VolumeRecord record) {
+            heard.add(record);
+        }
+
+        @Override
+        public void deleted() {
+            deleted = true;
+        }
+    };
+
+    WatchTest() {
+        SimHost host = pool.network.start(HOST);
+        var rpc = new Rpc(host, host, new SplittableRandom(2));
+        watcher = new Watcher(
+                rpc,
+                new Volumes(
+                        rpc, new ShardMap(pool.at(pool.id(0)).node().roster().view(), null)));
+        watcher.watch("v0", listener);
+        pool.clock.runFor(SECOND);
+        assertThat(heard).containsExactly(FIRST);
+    }
+
+    @Test
+    void hearsOfATakeoverFromTheVotesAloneWithThreeMembersDead() {
+        pool.clock.runFor(3 * Subscription.LEASE_NS);
+        pool.members(0).subList(0, 3).forEach(pool::kill);
+        pool.network.cut(from -> from == HOST, to -> true);
+        pool.answer(0, new Action.Promote("s1", 1));
+        pool.clock.runFor(40 * MS);
+        assertThat(heard).containsExactly(FIRST, PROMOTED);
+    }
+
+    @Test
+    void oneNoticeIsEnoughToMakeItRead() {
+        List<Integer> members = pool.members(0);
+        pool.network.cut(members.subList(1, 7)::contains, to -> to == HOST);
+        pool.answer(0, new Action.Promote("s1", 1));
+        pool.clock.runFor(40 * MS);
+        pool.network.heal();
+        pool.clock.runFor(50 * MS);
+        assertThat(heard).containsExactly(FIRST, PROMOTED);
+    }
+
+    @Test
+    void votesThatLoseAreNeverReported() {
+        List<Integer> members = pool.members(0);
+        pool.network.cut(from -> from == HOST, to -> true);
+        for (int node : members.subList(0, 3)) {
+            pool.ask(node, Consensus.ACCEPT, new Accept(pool.routes.get(0).cell(), 1, Vote.TAKEOVER, null));
+        }
+        pool.clock.runFor(200 * MS);
+        members.subList(0, 3).forEach(pool::kill);
+        pool.answer(0, new Action.Promote("s0", 1));
+        pool.clock.runFor(40 * MS);
+        assertThat(heard).containsExactly(FIRST, new VolumeRecord(2, "s0", null));
+    }
+
+    @Test
+    void catchesUpAfterACutThatLostEveryNotice() {
+        pool.network.isolate(node -> node == HOST);
+        pool.answer(0, new Action.Promote("s1", 1));
+        pool.clock.runFor(2 * Subscription.LEASE_NS);
+        pool.network.heal();
+        pool.within(6 * SECOND, () -> heard.contains(PROMOTED));
+    }
+
+    @Test
+    void followsItsCellToAllNewMembers() {
+        List<Integer> old = pool.members(0);
+        var drain = new RosterChange();
+        pool.infos.stream()
+                .filter(node -> old.contains(node.id()))
+                .forEach(node -> drain.setRole(node.name(), NodeRole.DRAINING));
+        pool.change(drain);
+        pool.within(300 * SECOND, () -> Collections.disjoint(old, pool.members(0)));
+        pool.clock.runFor(SECOND);
+        pool.answer(0, new Action.Promote("s1", 1));
+        pool.clock.runFor(40 * MS);
+        assertThat(heard).containsExactly(FIRST, PROMOTED);
+    }
+
+    @Test
+    void underLossItTellsOnlyGrantedRecordsInOrderAndEndsAtTheLast() {
+        pool.network.loss(0.2).duplication(0.1).delay(MS, 30 * MS);
+        var granted = new ArrayList<>(List.of(FIRST));
+        for (int i = 0; i < 100; i++) {
+            VolumeRecord now = granted.get(i);
+            granted.add(pool.answer(0, new Action.Switchover(now.primary(), now.epoch()))
+                    .result()
+                    .record());
+        }
+        pool.within(Subscription.LEASE_NS, () -> heard.contains(new VolumeRecord(201, "s0", "s1")));
+        assertThat(granted).containsSubsequence(heard);
+    }
+
+    @Test
+    void endsWithTheVolumeOrWhenItIsToldTo() {
+        watcher.watch("v1", listener);
+        watcher.unwatch("v1", listener);
+        pool.answer(1, new Action.Promote("s1", 1));
+        pool.answer(0, new Action.Delete());
+        pool.within(100 * MS, () -> deleted);
+        assertThat(heard).containsExactly(FIRST);
+    }
+}

@@ -1,0 +1,139 @@
+package dev.tidepool.server.gateway.api;
+
+import dev.tidepool.cell.VolumeRecord;
+import dev.tidepool.inventory.Inventory;
+import dev.tidepool.inventory.ServerChange;
+import dev.tidepool.inventory.VolumePage;
+import dev.tidepool.inventory.VolumeQuery;
+import dev.tidepool.server.gateway.access.Caller;
+import dev.tidepool.server.gateway.http.Code;
+import dev.tidepool.server.gateway.http.Problem;
+import dev.tidepool.topology.Names;
+import dev.tidepool.v1.ListRequest;
+import dev.tidepool.v1.ListedVolume;
+import dev.tidepool.v1.Reply;
+import dev.tidepool.v1.ServerRequest;
+import dev.tidepool.v1.ServersRequest;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** A request about many volumes, or about storage servers. */
+sealed interface InventoryOrder extends Order {
+    /** Only on the backend's loop. */
+    void run(Inventory inventory, long timeoutNs, Consumer<Answer> done);
+
+    @Override
+    default void authorize(Caller caller) {
+        if (caller.role() != Caller.Role.OPERATOR) {
+            throw new Problem(
+                    Code.FORBIDDEN,
+                    "a server may list its own volumes; the rest of the fleet takes an operator's token");
+        }
+    }
+
+    static Order list(ListRequest in) {
+        long limit = in.hasLimit() ? in.getLimit() : VolumeQuery.MAX_LIMIT;
+        var query = new VolumeQuery(
+                in.getPrefix(),
+                in.hasServer() ? in.getServer() : null,
+                in.getOneCopy(),
+                in.getAfter(),
+                limit == (int) limit ? (int) limit : 0);
+        return new ListVolumes(query, in.getPartial());
+    }
+
+    static Order servers(ServersRequest in) {
+        return new ListServers(in.getAfter());
+    }
+
+    static Function<ServerRequest, Order> changing(Change change) {
+        return in -> new ChangeServer(Names.check("server", in.getServer()), change);
+    }
+
+    /** A page that may lack volumes is a failure, unless the caller has said that it will look at {@code complete}. */
+    record ListVolumes(VolumeQuery query, boolean partial) implements InventoryOrder {
+        @Override
+        public void authorize(Caller caller) {
+            if (!caller.name().equals(query.server())) {
+                InventoryOrder.super.authorize(caller);
+            }
+        }
+
+        @Override
+        public void run(Inventory inventory, long timeoutNs, Consumer<Answer> done) {
+            inventory.list(query, timeoutNs, page -> {
+                if (!page.complete() && !partial) {
+                    done.accept(Answer.plain(
+                            Code.UNAVAILABLE,
+                            "no_majority",
+                            "too many nodes are silent to list every volume; `partial` gives those that were found"));
+                    return;
+                }
+                Reply.Builder reply = Answer.reply(Code.OK).setComplete(page.complete());
+                page.volumes().forEach(volume -> add(volume, reply));
+                done.accept(paged(reply, page.next()));
+            });
+        }
+    }
+
+    /** One page of the storage servers. */
+    record ListServers(String after) implements InventoryOrder {
+        @Override
+        public void run(Inventory inventory, long timeoutNs, Consumer<Answer> done) {
+            inventory.servers(after, page -> {
+                Reply.Builder reply = Answer.reply(Code.OK);
+                page.servers()
+                        .forEach(server -> reply.addServersBuilder()
+                                .setServer(server.name())
+                                .setZone(server.zone())
+                                .setRack(server.rack())
+                                .setBarred(server.barred()));
+                done.accept(page.answered() ? paged(reply, page.next()) : Answer.noMajority());
+            });
+        }
+    }
+
+    /** One of {@link Inventory}'s changes to a server. */
+    interface Change {
+        void make(Inventory inventory, String server, Consumer<ServerChange> done);
+    }
+
+    /** A bar, its end, or a removal. */
+    record ChangeServer(String server, Change change) implements InventoryOrder {
+        /** A gRPC failure has to fit its trailers. */
+        private static final int MAX_EXAMPLES = 10;
+
+        @Override
+        public void run(Inventory inventory, long timeoutNs, Consumer<Answer> done) {
+            change.make(inventory, server, ended -> {
+                Answer answer = switch (ended.status()) {
+                    case OK ->
+                        new Answer(
+                                Code.OK,
+                                Answer.reply(Code.OK)
+                                        .setMessage(ended.message())
+                                        .build());
+                    case IN_USE -> Answer.plain(Code.REFUSED, "in_use", ended.message());
+                    case NO_SUCH_SERVER -> Answer.plain(Code.REFUSED, "no_such_server", ended.message());
+                    case UNKNOWN -> Answer.plain(Code.TIMED_OUT, "no_majority", ended.message());
+                };
+                Reply.Builder reply = answer.reply().toBuilder();
+                ended.remaining().stream().limit(MAX_EXAMPLES).forEach(volume -> add(volume, reply));
+                done.accept(new Answer(answer.code(), reply.build()));
+            });
+        }
+    }
+
+    private static Answer paged(Reply.Builder reply, @Nullable String next) {
+        return new Answer(Code.OK, (next == null ? reply : reply.setNext(next)).build());
+    }
+
+    private static void add(VolumePage.Volume volume, Reply.Builder reply) {
+        ListedVolume.Builder listed = reply.addVolumesBuilder().setVolume(volume.name());
+        VolumeRecord record = volume.record();
+        if (record != null) {
+            listed.setRecord(Answer.shown(record));
+        }
+    }
+}

@@ -1,0 +1,54 @@
+package dev.tidepool.server.gateway.api;
+
+import dev.tidepool.cell.Result;
+import dev.tidepool.cell.Verdict;
+import dev.tidepool.cell.VolumeRecord;
+import dev.tidepool.driver.Effort;
+import dev.tidepool.driver.Outcome;
+import dev.tidepool.env.Scheduler;
+import dev.tidepool.server.gateway.http.Code;
+import dev.tidepool.watch.Watcher;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** One watch request, which is answered when the volume has passed its epoch or its time is up. Only on the loop. */
+final class WaitingWatch implements Watcher.Listener {
+    private final Watcher watcher;
+    private final Order.Watch order;
+    private final Consumer<Answer> done;
+    private Scheduler.Timer timer = () -> {};
+    private boolean heard;
+
+    WaitingWatch(Watcher watcher, Order.Watch order, Consumer<Answer> done) {
+        this.watcher = watcher;
+        this.order = order;
+        this.done = done;
+    }
+
+    /** With no news there is no record, as the one that is known here may be older than the caller's. */
+    void start(Scheduler scheduler, long timeoutNs) {
+        timer = scheduler.after(
+                timeoutNs,
+                () -> end(heard ? new Answer(Code.OK, Answer.reply(Code.OK).build()) : Answer.noMajority()));
+        watcher.watch(order.volume(), this);
+    }
+
+    @Override
+    public void changed(VolumeRecord record) {
+        heard = true;
+        if (record.epoch() > order.epoch()) {
+            end(Answer.of(new Result(Verdict.OK, record, List.of())));
+        }
+    }
+
+    @Override
+    public void deleted() {
+        end(Answer.of(new Outcome.NotApplied(Outcome.Reason.GONE, 0, Effort.NONE)));
+    }
+
+    private void end(Answer answer) {
+        timer.cancel();
+        watcher.unwatch(order.volume(), this);
+        done.accept(answer);
+    }
+}

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** Asks a partner for all that it has of some cells beyond the asker's states. */
 public record SyncRequest(List<Known> cells) implements Writable {
     public static final Method<SyncRequest, Reply> METHOD =
-            new Method<>(37, "witness.sync", SyncRequest::read, Reply::read);
+            new Method<>(19, "witness.sync", SyncRequest::read, Reply::read);
 
     /** Fits one datagram. */
     static final int MAX_CELLS = 100;

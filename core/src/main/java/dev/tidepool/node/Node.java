@@ -75,7 +75,7 @@ public final class Node {
     public Node(Config config, Scheduler scheduler, Network network, Store store, RandomGenerator random) {
         rpc = new Rpc(network, scheduler, random);
         dispatcher = new Dispatcher(network, scheduler, random);
-        var trust = new DiskTrust(store, config.folderCopied(), random);
+        var trust = new DiskTrust(store, config.folderCopied(), config.self().address(), random);
         replicas = new Replicas(config.self().id(), store, trust);
         var acceptor = new Acceptor(store, replicas);
         var seating = new Seating(store, replicas);

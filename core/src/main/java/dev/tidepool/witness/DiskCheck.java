@@ -9,6 +9,7 @@ import dev.tidepool.roster.Roster;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
+import dev.tidepool.store.Standing;
 import dev.tidepool.store.Store;
 import java.util.List;
 import java.util.function.Consumer;
@@ -22,7 +23,7 @@ public final class DiskCheck {
     private static final long LAST_CALL_NS = 100 * Scheduler.MS;
     private static final long ASK_AGAIN_NS = 100 * Scheduler.MS;
 
-    /** For a witness that is taken for dead. */
+    /** For a witness that is taken for dead, while no seat waits for it. */
     private static final long ASK_LATE_NS = 5 * Scheduler.SECOND;
 
     /** Machines that lose power together return within about this long of each other. */
@@ -44,6 +45,7 @@ public final class DiskCheck {
     private boolean recorded;
     private boolean caughtUp;
     private boolean proving;
+    private boolean markedUnwitnessed;
     private boolean stopped;
 
     /** Where the check of this start stands. The sentences are for logs and status. */
@@ -51,7 +53,8 @@ public final class DiskCheck {
         ASKING("it is asking its witnesses about its disk"),
         TRUSTED("its disk is its own and latest, so its seats count"),
         UNWITNESSED("its witnesses lost touch with it before it went down, so its cells need 5 answers until renewed"),
-        SUSPECT("too few witnesses can speak for its disk, so its seats count only where all 7 members answer"),
+        SUSPECT("its disk has moved, or too few witnesses can speak for it, so until they are renewed its seats count"
+                + " only where all 7 members answer"),
         COPY("its folder is a copy that no witnesses confirm, so the seats in it do not vote"),
         OLD("a witness heard it later than its disk remembers, so the disk is old and the seats on it are void");
 
@@ -80,11 +83,16 @@ public final class DiskCheck {
         this.trust = trust;
         self = replicas.node();
         startedNs = rpc.scheduler().nowNs();
-        witnessed = new WitnessService(store, dispatcher);
+        witnessed = new WitnessService(store, trust.awaitsProof(), rpc, dispatcher);
         ticker = new Ticker(store, rpc, roster, health, trust, witnessed);
         partners = new PartnerSync(store, replicas, health, rpc.scheduler(), PartnerSync.everything(rpc));
         evidence = new Evidence(trust.lineage);
         trust.onChange(new StandingsPublisher(trust, roster, rpc.scheduler())::changed);
+        dispatcher.serve(WitnessService.SUPERSEDED, (tick, unused) -> {
+            evidence.add(tick);
+            review();
+        });
+        replicas.listen((before, after) -> trust.noteSeatIn(after, self));
         if (trust.lineage.copied) {
             witnessed.markRestored();
         }
@@ -158,7 +166,10 @@ public final class DiskCheck {
     private void ask(int witness) {
         askOnce(witness, FIRST_ROUND_NS, () -> {
             if (evidence.awaited().contains(witness) && finding != Finding.OLD) {
-                rpc.scheduler().after(isAlive(witness) ? ASK_AGAIN_NS : ASK_LATE_NS, () -> ask(witness));
+                rpc.scheduler()
+                        .after(
+                                isAlive(witness) || trust.awaitsProof() ? ASK_AGAIN_NS : ASK_LATE_NS,
+                                () -> ask(witness));
             }
         });
     }
@@ -191,7 +202,8 @@ public final class DiskCheck {
         } else if (waitedEnough || evidence.heardAll() || evidence.confirmed()) {
             // With a mark this only guards against a copy that ran elsewhere, which any three would know of.
             renewUnlessProven();
-            conclude(Finding.TRUSTED);
+            Standing standing = trust.ofOldSeats();
+            conclude(standing.isProven() ? Finding.TRUSTED : doubt(standing));
         }
     }
 
@@ -213,12 +225,18 @@ public final class DiskCheck {
         }
         // Witnesses that started with this node need a moment to become credible.
         if (hopeless || waitedEnough) {
-            boolean unwitnessed = evidence.acquainted() && !trust.lineage.copied;
-            if (unwitnessed && finding != Finding.UNWITNESSED) {
+            if (evidence.sharedOutage() && !trust.lineage.copied && !markedUnwitnessed) {
+                markedUnwitnessed = true;
                 trust.markUnwitnessed();
             }
-            conclude(unwitnessed ? Finding.UNWITNESSED : trust.lineage.copied ? Finding.COPY : Finding.SUSPECT);
+            conclude(doubt(trust.ofOldSeats()));
         }
+    }
+
+    private static Finding doubt(Standing standing) {
+        return standing == Standing.UNWITNESSED
+                ? Finding.UNWITNESSED
+                : standing == Standing.WITHHELD ? Finding.COPY : Finding.SUSPECT;
     }
 
     private void prove() {
@@ -230,7 +248,6 @@ public final class DiskCheck {
     private void renewUnlessProven() {
         if (!trust.ofNewSeats().isProven()) {
             trust.askForRenewal();
-            ticker.start();
         }
     }
 

@@ -1,10 +1,13 @@
 package dev.tidepool.witness;
 
+import dev.tidepool.cell.Seat;
+import dev.tidepool.member.Replica;
 import dev.tidepool.member.Serials;
 import dev.tidepool.roster.Standings;
 import dev.tidepool.store.Standing;
 import dev.tidepool.store.Store;
 import dev.tidepool.store.Trust;
+import dev.tidepool.topology.Names;
 import dev.tidepool.witness.Lineage.Incarnation;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,6 +35,7 @@ public final class DiskTrust implements Trust {
     private final Store store;
     private final RandomGenerator random;
     private final List<Runnable> listeners = new ArrayList<>();
+    private final Incarnation atStart;
     private boolean withholding = true;
 
     /**
@@ -39,7 +43,7 @@ public final class DiskTrust implements Trust {
      *
      * @param copied whether the files are known to have been copied or restored since the node last ran
      */
-    public DiskTrust(Store store, boolean copied, RandomGenerator random) {
+    public DiskTrust(Store store, boolean copied, String address, RandomGenerator random) {
         this.store = store;
         this.random = random;
         Lineage stored = Lineage.load(store);
@@ -49,8 +53,10 @@ public final class DiskTrust implements Trust {
             lineage.incarnations.add(new Incarnation(store.incarnation()));
             lineage.others = copied ? Standing.WITHHELD : Standing.CURRENT;
         } else {
-            noteRestart(store.standing(lineage.run), copied);
+            noteRestart(store.standing(lineage.run), copied, lineage.address != Names.hash(address));
         }
+        atStart = lineage.incarnations.get(lineage.dormant ? 1 : 0);
+        lineage.address = Names.hash(address);
         lineage.run = store.incarnation();
         lineage.beginBranch(random.nextLong());
         lineage.save(store);
@@ -60,9 +66,9 @@ public final class DiskTrust implements Trust {
         }
     }
 
-    private void noteRestart(Standing lastRun, boolean copied) {
-        if (lineage.tick > lineage.endTick) {
-            // Only the log's end can be put to the witnesses, so a doubt about an earlier start now stays.
+    private void noteRestart(Standing lastRun, boolean copied, boolean atNewAddress) {
+        if (lineage.tick > lineage.endTick && !(lastRun.isProven() && awaitsProof())) {
+            // Only one point can be put to the witnesses, so a doubt about an earlier start now stays.
             lineage.incarnations.forEach(each -> each.ifProven = each.standing);
             lineage.endTick = lineage.tick;
             lineage.copied = false;
@@ -73,6 +79,10 @@ public final class DiskTrust implements Trust {
             lineage.others = lineage.others.orWorse(copied ? Standing.WITHHELD : Standing.CURRENT);
             Standing doubt = lineage.copied ? Standing.WITHHELD : Standing.SUSPECT;
             lineage.incarnations.forEach(each -> each.standing = each.standing.orWorse(doubt));
+            if (copied || atNewAddress) {
+                // The original may only be hung, and wake without this one's votes. No witness can rule that out.
+                lineage.incarnations.forEach(each -> each.ifProven = each.ifProven.orWorse(Standing.SUSPECT));
+            }
             serials.setLast(serials.last() + SERIALS_SKIPPED + random.nextInt(SERIALS_SKIPPED));
         }
         if (lastRun != Standing.CURRENT && !lineage.stopped) {
@@ -144,6 +154,26 @@ public final class DiskTrust implements Trust {
         return serving().standing;
     }
 
+    /** The standing of the newest seats that were on the disk at this start. */
+    Standing ofOldSeats() {
+        return atStart.standing;
+    }
+
+    /** Whether some seat votes with more weight than a suspect one, which is what ticks have to back. */
+    boolean needsTicks() {
+        Standing best = lineage.incarnations.get(lineage.dormant ? 1 : 0).standing;
+        return best.isProven() || best == Standing.UNWITNESSED;
+    }
+
+    /** Takes note of a replica that may name a new seat of this node. */
+    void noteSeatIn(Replica replica, int node) {
+        Seat seat = lineage.dormant ? replica.seat(node) : null;
+        if (seat != null && seat.incarnation() == serving().id) {
+            lineage.dormant = false;
+            lineage.save(store);
+        }
+    }
+
     void withhold(boolean votes) {
         withholding = votes;
         listeners.forEach(Runnable::run);
@@ -167,7 +197,11 @@ public final class DiskTrust implements Trust {
 
     /** Gives up waiting for a proof. Other nodes see the new incarnation, and renew the seats by consensus. */
     void askForRenewal() {
+        if (lineage.dormant) {
+            lineage.incarnations.remove(0);
+        }
         beginIncarnation();
+        lineage.dormant = true;
         changed();
     }
 
@@ -183,6 +217,7 @@ public final class DiskTrust implements Trust {
 
     /** Until it has ticked, the folder may go back to a release that knows only the store's incarnations. */
     private void beginIncarnation() {
+        lineage.dormant = false;
         int id = lineage.tick == 0 ? store.incarnation() : 0;
         while (id == 0 || find(id) != null) {
             id = random.nextInt();

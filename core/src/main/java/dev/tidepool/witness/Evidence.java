@@ -19,6 +19,7 @@ final class Evidence {
     private final Set<Integer> awaited;
     private int confirming;
     private int acquainted;
+    private int rebootedSince;
     private boolean confirmedFromMemory;
     private boolean contradicted;
 
@@ -29,13 +30,16 @@ final class Evidence {
     }
 
     void add(int witness, WitnessService.Statement statement) {
-        contradicted |= statement.heard().stream().anyMatch(heard -> lineage.lacks(heard.tick()));
+        statement.heard().forEach(heard -> add(heard.tick()));
         unheard.remove(witness);
         List<Heard> own = statement.heard().stream()
                 .filter(heard -> heard.source() != Source.RESTORED_DISK && lineage.had(heard.tick()))
+                .filter(heard -> heard.tick().counter() <= lineage.endTick)
                 .toList();
         if (statement.credible() && awaited.remove(witness) && !own.isEmpty()) {
             acquainted++;
+            rebootedSince +=
+                    statement.rebooted() && own.stream().allMatch(heard -> heard.source() == Source.DISK) ? 1 : 0;
             List<Source> inTouch = own.stream()
                     .filter(heard -> heard.tick().counter() >= lineage.endTick - TICKS_IN_TOUCH)
                     .map(Heard::source)
@@ -43,6 +47,10 @@ final class Evidence {
             confirming += inTouch.isEmpty() ? 0 : 1;
             confirmedFromMemory |= inTouch.contains(Source.MEMORY);
         }
+    }
+
+    void add(Tick heard) {
+        contradicted |= lineage.lacks(heard);
     }
 
     /** The witnesses that have yet to give a statement that counts. */
@@ -69,8 +77,16 @@ final class Evidence {
     }
 
     /** Whether enough witnesses have heard the log at some time. */
-    boolean acquainted() {
+    private boolean acquainted() {
         return acquainted >= NEEDED;
+    }
+
+    /**
+     * Whether enough witnesses went down too since they last heard the log, which explains why they lost touch. Old
+     * disks alone never find so many, unless more than three were restored.
+     */
+    boolean sharedOutage() {
+        return rebootedSince >= NEEDED;
     }
 
     /** Whether it is worth waiting, if so many more witnesses spoke. */

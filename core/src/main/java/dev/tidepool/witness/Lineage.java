@@ -33,6 +33,15 @@ final class Lineage {
     /** Whether that start found the folder to be a copy. */
     boolean copied;
 
+    /** A hash of the node's address at the last start. */
+    long address;
+
+    /**
+     * Whether the first incarnation was begun for want of a proof, and no cell names a seat of it yet. It needs no ticks
+     * so far, and ticks would make the real disk look old if this one is a copy.
+     */
+    boolean dormant;
+
     List<Integer> witnesses = List.of();
 
     /** The branches that led to this log, newest first, each with its last tick. The running one is not among them. */
@@ -123,6 +132,8 @@ final class Lineage {
         lineage.past = new ArrayList<>(in.list(Tick::read));
         lineage.forgottenTick = in.varint();
         lineage.branch = in.int64();
+        lineage.address = in.int64();
+        lineage.dormant = in.bool();
         return lineage;
     }
 
@@ -135,7 +146,7 @@ final class Lineage {
                         .varint(STANDINGS.indexOf(incarnation.ifProven))
                         .int32(incarnation.lastLossySerial));
         out.varint(STANDINGS.indexOf(others)).varint(endTick).bool(copied).list(witnesses, WireWriter::int32);
-        out.list(past).varint(forgottenTick).int64(branch);
+        out.list(past).varint(forgottenTick).int64(branch).int64(address).bool(dormant);
         store.put(Table.NODE, ROW, out.toArray());
     }
 

@@ -15,6 +15,10 @@ record Tick(long history, long branch, long counter) implements Writable {
         return new Tick(in.int64(), in.int64(), in.varint());
     }
 
+    boolean isInBranchOf(Tick other) {
+        return history == other.history && branch == other.branch;
+    }
+
     @Override
     public void write(WireWriter out) {
         out.int64(history).int64(branch).varint(counter);

@@ -7,7 +7,6 @@ import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.Roster;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
-import dev.tidepool.store.Standing;
 import dev.tidepool.store.Store;
 import java.util.List;
 import java.util.Set;
@@ -26,6 +25,7 @@ final class Ticker {
     private final WitnessService witnessed;
     private long chosenAtNodeChanges = -1;
     private Set<Integer> passedOver = Set.of();
+    private Scheduler.Timer timer;
     private boolean allowed;
     private boolean syncing;
 
@@ -37,13 +37,18 @@ final class Ticker {
         this.trust = trust;
         this.witnessed = witnessed;
         health.onChange(this::nodeChanged);
-        rpc.scheduler().after(rpc.random().nextLong(PERIOD_NS), this::onTimer);
+        timer = rpc.scheduler().after(rpc.random().nextLong(PERIOD_NS), this::onTimer);
     }
 
     /** From now on the log's end moves, so the witnesses must have been asked about the old one. */
     void start() {
-        allowed = true;
-        tick();
+        if (!allowed) {
+            allowed = true;
+            // Ticks keep their spacing, or a power cut could take more of them than the witnesses allow for.
+            timer.cancel();
+            timer = rpc.scheduler().after(PERIOD_NS, this::onTimer);
+            tick();
+        }
     }
 
     /** Notes that the node votes no more. {@code done} runs once that is synced, which may be never. */
@@ -56,7 +61,7 @@ final class Ticker {
     }
 
     private void onTimer() {
-        rpc.scheduler().after(PERIOD_NS, this::onTimer);
+        timer = rpc.scheduler().after(PERIOD_NS, this::onTimer);
         if (!syncing && store.fault() == null) {
             tick();
         }
@@ -69,7 +74,7 @@ final class Ticker {
         witnessed.save();
         // The votes of a suspect seat count only beside six others, so they need no witness. And a node that starts
         // alone and loses power again can still be confirmed.
-        boolean counts = allowed && (trust.ofNewSeats().isProven() || trust.ofNewSeats() == Standing.UNWITNESSED);
+        boolean counts = allowed && trust.needsTicks();
         Lineage lineage = trust.lineage;
         if (counts) {
             chooseWitnesses();

@@ -25,13 +25,19 @@ final class WitnessChoice {
                 .map(Ranked::node)
                 .toList();
         var chosen = new ArrayList<NodeInfo>();
-        while (chosen.size() < Math.min(IN_ALL, candidates.size())) {
+        long alive = candidates.stream().filter(node -> !dead.test(node.id())).count();
+        // A small zone keeps its dead nodes, which may return, so live ones are added for them.
+        while (chosen.size() < Math.min(IN_ALL, candidates.size())
+                || chosen.stream().filter(node -> !dead.test(node.id())).count() < Math.min(IN_ALL, alive)) {
             boolean nearby = chosen.size() < IN_ZONE;
+            boolean spare = chosen.size() >= IN_ALL;
             NodeInfo best = candidates.get(0);
             int leastCost = Integer.MAX_VALUE;
             for (int i = 0; i < candidates.size() && leastCost > 0; i++) {
                 NodeInfo node = candidates.get(i);
-                int cost = chosen.contains(node) ? Integer.MAX_VALUE : cost(self, node, nearby, chosen, dead);
+                int cost = chosen.contains(node) || (spare && dead.test(node.id()))
+                        ? Integer.MAX_VALUE
+                        : cost(self, node, nearby, chosen, dead);
                 if (cost < leastCost) {
                     best = node;
                     leastCost = cost;

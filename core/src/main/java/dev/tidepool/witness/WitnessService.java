@@ -3,6 +3,8 @@ package dev.tidepool.witness;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.Nothing;
+import dev.tidepool.rpc.Priority;
+import dev.tidepool.rpc.Rpc;
 import dev.tidepool.store.Store;
 import dev.tidepool.store.Table;
 import dev.tidepool.wire.WireReader;
@@ -18,16 +20,23 @@ import java.util.Set;
 /** A node as the witness of others: it keeps their newest ticks, and repeats them when asked. */
 final class WitnessService {
     static final Method<Report, Nothing> TICK =
-            new Method<>(35, "witness.tick", in -> new Report(in.int32(), Tick.read(in)), Nothing::read);
+            new Method<>(17, "witness.tick", in -> new Report(in.int32(), Tick.read(in)), Nothing::read);
     static final Method<Subject, Statement> ASK = new Method<>(
-            36, "witness.ask", in -> new Subject(in.int32()), in -> new Statement(in.bool(), in.list(Heard::read)));
+            18,
+            "witness.ask",
+            in -> new Subject(in.int32()),
+            in -> new Statement(in.bool(), in.bool(), in.list(Heard::read)));
+
+    /** Tells a node that goes on ticking in one branch of a tick of a later branch. */
+    static final Method<Tick, Nothing> SUPERSEDED = new Method<>(16, "witness.superseded", Tick::read, Nothing::read);
 
     /** A process that started on the wrong folder must not push out the ticks that would show the right one's age. */
     private static final int BRANCHES_KEPT = 4;
 
     private final Store store;
+    private final Rpc rpc;
 
-    /** By node, newest first: those that have changed since the start. */
+    /** By node, the branch that began last first: those that have changed since the start. */
     private final Map<Integer, List<Heard>> changed = new HashMap<>();
 
     /** They are saved with this node's own tick, so hearing one costs no write. */
@@ -75,19 +84,24 @@ final class WitnessService {
         }
     }
 
-    /** @param credible false while the witness's own disk may yet be found old. Its ticks are true either way */
-    record Statement(boolean credible, List<Heard> heard) implements Writable {
+    /**
+     * @param credible false while the witness's own disk may yet be found old. Its ticks are true either way
+     * @param rebooted whether the witness's running process began after a reboot
+     */
+    record Statement(boolean credible, boolean rebooted, List<Heard> heard) implements Writable {
         @Override
         public void write(WireWriter out) {
-            out.bool(credible).list(heard);
+            out.bool(credible).bool(rebooted).list(heard);
         }
     }
 
-    WitnessService(Store store, Dispatcher dispatcher) {
+    WitnessService(Store store, boolean rebooted, Rpc rpc, Dispatcher dispatcher) {
+        this.rpc = rpc;
         this.store = store;
         dispatcher.serve(TICK, (report, unused) -> heard(report.node(), report.tick()));
         dispatcher.serve(
-                ASK, (subject, responder) -> responder.answer(new Statement(credible, ticksOf(subject.node()))));
+                ASK,
+                (subject, responder) -> responder.answer(new Statement(credible, rebooted, ticksOf(subject.node()))));
     }
 
     void becomeCredible() {
@@ -116,16 +130,23 @@ final class WitnessService {
     }
 
     private void heard(int node, Tick tick) {
-        var ticks = new ArrayList<>(List.of(new Heard(tick, Source.MEMORY)));
-        for (Heard kept : ticksOf(node)) {
-            boolean sameBranch =
-                    kept.tick().history() == tick.history() && kept.tick().branch() == tick.branch();
-            if (sameBranch && kept.tick().counter() >= tick.counter()) {
-                return;
+        var ticks = new ArrayList<>(ticksOf(node));
+        int place = 0;
+        while (place < ticks.size() && !ticks.get(place).tick().isInBranchOf(tick)) {
+            place++;
+        }
+        if (place == ticks.size()) {
+            ticks.add(0, new Heard(tick, Source.MEMORY));
+            ticks.subList(Math.min(BRANCHES_KEPT, ticks.size()), ticks.size()).clear();
+        } else if (ticks.get(place).tick().counter() < tick.counter()) {
+            ticks.set(place, new Heard(tick, Source.MEMORY));
+            for (Heard later : ticks.subList(0, place)) {
+                if (later.tick().history() == tick.history()) {
+                    rpc.tell(List.of(node), SUPERSEDED, Priority.HEARTBEAT, later.tick());
+                }
             }
-            if (!sameBranch && ticks.size() < BRANCHES_KEPT) {
-                ticks.add(kept);
-            }
+        } else {
+            return;
         }
         changed.put(node, ticks);
         unsaved.add(node);

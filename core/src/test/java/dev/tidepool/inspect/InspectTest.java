@@ -169,7 +169,7 @@ class InspectTest {
         pool.clock.runFor(SECOND);
         assertThat(pool.ask(node, InspectMethods.VOUCH, new Vouch(before, false)))
                 .isEqualTo(Inspector.Vouched.RESTARTED);
-        assertThat(pool.at(node).node().replicas().trust().standing(before)).isEqualTo(Standing.UNWITNESSED);
+        assertThat(pool.at(node).node().replicas().trust().standing(before)).isEqualTo(Standing.SUSPECT);
     }
 
     @Test

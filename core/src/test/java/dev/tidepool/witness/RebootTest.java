@@ -10,6 +10,7 @@ import dev.tidepool.cell.Transaction;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.roster.RosterChange;
+import dev.tidepool.rpc.Priority;
 import dev.tidepool.store.Standing;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.wire.Bytes;
@@ -195,11 +196,78 @@ class RebootTest {
         pool.network.isolate(members.subList(1, 4)::contains);
         restore(List.of(forgetful), false);
         assertNeverStaleFor(5 * SECOND);
-        assertThat(finding(forgetful)).isEqualTo(Finding.UNWITNESSED);
+        assertThat(finding(forgetful)).isEqualTo(Finding.SUSPECT);
 
         pool.losePower(forgetful);
         pool.start(forgetful);
         assertNeverStaleFor(5 * SECOND);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void oldDisksWhoseOnlyWitnessesWereCutOffBeforeTheImageMakeNoQuorum(int old) {
+        pool = new Pool(14, 7, 7, 1, 5);
+        pool.change(new RosterChange().stopRepair(true));
+        pool.clock.runFor(SECOND);
+        List<Integer> members = pool.members(0);
+        pool.network.isolate(members.subList(4, 7)::contains);
+        pool.clock.runFor(3 * SECOND);
+        image(members.subList(0, old));
+        write(0);
+        members.subList(0, 4).forEach(pool::losePower);
+        pool.network.heal();
+        for (int node : members.subList(0, old)) {
+            pool.storage(node).disk().restore(images.get(node));
+            pool.start(node);
+        }
+        assertNeverStaleFor(10 * SECOND);
+    }
+
+    @Test
+    void realDisksStillCountAfterCopiesOfThemHaveRun() {
+        pool = new Pool(15, 7, 7, 1, 5);
+        write(0);
+        all().forEach(pool::losePower);
+        image(all());
+        all().forEach(node -> pool.start(node, true));
+        pool.clock.runFor(90 * SECOND);
+        for (int node : all()) {
+            restore(List.of(node), false);
+            pool.clock.runFor(5 * SECOND);
+        }
+        assertWritten(0);
+    }
+
+    @Test
+    void aRestartWhileTheFourthMemberIsLateKeepsTheChanceOfAProof() {
+        pool = new Pool(16, 7, 7, 1, 5);
+        write(0);
+        all().forEach(pool::losePower);
+        all().subList(0, 3).forEach(pool::start);
+        all().subList(4, 7).forEach(pool::startEmpty);
+        pool.clock.runFor(90 * SECOND);
+        pool.kill(pool.id(0));
+        pool.start(pool.id(0));
+        pool.clock.runFor(5 * SECOND);
+        pool.start(pool.id(3));
+        pool.clock.runFor(2_500 * MS);
+        assertWritten(0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1_250, 1_300, 1_350, 1_400})
+    void aSecondPowerCutJustAfterTheBootLeavesFourMembersEnough(int afterMs) {
+        pool = new Pool(afterMs, 12, 6, 1, 5);
+        write(0);
+        List<Integer> lost = pool.members(0).subList(0, 3);
+        List<Integer> rest = all().stream().filter(node -> !lost.contains(node)).toList();
+        all().forEach(pool::losePower);
+        rest.forEach(pool::start);
+        pool.clock.runFor(afterMs * MS);
+        rest.forEach(pool::losePower);
+        rest.forEach(pool::start);
+        pool.clock.runFor(2_500 * MS);
+        assertWritten(0);
     }
 
     @Test
@@ -216,6 +284,17 @@ class RebootTest {
     }
 
     @Test
+    void aRunningNodeIsOldOnceItsWitnessesHaveHeardACloneOfIt() {
+        pool = new Pool(17, 7, 7, 1, 5);
+        int node = pool.id(3);
+        Tick own = ((DiskTrust) pool.at(node).node().replicas().trust()).lineage.latest();
+        var ofClone = new Tick(own.history(), own.branch() + 1, own.counter() + 1);
+        pool.client.tell(all(), WitnessService.TICK, Priority.HEARTBEAT, new WitnessService.Report(node, ofClone));
+        pool.clock.runFor(600 * MS);
+        assertThat(finding(node)).isEqualTo(Finding.OLD);
+    }
+
+    @Test
     void aClusterRestoredFromFilesWaitsForAnOperator() {
         pool = new Pool(10, 7, 7, 1, 5);
         image(all());
@@ -228,12 +307,13 @@ class RebootTest {
     }
 
     @Test
-    void aFolderThatWasMovedIsConfirmedByItsWitnesses() {
+    void aFolderThatWasMovedVotesAsSuspectUntilItsSeatsAreRenewed() {
         pool = new Pool(11, 7, 7, 1, 5);
         pool.losePower(pool.id(2));
         pool.start(pool.id(2), true);
-        pool.within(SECOND, pool::whole);
-        assertThat(pool.census().swapped()).isZero();
+        pool.within(SECOND, () -> finding(pool.id(2)) != Finding.ASKING);
+        assertThat(finding(pool.id(2))).isEqualTo(Finding.SUSPECT);
+        pool.becomesWholeWithin(30 * SECOND);
     }
 
     @ParameterizedTest

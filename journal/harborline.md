@@ -44,3 +44,18 @@ fraction of a second, which repairs a bad copy before the next fault. A larger v
 - `VolumeRecord.hasCopyOn(server)` answers the question that comes before each promote.
 
 Still awkward: `VolumeRecord`, `NewVolume` and `Bytes` come from core's packages, so the client is three jars.
+
+## Judged by fio and qemu-io
+
+`fio`'s NBD engine does not reconnect, so a server that dies cannot be the one that speaks NBD. `NbdServer` therefore runs on the
+host, and looks for the primary as a multipath driver would. The Python server speaks the Java one's packets, so one script judges both.
+The volume grew to 256 blocks, so that each fault has blocks that nothing overwrites.
+
+Bugs were planted in the Python server, one run each.
+
+| planted bug | first draft of the check | now |
+| --- | --- | --- |
+| re-mirroring skips two blocks | missed: the returning server still had them | caught, since a killed server loses its blocks and cold ones are read after each fault |
+| a promote is taken as granted whatever the answer | caught | not run again |
+| a write is acknowledged before it is mirrored | not run | caught |
+| a write is acknowledged after its mirror has timed out | missed | missed. The likely reason is that the host's timeout is the same, so that it never hears that answer |

@@ -10,6 +10,7 @@ import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.inventory.Inventory;
+import dev.tidepool.inventory.VolumeQuery;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.server.NodeProcess;
 import dev.tidepool.server.gateway.api.Backend;
@@ -24,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 class ClientBackend implements Backend {
     /** Agents outnumber nodes by far. A monotonic clock drifts some milliseconds in this time, and keys have 2 s of slack. */
     private static final long CLOCK_POLL_NS = 300 * Scheduler.SECOND;
+
+    private static final long LIST_TIMEOUT_NS = 10 * Scheduler.SECOND;
+    private static final long LIST_AGAIN_NS = 300 * Scheduler.SECOND;
 
     private final String server;
     private final TidepoolClient client;
@@ -40,6 +44,10 @@ class ClientBackend implements Backend {
         clock = new ClusterClock(
                 rpc(), () -> directory.loaded() ? directory.nodeIds() : seeds, NodeProcess::wallClockUs, CLOCK_POLL_NS);
         volumes().export().forEach(route -> held.add(route.name()));
+        // Every node searches its rows for a listing, which is too much to ask at each start of each agent.
+        if (held.isEmpty()) {
+            directory.start(() -> holdListed(newInventory(), VolumeQuery.ALL.onServer(server)));
+        }
     }
 
     /** One with the same client and clock. */
@@ -92,15 +100,31 @@ class ClientBackend implements Backend {
         return held.size();
     }
 
+    private void holdListed(Inventory inventory, VolumeQuery query) {
+        inventory.list(query, LIST_TIMEOUT_NS, page -> {
+            page.volumes().forEach(volume -> hold(volume.name()));
+            String next = page.next();
+            if (!page.complete()) {
+                rpc().scheduler().after(LIST_AGAIN_NS, () -> holdListed(inventory, query));
+            } else if (next != null) {
+                holdListed(inventory, query.startingAfter(next));
+            }
+        });
+    }
+
+    private void hold(String volume) {
+        if (held.add(volume)) {
+            var unused = client.hold(volume);
+        }
+    }
+
     /** Answers may overtake each other, so this goes by the route, which has the newest record. */
     private void review(String volume, Outcome outcome) {
         Route route = volumes().route(volume);
         VolumeRecord record = route == null ? null : route.record();
         boolean gone = outcome instanceof Outcome.NotApplied failed && failed.reason() == Outcome.Reason.GONE;
         if (record != null && record.hasCopyOn(server)) {
-            if (held.add(volume)) {
-                var unused = client.hold(volume);
-            }
+            hold(volume);
         } else if ((record != null || gone) && held.remove(volume)) {
             client.release(volume);
         }

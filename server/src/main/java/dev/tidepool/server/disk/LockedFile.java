@@ -8,6 +8,8 @@ import dev.tidepool.store.DiskException;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -15,6 +17,10 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class LockedFile implements AutoCloseable {
     /** Closing any descriptor of a file drops the process's lock on it, so a held file must not be opened again. */
     private static final Set<Path> HELD = ConcurrentHashMap.newKeySet();
+
+    /** Whoever can read a file can take a lock on it, and so keep its owner from starting. */
+    private static final FileAttribute<?> OWNER_ONLY =
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
 
     private final Path path;
     private final FileChannel channel;
@@ -31,7 +37,7 @@ public final class LockedFile implements AutoCloseable {
         }
         FileChannel channel = null;
         try {
-            channel = FileChannel.open(path, CREATE, READ, WRITE);
+            channel = FileChannel.open(path, Set.of(CREATE, READ, WRITE), OWNER_ONLY);
             if (channel.tryLock() == null) {
                 throw new DiskException(ifHeld);
             }

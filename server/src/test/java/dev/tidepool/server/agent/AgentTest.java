@@ -19,27 +19,28 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
 import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 @SuppressWarnings({"NullAway.Init", "try"})
 class AgentTest {
-    private static InProcessCluster cluster;
-    private static TidepoolClient operator;
+    private InProcessCluster cluster;
+    private TidepoolClient operator;
 
     @TempDir
     private Path folder;
 
-    @BeforeAll
-    static void startCluster(@TempDir Path shared) throws IOException {
+    @BeforeEach
+    void startCluster(@TempDir Path shared) throws IOException {
         cluster = new InProcessCluster(shared);
         operator = TidepoolClient.builder().rehearse(false).open(cluster.file);
     }
 
-    @AfterAll
-    static void stopCluster() {
+    @AfterEach
+    void stopCluster() {
         operator.close();
         cluster.close();
     }
@@ -82,6 +83,20 @@ class AgentTest {
         }
     }
 
+    @Test
+    @Timeout(60)
+    void withNothingSavedItFindsItsServersVolumesUnasked() throws IOException, InterruptedException {
+        operator.create(new NewVolume("own", "east", "west")).join();
+        operator.create(new NewVolume("foreign", "east", "spare")).join();
+        try (var agent = start(null)) {
+            while (get("/healthz").contains("\"held_volumes\":0")) {
+                Thread.sleep(20);
+            }
+            assertThat(get("/healthz")).contains("\"held_volumes\":1");
+            assertThat(get("/v1/watch?volume=own&epoch=0")).contains("\"epoch\":1");
+        }
+    }
+
     /** The rehearsal throws unless its HTTP and gRPC calls are all granted. */
     @Test
     void itsRehearsalTouchesNoVolume() throws IOException {
@@ -97,6 +112,8 @@ class AgentTest {
         try (var agent = start(null)) {
             assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(socket())))
                     .isEqualTo("rw-------");
+            assertThat(Files.getPosixFilePermissions(folder.resolve("agent.sock.lock")))
+                    .isEqualTo(Files.getPosixFilePermissions(socket()));
         }
         assertThat(socket()).doesNotExist();
         assertThatIllegalArgumentException().isThrownBy(() -> start("root")).withMessageContaining("could not reach");

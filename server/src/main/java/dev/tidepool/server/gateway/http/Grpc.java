@@ -8,11 +8,11 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
-import java.net.URLEncoder;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
+import java.util.HexFormat;
 import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Matcher;
@@ -86,15 +86,26 @@ public final class Grpc {
         FullHttpResponse response = response(Unpooled.EMPTY_BUFFER);
         response.headers()
                 .setInt("grpc-status", code.grpc)
-                .set(
-                        "grpc-message",
-                        URLEncoder.encode(message, StandardCharsets.UTF_8).replace("+", "%20"))
+                .set("grpc-message", escape(message))
                 .set("tidepool-outcome", code.outcome())
                 .set("tidepool-reason", reason);
         if (retryAfterMs > 0) {
             response.headers().set("grpc-retry-pushback-ms", retryAfterMs);
         }
         return response;
+    }
+
+    /** No more than gRPC asks for: some clients leave an escaped comma or colon as it is. */
+    private static String escape(String message) {
+        var escaped = new StringBuilder();
+        for (byte each : message.getBytes(StandardCharsets.UTF_8)) {
+            if (each > ' ' && each <= '~' && each != '%') {
+                escaped.append((char) each);
+            } else {
+                escaped.append('%').append(HexFormat.of().withUpperCase().toHexDigits(each));
+            }
+        }
+        return escaped.toString();
     }
 
     private static FullHttpResponse response(ByteBuf body) {

@@ -57,6 +57,10 @@ record Header(
         return (packet[1] & CLAIMS) == 0 ? BYTES : BYTES + Claims.BYTES;
     }
 
+    static boolean isReply(byte[] packet) {
+        return (packet[1] & REPLY) != 0;
+    }
+
     static boolean isRejection(ByteBuffer packet) {
         return packet.get(1) == (REPLY | REJECTION);
     }

@@ -13,8 +13,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Derives session keys, and seals and opens packets with AES-GCM. One thread at a time. */
 final class Sealer {
+    /** About the sessions that a load generator's loop has in flight. Any other process has a session or two. */
+    private static final int OWN_CIPHERS = 256;
+
     private final long clusterId;
-    private final Cipher cipher;
+    private final Cipher forCallers = newCipher();
+
+    /** By key, since changing a cipher's key costs more than a packet does, and seven replies come under one. */
+    private final @Nullable Cipher[] forOwnSessions = new Cipher[OWN_CIPHERS];
+
     private final Map<Integer, Mac> derivers = new HashMap<>();
     private final Mac ofCredential = Hmac.keyed(new byte[1]);
     private int activeKeyId;
@@ -28,8 +35,11 @@ final class Sealer {
     /** With no ring, it has keys only for credentials. */
     Sealer(long clusterId) {
         this.clusterId = clusterId;
+    }
+
+    private static Cipher newCipher() {
         try {
-            cipher = Cipher.getInstance("AES/GCM/NoPadding");
+            return Cipher.getInstance("AES/GCM/NoPadding");
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException(e);
         }
@@ -89,7 +99,7 @@ final class Sealer {
     /** Seals the payload in behind the header that {@code packet} starts with, and returns the packet's length. */
     int seal(SessionKey key, byte[] payload, int payloadBytes, byte[] packet) {
         try {
-            begin(Cipher.ENCRYPT_MODE, key, packet);
+            Cipher cipher = begin(Cipher.ENCRYPT_MODE, key, packet);
             int at = Header.bytesIn(packet);
             return at + cipher.doFinal(payload, 0, payloadBytes, packet, at);
         } catch (GeneralSecurityException e) {
@@ -100,7 +110,7 @@ final class Sealer {
     /** Fills in the payload and returns its length, or -1 if the seal is broken. */
     int open(SessionKey key, byte[] packet, int packetBytes, byte[] payload) {
         try {
-            begin(Cipher.DECRYPT_MODE, key, packet);
+            Cipher cipher = begin(Cipher.DECRYPT_MODE, key, packet);
             int at = Header.bytesIn(packet);
             return cipher.doFinal(packet, at, packetBytes - at, payload, 0);
         } catch (AEADBadTagException e) {
@@ -110,10 +120,23 @@ final class Sealer {
         }
     }
 
-    private void begin(int mode, SessionKey key, byte[] packet) throws GeneralSecurityException {
+    private Cipher begin(int mode, SessionKey key, byte[] packet) throws GeneralSecurityException {
+        boolean ownSession = Header.isReply(packet) == (mode == Cipher.DECRYPT_MODE);
+        Cipher cipher = ownSession ? ownCipher(key) : forCallers;
         var nonce = new GCMParameterSpec(Header.TAG_BYTES * Byte.SIZE, packet, Header.NONCE_AT, Header.NONCE_BYTES);
         cipher.init(mode, key, nonce);
         // The nonce and the claims need no place here: with others the tag is wrong anyway.
         cipher.updateAAD(packet, 0, Header.NONCE_AT);
+        return cipher;
+    }
+
+    private Cipher ownCipher(SessionKey key) {
+        int slot = Long.hashCode(key.low()) & (OWN_CIPHERS - 1);
+        Cipher cipher = forOwnSessions[slot];
+        if (cipher == null) {
+            cipher = newCipher();
+            forOwnSessions[slot] = cipher;
+        }
+        return cipher;
     }
 }

@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -38,6 +39,11 @@ final class Footprint {
 
     /** Long enough for the nodes' first audit of the catalog to end. */
     private static final Duration QUIET_BEFORE_SETTLED = Duration.ofSeconds(90);
+
+    /** A node that uses less than a fifth of a core has done its compiling. */
+    private static final Duration QUIET_SPAN = Duration.ofMillis(250);
+
+    private static final Duration QUIET_CPU = QUIET_SPAN.dividedBy(5);
 
     private static final Duration RESTART_PATIENCE = Duration.ofSeconds(60);
 
@@ -81,6 +87,24 @@ final class Footprint {
 
             Thread.sleep(QUIET_BEFORE_SETTLED.toMillis());
             card.headline(Case.FOOTPRINT, "settled_idle_%core", idlePercent());
+        }
+    }
+
+    /** From the command that starts seven new nodes until they serve, and their compilers have gone quiet. */
+    void measureStart() throws IOException, InterruptedException {
+        Files.createDirectories(folder);
+        try (var down = new Cleanup(() -> tidepool("down", "--erase", "--data", folder.resolve("nodes")))) {
+            Instant start = Instant.now();
+            found(1);
+            Instant at;
+            Duration used;
+            do {
+                at = Instant.now();
+                used = cpuTime();
+                Thread.sleep(QUIET_SPAN.toMillis());
+            } while (cpuTime().minus(used).dividedBy(NODES).compareTo(QUIET_CPU) > 0);
+            card.headline(Case.START, "seconds", Duration.between(start, at).toMillis() / 1000.0);
+            card.headline(Case.START, "cpu_s_a_node", used.toMillis() / 1000.0 / NODES);
         }
     }
 

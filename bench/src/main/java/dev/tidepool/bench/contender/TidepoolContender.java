@@ -57,6 +57,7 @@ public final class TidepoolContender implements Contender {
             switch (measured) {
                 case FOOTPRINT ->
                     new Footprint(launcher, scratch.resolve("footprint"), card).measure(plan.footprintReplicas());
+                case START -> new Footprint(launcher, scratch.resolve("start"), card).measureStart();
                 case AT_ONCE -> saturate(plan, scratch, card);
                 case RATE -> climb(plan, scratch, card);
                 default -> card.storm(measured, replay(plan.folder(measured), plan.workload(measured), scratch, card));

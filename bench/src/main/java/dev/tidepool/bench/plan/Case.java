@@ -19,7 +19,8 @@ public enum Case {
     /** Half of the volumes are read in 20 s, at locations from before a drain. */
     STALE("stale-discovery", false, "--spread-ms=20000"),
     RATE("storm", false),
-    FOOTPRINT("", false);
+    FOOTPRINT("", false),
+    START("", false);
 
     private final String workloadName;
     private final boolean stormForAll;

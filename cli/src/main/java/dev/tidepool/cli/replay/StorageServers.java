@@ -24,10 +24,10 @@ import java.util.stream.IntStream;
  * of the network. They share only a few threads and sockets.
  */
 final class StorageServers implements AutoCloseable {
-    /** A loop drives some 15,000 operations a second, and the nodes need most of the cores. */
-    private static final int CORES_PER_LOOP = 3;
+    /** In a wave each loop competes with the nodes for its core, and with fewer loops promotes queue here. */
+    private static final int CORES_PER_LOOP = 2;
 
-    private static final int MAX_LOOPS = 12;
+    private static final int MAX_LOOPS = 16;
     private static final long READY_TIMEOUT_SECONDS = 60;
 
     private final List<ClientLoop> loops = new ArrayList<>();

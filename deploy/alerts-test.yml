@@ -149,3 +149,24 @@ tests:
             exp_annotations:
               summary: 1 nodes have a path that drops large datagrams
               action: "`tidepool status` names the paths. Raise their MTU to 1,500, or let IP fragments through."
+  - name: a bug that a node outlives
+    interval: 1m
+    input_series:
+      - {series: 'tidepool_quarantined_replicas{instance="a"}', values: 0 0 1 0x10}
+      - {series: 'tidepool_contained_faults_total{instance="a"}', values: 0 0 1x10}
+    alert_rule_test:
+      - eval_time: 2m
+        alertname: TidepoolReplicasQuarantined
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations:
+              summary: "A bug has taken out 1 replicas"
+              action: "`tidepool status` names their nodes and volumes. If a release brought this, go back."
+      - {eval_time: 10m, alertname: TidepoolReplicasQuarantined}
+      - eval_time: 10m
+        alertname: TidepoolBugContained
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: a}
+            exp_annotations:
+              summary: "a met a bug, and went on"
+              action: Look for "A bug was contained" in its log, and report it.

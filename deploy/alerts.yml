@@ -125,6 +125,18 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} started on a disk that lacks writes which it had synced"
           action: "Repair replaces its seats. If nobody restored a snapshot, check the disk's write cache. A restart of the node ends this alert."
+      - alert: TidepoolReplicasQuarantined
+        expr: sum(tidepool_quarantined_replicas) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "A bug has taken out {{ $value }} replicas"
+          action: "`tidepool status` names their nodes and volumes. If a release brought this, go back."
+      - alert: TidepoolBugContained
+        expr: increase(tidepool_contained_faults_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} met a bug, and went on"
+          action: Look for "A bug was contained" in its log, and report it.
       - alert: TidepoolDataSetAside
         expr: tidepool_set_aside_bytes > 0
         for: 10m

@@ -8,9 +8,19 @@ import com.tngtech.archunit.core.importer.ImportOption;
 import com.tngtech.archunit.junit.AnalyzeClasses;
 import com.tngtech.archunit.junit.ArchTest;
 import com.tngtech.archunit.lang.ArchRule;
+import dev.tidepool.store.Store;
+import dev.tidepool.store.Table;
 
 @AnalyzeClasses(packages = "dev.tidepool", importOptions = ImportOption.DoNotIncludeTests.class)
 class ArchitectureTest {
+    @ArchTest
+    static final ArchRule NO_ROW_CAN_END_A_PASS = noClasses()
+            .that()
+            .resideInAnyPackage("..repair..", "..inspect", "..index", "..antientropy", "..catalog")
+            .should()
+            .callMethod(Store.class, "scan", Table.class, long.class, int.class, Store.Visitor.class)
+            .because("Replicas.scan quarantines a row that throws");
+
     @ArchTest
     static final ArchRule HAS_NO_IO_THREADS_OR_CLOCKS = noClasses()
             .should()

@@ -56,6 +56,8 @@ public final class TidepoolClient implements Operations<CompletableFuture<Reply>
         party = home.transport().client(options.filter, options.credential);
         scheduler = new Stoppable(home.eventLoop());
         rpc = new Rpc(party, scheduler, home.rpc().random());
+        rpc.containWith((consequence, fault) ->
+                ClientLog.log(System.Logger.Level.ERROR, "A bug was contained: " + consequence, fault));
         volumes = new Volumes(rpc, Contacts.of(home.directory(), options.site));
         volumes.onFailover(new WaitReporter(rpc, home.directory()::nodeIds));
         volumes.holdLazily(options.preloaded);

@@ -12,7 +12,6 @@ import dev.tidepool.member.Replicas;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.store.Store;
-import dev.tidepool.store.Table;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -186,7 +185,7 @@ public final class PartnerSync {
     }
 
     private void scan() {
-        cursor = store.scan(Table.REPLICAS, cursor, SLICE_ROWS, (cell, bytes) -> {
+        cursor = replicas.scan(cursor, SLICE_ROWS, (cell, bytes) -> {
             ReplicaRow row = ReplicaRow.of(bytes, replicas.node());
             if (row != null) {
                 var known = new Known(cell, row.slot());

@@ -70,17 +70,19 @@ public record SyncRequest(List<Known> cells) implements Writable {
         int compared = 0;
         for (; compared < Math.min(cells.size(), MAX_CELLS) && size.size() < MAX_REPLY_BYTES; compared++) {
             Known known = cells.get(compared);
-            ReplicaRow row = ReplicaRow.of(store.get(Table.REPLICAS, known.cell()), replicas.node());
-            long slot = row == null ? -1 : row.slot();
-            byte[] pledge = !withPledges || slot < known.slot() ? null : store.get(Table.PLEDGES, known.cell());
-            if (slot > known.slot() || pledge != null) {
-                var news = new News(
-                        known.cell(),
-                        slot > known.slot() ? replicas.state(known.cell()) : null,
-                        pledge == null ? null : Pledge.decode(pledge));
-                found.add(news);
-                size.value(news);
-            }
+            replicas.quarantine().run(known.cell(), () -> {
+                ReplicaRow row = ReplicaRow.of(store.get(Table.REPLICAS, known.cell()), replicas.node());
+                long slot = row == null ? -1 : row.slot();
+                byte[] pledge = !withPledges || slot < known.slot() ? null : store.get(Table.PLEDGES, known.cell());
+                if (slot > known.slot() || pledge != null) {
+                    var news = new News(
+                            known.cell(),
+                            row != null && slot > known.slot() ? row.state() : null,
+                            pledge == null ? null : Pledge.decode(pledge));
+                    size.value(news);
+                    found.add(news);
+                }
+            });
         }
         return new Reply(compared, found);
     }

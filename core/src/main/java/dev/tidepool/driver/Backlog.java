@@ -254,6 +254,18 @@ final class Backlog {
         waiting.clear();
     }
 
+    /** After a fault, which may have struck in the middle of any method here. Nothing is claimed of any operation. */
+    void abort() {
+        for (Operation operation : waiting) {
+            if (!operation.finished) {
+                finish(
+                        operation,
+                        new Outcome.Unknown(Outcome.Reason.NO_MAJORITY, spent.since(operation.effortAtStart)));
+            }
+        }
+        waiting.clear();
+    }
+
     void spendAttempt() {
         spent = spent.plus(new Effort(1, 0, 0));
     }

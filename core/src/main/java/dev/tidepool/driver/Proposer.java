@@ -88,8 +88,23 @@ final class Proposer {
         boolean outranksRound =
                 operation.request.priority().compareTo(priority) < 0 || (operation.isUrgent() && !urgent);
         if ((phase == null && admission == null) || outranksRound) {
-            nextRound();
+            guard(this::nextRound);
         }
+    }
+
+    /** Every event for this cell comes through here. A fault ends the cell's operations, as a crash of the party would. */
+    void guard(Runnable step) {
+        try {
+            step.run();
+        } catch (RuntimeException | AssertionError fault) {
+            rpc.faults().contain("the requests under way for " + route.name() + " are given up", fault);
+            backlog.abort();
+            endIfIdle();
+        }
+    }
+
+    Scheduler.Timer after(long delayNs, Runnable step) {
+        return rpc.scheduler().after(delayNs, () -> guard(step));
     }
 
     private void nextRound() {
@@ -331,7 +346,7 @@ final class Proposer {
     /** Repeating an accept that was sent before is always safe, and unlike a new ballot disturbs nobody. */
     private void helpOpenSlot(QuorumCall<?> call, CellState state, Vote open) {
         if (fallback == null) {
-            fallback = rpc.scheduler().after(graceNs(call), () -> {
+            fallback = after(graceNs(call), () -> {
                 failedHelps++;
                 accept(state, open, priorityToFinish(), false);
             });
@@ -349,7 +364,7 @@ final class Proposer {
                             priority == Priority.FAILOVER,
                             call.ageNs(),
                             backlog.any(Operation::isProposed));
-            fallback = rpc.scheduler().after(pauseNs, () -> {
+            fallback = after(pauseNs, () -> {
                 backlog.spendAttempt();
                 nextRound();
             });
@@ -376,7 +391,7 @@ final class Proposer {
 
     void redirect(Location location) {
         if (route.moveTo(location)) {
-            followRoute(true);
+            guard(() -> followRoute(true));
         }
     }
 

@@ -227,6 +227,10 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
 
     @Override
     public void answered(int node, AcceptorState reply) {
+        proposer.guard(() -> take(node, reply));
+    }
+
+    private void take(int node, AcceptorState reply) {
         if (successor != null) {
             if (successor.askIfSpared(node)) {
                 close();
@@ -285,7 +289,7 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
         Member member = member(node);
         if (successor == null && member != null && !member.refusedForm) {
             member.refusedForm = true;
-            ask(member);
+            proposer.guard(() -> ask(member));
         }
     }
 
@@ -300,20 +304,20 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
             member.quietUntilNs = rpc.scheduler().nowNs() + retryAfterNs;
         }
         proposer.onHint(retryAfterNs);
-        askSpared();
+        proposer.guard(this::askSpared);
     }
 
     private void awaitReplies() {
         sentNs = rpc.scheduler().nowNs();
         int doublings = ++sends + (priority == Priority.FAILOVER ? 0 : Pacing.UNHURRIED_DOUBLINGS);
-        timer = rpc.scheduler().after(Pacing.pauseNs(doublings, rpc.random()), this::askAgain);
+        timer = proposer.after(Pacing.pauseNs(doublings, rpc.random()), this::askAgain);
     }
 
     private void askAgain() {
         long dueNs = Math.max(QUEUE_MARGIN * likelyDelayNs(), patienceNs());
         long earlyNs = dueNs - (rpc.scheduler().nowNs() - sentNs);
         if (earlyNs > 0) {
-            timer = rpc.scheduler().after(Math.min(earlyNs, Pacing.pauseNs(PATIENCE, rpc.random())), this::askAgain);
+            timer = proposer.after(Math.min(earlyNs, Pacing.pauseNs(PATIENCE, rpc.random())), this::askAgain);
             return;
         }
         boolean impatient = sends >= PATIENCE;

@@ -35,7 +35,7 @@ final class RoundAdmission implements ClientLimiter.Round {
 
     @Override
     public void go() {
-        proposer.prepare();
+        proposer.guard(proposer::prepare);
     }
 
     @Override

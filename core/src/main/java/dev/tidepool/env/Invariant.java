@@ -1,6 +1,6 @@
 package dev.tidepool.env;
 
-/** Checks that stay on in production. A failure is a bug, and stops the process; bad input must never cause one. */
+/** Checks that stay on in production. A failure is a bug, and stops the process or the work on one cell; bad input must never cause one. */
 public final class Invariant {
     private Invariant() {}
 

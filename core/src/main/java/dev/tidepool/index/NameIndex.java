@@ -96,7 +96,7 @@ public final class NameIndex implements Replicas.Listener {
             scheduler.after(CLAIM_NS, () -> scan(cursor));
             return;
         }
-        long next = store.scan(Table.REPLICAS, cursor, ROWS_PER_SCAN, (cell, row) -> enqueue(new Unconfirmed(cell, 0)));
+        long next = replicas.scan(cursor, ROWS_PER_SCAN, (cell, row) -> enqueue(new Unconfirmed(cell, 0)));
         scanning = next != 0;
         if (scanning) {
             scheduler.after(PAUSE_NS, () -> scan(next));

@@ -31,6 +31,7 @@ final class Advisor {
         var advisor = new Advisor(nodes);
         advisor.network(obstacles);
         advisor.cells(stuck, unproven);
+        advisor.faults();
         advisor.repair(repair);
         advisor.disks(unproven);
         advisor.nodes();
@@ -72,6 +73,28 @@ final class Advisor {
                     "Among the volumes that cannot commit: " + Words.some(stuck.examples()) + ".",
                     "`tidepool explain VOLUME` shows the members of one."));
         }
+    }
+
+    private void faults() {
+        List<NodeStatus> holding =
+                nodes.stream().filter(node -> node.quarantined() > 0).toList();
+        if (!holding.isEmpty()) {
+            List<String> names = holding.stream().map(NodeStatus::node).sorted().toList();
+            List<String> examples = holding.stream()
+                    .map(node -> String.valueOf(node.quarantinedExample()))
+                    .distinct()
+                    .toList();
+            advice.add(
+                    Advice.urgent(
+                            "QUARANTINED by a bug, on " + Words.some(names) + ": replicas of " + Words.some(examples)
+                                    + ".",
+                            "They do not vote, though the counts of cells take them for members; `tidepool explain VOLUME` says"
+                                    + " whether one can commit. Each is tried again after 30 s. If a release brought this, go back."));
+        }
+        warn(
+                node -> node.faults() > 0,
+                "A bug was contained",
+                "Look for \"A bug was contained\" in the log, and report it. This notice ends at the node's next start.");
     }
 
     private void repair(RepairProgress repair) {

@@ -207,9 +207,12 @@ final class Explainer {
     private Member member(int node, @Nullable CellState state, @Nullable Holding holding, boolean read) {
         Seat seat = state == null ? null : state.membership().seatOf(node);
         boolean removed = roster.role(node) == NodeRole.REMOVED;
+        boolean quarantined = Holding.QUARANTINED.equals(holding);
         Presence presence = removed
                 ? Presence.LOST
-                : holding == null ? Presence.ABSENT : seat == null ? Presence.LOST : holding.presence(seat);
+                : holding == null || quarantined
+                        ? Presence.ABSENT
+                        : seat == null ? Presence.LOST : holding.presence(seat);
         String detail = switch (presence) {
             case VOTING ->
                 lag(
@@ -219,7 +222,8 @@ final class Explainer {
             case SUSPECT -> "rebooted, so its disk may be an old copy";
             case UNWITNESSED -> "rebooted while out of touch with its witnesses, so the cell needs five answers";
             case WITHHELD -> "casts no vote: it is asking its witnesses, or its folder is a copy";
-            case ABSENT -> holding == null ? "does not answer" : "disk fault: " + holding.diskFault();
+            case ABSENT ->
+                holding == null ? "does not answer" : (quarantined ? "" : "disk fault: ") + holding.diskFault();
             case LOST -> removed ? "removed from the cluster" : "answers, but no longer has this seat";
         };
         NodeInfo info = roster.node(node);

@@ -16,6 +16,12 @@ public enum Fact {
     HOLD_LEFT(50),
     /** The id of a node to or from which small datagrams pass, and full ones do not. */
     NARROW_PATH(51),
+    /** How many replicas are in {@link dev.tidepool.member.Quarantine}. */
+    QUARANTINED(70),
+    /** The name of one of them. */
+    QUARANTINED_EXAMPLE(71),
+    /** How many bugs the node has contained since it started. */
+    FAULTS(72),
     /** The size of the void data that starts have kept, if any. */
     SET_ASIDE_BYTES(30);
 

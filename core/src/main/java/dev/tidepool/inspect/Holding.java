@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  */
 record Holding(
         Replica replica, List<Standing> standings, @Nullable String diskFault) implements Writable {
+    /** In the form of a disk fault, which every release reads. */
+    static final Holding QUARANTINED = new Holding(Replica.NOTHING, List.of(), "quarantined by a bug: see its log");
+
     Holding {
         if (standings.size() != replica.grants().size()) {
             throw new IllegalArgumentException("each grant has a standing");

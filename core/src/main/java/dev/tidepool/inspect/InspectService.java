@@ -51,11 +51,7 @@ public final class InspectService {
         this.repair = repair;
         scheduler = parts.rpc().scheduler();
         scanner = new Scanner(
-                parts.replicas(),
-                parts.store(),
-                parts.roster().view(),
-                parts.catalog().client(),
-                scheduler);
+                parts.replicas(), parts.roster().view(), parts.catalog().client(), scheduler);
         watch = new CatalogWatch(parts, repair);
         waits = new WaitLog(scheduler);
         inspector = new Inspector(parts.rpc(), parts.roster().view(), volumes);
@@ -176,6 +172,9 @@ public final class InspectService {
 
     private Holding holding(long cell) {
         Replica replica = Objects.requireNonNullElse(parts.replicas().get(cell), Replica.NOTHING);
+        if (parts.replicas().quarantine().holds(cell)) {
+            return Holding.QUARANTINED;
+        }
         List<Standing> standings = replica.grants().stream()
                 .map(grant -> parts.replicas().trust().standing(grant.incarnation(), grant.serial()))
                 .toList();

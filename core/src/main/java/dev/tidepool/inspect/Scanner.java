@@ -12,8 +12,6 @@ import dev.tidepool.member.Replicas;
 import dev.tidepool.recovery.BoundedWork;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Priority;
-import dev.tidepool.store.Store;
-import dev.tidepool.store.Table;
 import dev.tidepool.store.Trust;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -41,7 +39,6 @@ final class Scanner implements Replicas.Listener {
 
     private final int self;
     private final Replicas replicas;
-    private final Store store;
     private final Trust trust;
     private final RosterView roster;
     private final CatalogClient catalog;
@@ -58,11 +55,10 @@ final class Scanner implements Replicas.Listener {
 
     private record Finished(Scenario scenario, long changes, Impact impact) {}
 
-    Scanner(Replicas replicas, Store store, RosterView roster, CatalogClient catalog, Scheduler scheduler) {
+    Scanner(Replicas replicas, RosterView roster, CatalogClient catalog, Scheduler scheduler) {
         this.catalog = catalog;
         this.self = replicas.node();
         this.replicas = replicas;
-        this.store = store;
         this.trust = replicas.trust();
         this.roster = roster;
         this.scheduler = scheduler;
@@ -180,7 +176,7 @@ final class Scanner implements Replicas.Listener {
 
     private void pass(long cursor, BiConsumer<CellState, Seat> visitor, Runnable done) {
         scheduler.after(SLICE_PAUSE_NS, () -> {
-            long next = store.scan(Table.REPLICAS, cursor, SLICE_ROWS, (cell, row) -> {
+            long next = replicas.scan(cursor, SLICE_ROWS, (cell, row) -> {
                 Replica replica = Replica.decode(row);
                 CellState state = replica.state();
                 Seat seat = replica.seat(self);

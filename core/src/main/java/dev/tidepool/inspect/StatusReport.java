@@ -65,6 +65,8 @@ public record StatusReport(
      *
      * @param twin the address of a process that was lately refused this node's name
      * @param narrowPathTo a node that it reaches with small datagrams, and not with full ones
+     * @param quarantined the replicas that refuse all work, since the code threw on them
+     * @param faults the bugs that the node has contained since it started
      */
     public record NodeStatus(
             String node,
@@ -81,7 +83,10 @@ public record StatusReport(
             long setAsideBytes,
             @Nullable Finding disk,
             @Nullable String twin,
-            @Nullable String narrowPathTo) {
+            @Nullable String narrowPathTo,
+            long quarantined,
+            @Nullable String quarantinedExample,
+            long faults) {
         public boolean answers() {
             return seats != null;
         }
@@ -187,7 +192,9 @@ public record StatusReport(
         List<Advice> advice = Advisor.on(nodes, stuck, unproven, repair, upgrade, obstacles);
         var cells = new Cells(total, sighting.volumes(), canLose, withoutQuorum);
         List<String> cannotSee = roll.blindSpots(sighting);
+        long quarantined = nodes.stream().mapToLong(NodeStatus::quarantined).sum();
         boolean healthy = cannotSee.isEmpty()
+                && quarantined == 0
                 && repair.cellsShort() == 0
                 && repair.divergent() == 0
                 && nodes.stream().allMatch(node -> node.narrowPathTo() == null)
@@ -196,7 +203,7 @@ public record StatusReport(
         return new StatusReport(
                 seenFrom,
                 healthy,
-                headline(healthy, cells, stuck, advice),
+                headline(healthy, cells, stuck, quarantined, advice),
                 advice,
                 nodes,
                 cells,
@@ -207,10 +214,13 @@ public record StatusReport(
                 cannotSee);
     }
 
-    private static String headline(boolean healthy, Cells cells, Stuck stuck, List<Advice> advice) {
+    private static String headline(boolean healthy, Cells cells, Stuck stuck, long quarantined, List<Advice> advice) {
         if (cells.withoutQuorum() > 0) {
             return Words.count(cells.withoutQuorum(), "cell") + " cannot commit"
                     + (stuck.needRecovery() == 0 ? "" : ", " + Words.number(stuck.needRecovery()) + " lost");
+        }
+        if (quarantined > 0) {
+            return "A bug has taken out " + Words.count(quarantined, "replica");
         }
         if (!healthy) {
             return "Degraded, but every cell in sight can commit";
@@ -273,7 +283,10 @@ public record StatusReport(
                     vitals == null ? 0 : vitals.facts().number(Fact.SET_ASIDE_BYTES, 0),
                     vitals == null ? null : vitals.disk(),
                     vitals == null ? null : vitals.facts().text(Fact.TWIN),
-                    vitals == null ? null : narrowPathTo(roll, vitals)));
+                    vitals == null ? null : narrowPathTo(roll, vitals),
+                    vitals == null ? 0 : vitals.facts().number(Fact.QUARANTINED, 0),
+                    vitals == null ? null : vitals.facts().text(Fact.QUARANTINED_EXAMPLE),
+                    vitals == null ? 0 : vitals.facts().number(Fact.FAULTS, 0)));
         }
         nodes.sort(Comparator.comparing(NodeStatus::zone)
                 .thenComparing(NodeStatus::rack)

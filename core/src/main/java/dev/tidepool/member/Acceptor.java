@@ -44,6 +44,18 @@ public final class Acceptor {
     }
 
     public Answer prepare(Prepare prepare, boolean forFailover) {
+        return replicas.quarantine().call(prepare.cell(), () -> promise(prepare, forFailover), Answer.QUARANTINED);
+    }
+
+    public Answer accept(Accept accept, boolean forFailover) {
+        return replicas.quarantine().call(accept.cell(), () -> vote(accept, forFailover), Answer.QUARANTINED);
+    }
+
+    public void learn(Decision decision) {
+        replicas.quarantine().run(decision.cell(), () -> apply(decision));
+    }
+
+    private Answer promise(Prepare prepare, boolean forFailover) {
         long cell = prepare.cell();
         ReplicaRow row = replicas.row(cell, prepare.carried(), forFailover);
         if (row == null) {
@@ -71,11 +83,11 @@ public final class Acceptor {
             return sync(member, promise, true, false);
         }
         replicas.put(cell, pledge, promise);
-        store.expose();
+        replicas.expose();
         return show(member, promise);
     }
 
-    public Answer accept(Accept accept, boolean forFailover) {
+    private Answer vote(Accept accept, boolean forFailover) {
         ReplicaRow row = replicas.row(accept.cell(), accept.carried(), forFailover);
         if (row == null) {
             return Answer.NO_SUCH_CELL;
@@ -97,7 +109,7 @@ public final class Acceptor {
         return sync(member, new Pledge(pledge.slot(), vote.ballot(), vote), false, false);
     }
 
-    public void learn(Decision decision) {
+    private void apply(Decision decision) {
         Replica replica = replicas.get(decision.cell());
         CellState state = replica == null ? null : replica.state();
         if (replica != null && state != null && state.slot() + 1 == decision.slot()) {

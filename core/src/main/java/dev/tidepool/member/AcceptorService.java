@@ -33,20 +33,25 @@ final class AcceptorService {
                 && answer.fields().seat() != null) {
             responder.tellOf(replicas.limits().notice());
         }
-        reply(answer, responder);
+        reply(prepare.cell(), answer, responder);
     }
 
     private void onAccept(Accept accept, Responder<AcceptorState> responder) {
-        reply(acceptor.accept(accept, isFailover(responder)), responder);
+        reply(accept.cell(), acceptor.accept(accept, isFailover(responder)), responder);
     }
 
-    private void reply(Answer answer, Responder<AcceptorState> responder) {
+    private void reply(long cell, Answer answer, Responder<AcceptorState> responder) {
         switch (answer.when()) {
-            case NOW -> send(answer, responder);
-            case AFTER_SYNC -> acceptor.afterSync(() -> send(answer, responder));
+            case NOW -> send(cell, answer, responder);
+            case AFTER_SYNC -> acceptor.afterSync(() -> send(cell, answer, responder));
             case NEVER_FOR_ROOM -> replicas.refuseForRoom(responder);
             case NEVER_FOR_DISK -> responder.busy(SLOW_DISK_HINT_MS);
+            case NEVER_FOR_FAULT -> responder.busy(Replicas.FAULTY_RETRY_MS);
         }
+    }
+
+    private void send(long cell, Answer answer, Responder<AcceptorState> responder) {
+        replicas.quarantine().run(cell, () -> send(answer, responder));
     }
 
     /** A client of 0.3.0 cannot read that a seat is unwitnessed, so it is first told that the seat is suspect. */

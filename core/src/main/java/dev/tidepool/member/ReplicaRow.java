@@ -21,6 +21,7 @@ public final class ReplicaRow implements Writable {
     private final long slot;
     private final int seatsAt;
     private final @Nullable Seat seat;
+    private final int nameAt;
     private final long epoch;
     private final int primaryAt;
 
@@ -38,7 +39,8 @@ public final class ReplicaRow implements Writable {
             named = holder == node ? new Seat(node, incarnation, serial) : named;
         }
         seat = named != null && isGranted(row, named) ? named : null;
-        in.skipBytes(); // The name.
+        nameAt = in.position();
+        in.skipBytes();
         epoch = in.varint();
         primaryAt = in.position();
     }
@@ -91,6 +93,10 @@ public final class ReplicaRow implements Writable {
         }
         in.varint(); // The takeovers.
         return in.bool();
+    }
+
+    String name() {
+        return readerAt(nameAt).text();
     }
 
     long epoch() {

@@ -20,13 +20,14 @@ import org.jspecify.annotations.Nullable;
 
 /** A node's rows for cells, and the one way that a newer decided state gets into them. */
 public final class Replicas {
-    private static final int FAULTY_RETRY_MS = 1_000;
+    static final int FAULTY_RETRY_MS = 1_000;
 
     private final int node;
     private final Store store;
     private final Limits limits;
     private final Trust trust;
     private final List<Listener> listeners = new ArrayList<>();
+    private final Quarantine quarantine = new Quarantine(this::probe, this::nameOf);
     private BooleanSupplier abstains = () -> false;
 
     private @Nullable LongConsumer onPledge;
@@ -76,9 +77,35 @@ public final class Replicas {
         return trust;
     }
 
+    public Quarantine quarantine() {
+        return quarantine;
+    }
+
+    /** Null too if the cell is quarantined, so that the node's own work on it ends. Never tell others that it is absent. */
     public @Nullable Replica get(long cell) {
+        return quarantine.callOrNull(cell, () -> read(cell));
+    }
+
+    /** As stored, even in quarantine. The caller must contain what this throws. */
+    public @Nullable Replica read(long cell) {
         byte[] row = store.get(Table.REPLICAS, cell);
         return row == null ? null : Replica.decode(row);
+    }
+
+    /** As {@link Store#scan}. A row at which the visitor throws is quarantined, and the pass goes on. */
+    public long scan(long cursor, int count, Store.Visitor visitor) {
+        return store.scan(
+                Table.REPLICAS, cursor, count, (cell, row) -> quarantine.run(cell, () -> visitor.visit(cell, row)));
+    }
+
+    private void probe(long cell) {
+        read(cell);
+        pledge(cell, 0);
+    }
+
+    private @Nullable String nameOf(long cell) {
+        ReplicaRow row = ReplicaRow.of(store.get(Table.REPLICAS, cell), node);
+        return row == null ? null : row.name();
     }
 
     /** The newest decided state of the cell that this node has, as a member or a former one. */
@@ -90,22 +117,25 @@ public final class Replicas {
     /** Forgets the cell. To the others that is a dead member, which costs slack and never safety. */
     public void drop(long cell) {
         Replica before = get(cell);
+        if (quarantine.holds(cell)) {
+            return;
+        }
         if (before != null) {
-            listeners.forEach(listener -> listener.dropped(cell, before));
+            listeners.forEach(listener -> quarantine.run(cell, () -> listener.dropped(cell, before)));
         }
         // In this order, since a seat that outlived its vote would be an empty vote.
-        store.remove(Table.REPLICAS, cell);
-        store.remove(Table.PLEDGES, cell);
+        write(Table.REPLICAS, cell, null);
+        write(Table.PLEDGES, cell, null);
     }
 
     /** The replica after hearing of a decided state, or null if the node holds nothing of the cell. */
     public @Nullable Replica catchUp(long cell, @Nullable CellState decided) {
-        return catchUp(cell, decided, false);
+        return quarantine.callOrNull(cell, () -> catchUp(cell, decided, false));
     }
 
     @Nullable
     Replica catchUp(long cell, @Nullable CellState decided, boolean forFailover) {
-        Replica replica = get(cell);
+        Replica replica = read(cell);
         return replica == null
                         || decided == null
                         || decided.cell() != cell
@@ -164,26 +194,26 @@ public final class Replicas {
             return before;
         }
         Replica after = before.learn(node, decided);
+        // All that can throw comes before the first write, so that a fault leaves no change half made.
+        byte[] keptPromise = old == null ? null : promiseKept(old, decided);
         if (!put(decided.cell(), before, after)) {
             return before;
         }
         if (old != null) {
-            closeSlot(old, decided);
+            write(Table.PLEDGES, decided.cell(), keptPromise);
         }
         for (Listener listener : listeners) {
-            listener.learned(before, after);
+            quarantine.run(decided.cell(), () -> listener.learned(before, after));
         }
         return after;
     }
 
     /** A promote that found the slot taken keeps its promise for the next, or a busy primary could starve it. */
-    private void closeSlot(CellState old, CellState decided) {
+    private byte @Nullable [] promiseKept(CellState old, CellState decided) {
         Ballot promised = pledge(old).promised();
-        if (promised.isUrgent() && decided.record().epoch() == old.record().epoch()) {
-            put(decided.cell(), blank(decided.slot() + 1), new Pledge(decided.slot() + 1, promised, null));
-        } else if (store.get(Table.PLEDGES, decided.cell()) != null) {
-            store.remove(Table.PLEDGES, decided.cell());
-        }
+        return promised.isUrgent() && decided.record().epoch() == old.record().epoch()
+                ? new Pledge(decided.slot() + 1, promised, null).encode()
+                : null;
     }
 
     /** The pledge for the slot after this state. */
@@ -199,6 +229,10 @@ public final class Replicas {
 
     /** Takes a partner's pledge for the slot after this state. Returns whether it held a vote that was news. */
     public boolean overhear(CellState state, Pledge partner) {
+        return quarantine.call(state.cell(), () -> merge(state, partner), false);
+    }
+
+    private boolean merge(CellState state, Pledge partner) {
         Pledge own = pledge(state);
         Pledge merged = partner.slot() == own.slot() ? own.overhearing(partner) : own;
         if (!merged.equals(own)) {
@@ -222,16 +256,39 @@ public final class Replicas {
         byte[] row = after.encode();
         boolean fits = row.length <= LogStore.MOST_VALUE_BYTES;
         if (fits) {
-            store.put(Table.REPLICAS, cell, row);
+            write(Table.REPLICAS, cell, row);
         }
         return fits;
     }
 
     void put(long cell, Pledge before, Pledge after) {
         after.checkFollows(before);
-        store.put(Table.PLEDGES, cell, after.encode());
-        if (onPledge != null) {
-            onPledge.accept(cell);
+        write(Table.PLEDGES, cell, after.encode());
+        LongConsumer listener = onPledge;
+        if (listener != null) {
+            quarantine.run(cell, () -> listener.accept(cell));
+        }
+    }
+
+    void expose() {
+        orHalt(store::expose);
+    }
+
+    /** Null removes the row. */
+    private void write(Table table, long cell, byte @Nullable [] row) {
+        if (row != null) {
+            orHalt(() -> store.put(table, cell, row));
+        } else if (store.get(table, cell) != null) {
+            orHalt(() -> store.remove(table, cell));
+        }
+    }
+
+    /** The tables and the log may now differ, for any cell. Nothing contains this error. */
+    private static void orHalt(Runnable change) {
+        try {
+            change.run();
+        } catch (RuntimeException | AssertionError fault) {
+            throw new InternalError("the store failed in the middle of a change", fault);
         }
     }
 }

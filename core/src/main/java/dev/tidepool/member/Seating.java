@@ -20,12 +20,14 @@ import org.jspecify.annotations.Nullable;
 public final class Seating {
     private final Store store;
     private final Replicas replicas;
+    private final Quarantine quarantine;
     private final Trust trust;
     private final Serials serials;
 
     public Seating(Store store, Replicas replicas) {
         this.store = store;
         this.replicas = replicas;
+        quarantine = replicas.quarantine();
         trust = replicas.trust();
         serials = new Serials(store);
     }
@@ -39,10 +41,7 @@ public final class Seating {
         int serial = serials.next();
         var seats = new ArrayList<Optional<Seat>>();
         for (long cell : offer.newCells()) {
-            Replica replica = held(cell);
-            boolean hasRoom =
-                    !replica.equals(Replica.NOTHING) || replicas.limits().admitsCell(false);
-            seats.add(hasRoom ? grant(cell, replica, 0, serial) : Optional.empty());
+            seats.add(quarantine.call(cell, () -> offerNew(cell, serial), Optional.empty()));
         }
         for (CellState state : offer.existing()) {
             seats.add(offer(state, responder.priority() != Priority.BACKGROUND, serial));
@@ -56,7 +55,17 @@ public final class Seating {
         return offer(state, hasNoSlack, serials.next()).orElse(null);
     }
 
+    private Optional<Seat> offerNew(long cell, int serial) {
+        Replica replica = held(cell);
+        boolean hasRoom = !replica.equals(Replica.NOTHING) || replicas.limits().admitsCell(false);
+        return hasRoom ? grant(cell, replica, 0, serial) : Optional.empty();
+    }
+
     private Optional<Seat> offer(CellState state, boolean hasNoSlack, int serial) {
+        return quarantine.call(state.cell(), () -> offerExisting(state, hasNoSlack, serial), Optional.empty());
+    }
+
+    private Optional<Seat> offerExisting(CellState state, boolean hasNoSlack, int serial) {
         Replica replica = held(state.cell());
         return hasRoomFor(replica, state, hasNoSlack)
                 ? grant(state.cell(), replicas.learn(replica, state), state.generation() + 1, serial)
@@ -71,7 +80,7 @@ public final class Seating {
     }
 
     private Replica held(long cell) {
-        return Objects.requireNonNullElse(replicas.get(cell), Replica.NOTHING);
+        return Objects.requireNonNullElse(replicas.read(cell), Replica.NOTHING);
     }
 
     /** A repeated offer gets the same seat while it is held, and never once it was dropped. */
@@ -105,6 +114,9 @@ public final class Seating {
             Install.Holding holding = install(state);
             if (holding != null) {
                 holdings.add(holding);
+            } else if (install.states().size() > 1 && quarantine.holds(state.cell())) {
+                holdings.add(
+                        Install.Holding.ABSENT); // A batch has no refusal for one cell, and the others must not wait.
             }
         }
         if (holdings.size() < install.states().size()) {
@@ -114,9 +126,13 @@ public final class Seating {
         store.whenDurable(() -> responder.answer(new Install.Report(holdings)));
     }
 
-    /** What the node holds after its next sync, or null if it has no room for the state. */
+    /** What the node holds after its next sync, or null if it refuses the state. */
     public Install.@Nullable Holding install(CellState state) {
-        Replica replica = replicas.get(state.cell());
+        return quarantine.callOrNull(state.cell(), () -> installIfRoom(state));
+    }
+
+    private Install.@Nullable Holding installIfRoom(CellState state) {
+        Replica replica = replicas.read(state.cell());
         if (replica != null && !replicas.hasRoomFor(replica, state, false)) {
             return null;
         }

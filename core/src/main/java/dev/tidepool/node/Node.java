@@ -5,6 +5,7 @@ import dev.tidepool.catalog.Catalog;
 import dev.tidepool.catalog.ShardMap;
 import dev.tidepool.driver.Driver;
 import dev.tidepool.driver.ProtocolMode;
+import dev.tidepool.env.FaultHandler;
 import dev.tidepool.env.Network;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.health.Health;
@@ -72,11 +73,25 @@ public final class Node {
             RepairSettings repair,
             boolean folderCopied) {}
 
+    /** Any exception ends the loop. */
     public Node(Config config, Scheduler scheduler, Network network, Store store, RandomGenerator random) {
+        this(config, scheduler, network, store, random, FaultHandler.RETHROW);
+    }
+
+    public Node(
+            Config config,
+            Scheduler scheduler,
+            Network network,
+            Store store,
+            RandomGenerator random,
+            FaultHandler faults) {
         rpc = new Rpc(network, scheduler, random);
         dispatcher = new Dispatcher(network, scheduler, random);
         var trust = new DiskTrust(store, config.folderCopied(), config.self().address(), random);
         replicas = new Replicas(config.self().id(), store, trust);
+        rpc.containWith(faults);
+        dispatcher.containWith(faults);
+        replicas.quarantine().containWith(faults, scheduler);
         var acceptor = new Acceptor(store, replicas);
         var seating = new Seating(store, replicas);
         acceptor.serve(dispatcher);
@@ -98,9 +113,15 @@ public final class Node {
         inspection = new InspectService(parts, repair, volumes, diskCheck);
         inspection.report(Fact.SHORTAGE, limits()::shortage);
         inspection.report(Fact.FULL, () -> limits().refusesGrowth() ? 1 : null);
+        inspection.report(Fact.QUARANTINED_EXAMPLE, replicas.quarantine()::example);
+        inspection.report(
+                Fact.QUARANTINED,
+                () -> replicas.quarantine().size() == 0
+                        ? null
+                        : replicas.quarantine().size());
         trust.onChange(roster.own()::announce);
         diskCheck.onOpenSlot(repair::scrub);
-        new RemnantService(store, replicas, roster.view()).serve(dispatcher);
+        new RemnantService(store, replicas, roster.view(), faults).serve(dispatcher);
         new Upgrader(roster, rpc, dispatcher, refusal::refuse);
         new Turnstile().serve(dispatcher);
         new SearchService(store, replicas, scheduler).serve(dispatcher);

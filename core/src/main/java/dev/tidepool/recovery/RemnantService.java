@@ -3,11 +3,13 @@ package dev.tidepool.recovery;
 import dev.tidepool.catalog.Shards;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.consensus.Vote;
+import dev.tidepool.env.FaultHandler;
 import dev.tidepool.member.Replica;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Method;
+import dev.tidepool.rpc.Responder;
 import dev.tidepool.store.Standing;
 import dev.tidepool.store.Store;
 import dev.tidepool.store.Table;
@@ -17,6 +19,7 @@ import dev.tidepool.wire.Writable;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** A node's part in a recovery: it shows what it has of some cells, a page at a time, and changes nothing. */
 public final class RemnantService {
@@ -37,6 +40,7 @@ public final class RemnantService {
     private final Store store;
     private final Replicas replicas;
     private final RosterView roster;
+    private final FaultHandler faults;
 
     record Search(List<Long> wanted, long cursor) implements Writable {
         static Search read(WireReader in) {
@@ -61,21 +65,32 @@ public final class RemnantService {
         }
     }
 
-    public RemnantService(Store store, Replicas replicas, RosterView roster) {
+    public RemnantService(Store store, Replicas replicas, RosterView roster, FaultHandler faults) {
+        this.faults = faults;
         this.store = store;
         this.replicas = replicas;
         this.roster = roster;
     }
 
     public void serve(Dispatcher dispatcher) {
-        dispatcher.serve(BY_CELL, (search, responder) -> responder.answer(byCell(search)));
+        dispatcher.serve(BY_CELL, (search, responder) -> answer(() -> byCell(search), responder));
         dispatcher.serve(BY_SHARD, (search, responder) -> {
             if (Shards.count(roster) == 0) {
                 responder.busy(NOT_READY_HINT_MS);
             } else {
-                responder.answer(byShard(search));
+                answer(() -> byShard(search), responder);
             }
         });
+    }
+
+    /** A page that left out an unreadable row would have recovery take a live cell for lost. */
+    private void answer(Supplier<Finds> page, Responder<Finds> responder) {
+        try {
+            responder.answer(page.get());
+        } catch (RuntimeException | AssertionError fault) {
+            faults.contain("a search for what is left of cells is refused", fault);
+            responder.busy(NOT_READY_HINT_MS);
+        }
     }
 
     private Finds byCell(Search search) {
@@ -83,7 +98,7 @@ public final class RemnantService {
         long at = Math.max(0, search.cursor());
         for (; at < search.wanted().size() && page.sizeBytes < PAGE_BYTES; at++) {
             long cell = search.wanted().get((int) at);
-            Replica replica = replicas.get(cell);
+            Replica replica = replicas.read(cell);
             if (replica != null) {
                 page.add(cell, replica);
             }

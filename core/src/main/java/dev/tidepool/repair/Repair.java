@@ -85,7 +85,7 @@ public final class Repair {
         var driver = new CellDriver(parts.driver(), replicas);
         var locations = new LocationPublisher(replicas.node(), parts.catalog(), scheduler, cluster, queue);
         selector = new TaskSelector(replicas, scheduler, cluster, planner, queue);
-        scanner = new ReplicaScanner(replicas.node(), store, scheduler, cluster, pacer, selector);
+        scanner = new ReplicaScanner(replicas, store, scheduler, cluster, pacer, selector);
         drain = new DrainTracker(replicas.node(), roster, locations, scanner);
         reconfigurer = new Reconfigurer(rpc, cluster, planner, queue, links, driver, locations);
         replicaGc = new ReplicaGc(

@@ -1,6 +1,7 @@
 package dev.tidepool.rpc;
 
 import dev.tidepool.env.Claims;
+import dev.tidepool.env.FaultHandler;
 import dev.tidepool.env.Invariant;
 import dev.tidepool.env.Network;
 import dev.tidepool.env.Scheduler;
@@ -61,6 +62,7 @@ public final class Dispatcher {
     private final Admission admission = new Admission();
     private final Runnable drain = this::drain;
     CredentialCheck credentials = claims -> null;
+    private FaultHandler faults = FaultHandler.RETHROW;
     private Runnable onFailover = () -> {};
     private LongSupplier backgroundDelayNs = () -> 0;
     private boolean draining;
@@ -88,6 +90,11 @@ public final class Dispatcher {
     public <Q extends Writable, R extends Writable> void serveSequels(
             Method<Q, R> method, BiConsumer<Q, Responder<R>> handler) {
         add(new Service<>(method, handler, request -> Admission.NO_SUBJECT, true, new EnumMap<>(Priority.class)));
+    }
+
+    /** For requests whose reading throws. */
+    public void containWith(FaultHandler handler) {
+        faults = handler;
     }
 
     public void checkCredentialsWith(CredentialCheck check) {
@@ -169,6 +176,10 @@ public final class Dispatcher {
         try {
             request = body.whole(service.method().request());
         } catch (MalformedException e) {
+            responder.notUnderstood();
+            return;
+        } catch (RuntimeException | AssertionError fault) {
+            faults.contain("a request to " + service.method().name() + " that cannot be read is refused", fault);
             responder.notUnderstood();
             return;
         }

@@ -1,6 +1,7 @@
 package dev.tidepool.rpc;
 
 import dev.tidepool.env.Claims;
+import dev.tidepool.env.FaultHandler;
 import dev.tidepool.env.Network;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.limits.Shortage;
@@ -27,6 +28,7 @@ public final class Rpc {
     private final Shortages shortages;
     private final Refusals refusals;
     private final Map<Long, Exchange<?, ?>> open = new HashMap<>();
+    private FaultHandler faults = FaultHandler.RETHROW;
     private IntPredicate silent = node -> false;
 
     public Rpc(Network network, Scheduler scheduler, RandomGenerator random) {
@@ -38,6 +40,15 @@ public final class Rpc {
         this.refusals = new Refusals(scheduler);
         network.onReply(this::heard);
         network.onRejection(node -> refusals.heard(Denial.UNKNOWN_KEY));
+    }
+
+    /** For replies whose reading throws, and for the party's proposers. */
+    public void containWith(FaultHandler handler) {
+        faults = handler;
+    }
+
+    public FaultHandler faults() {
+        return faults;
     }
 
     public Scheduler scheduler() {
@@ -160,6 +171,9 @@ public final class Rpc {
             delivery = denial != null ? () -> exchange.listener.denied(node, denial) : exchange.parse(node, kind, in);
         } catch (MalformedException e) {
             return; // As good as lost: the asker carries on with the other nodes.
+        } catch (RuntimeException | AssertionError fault) {
+            faults.contain("a reply that cannot be read is dropped", fault);
+            return;
         }
         delivery.run();
     }

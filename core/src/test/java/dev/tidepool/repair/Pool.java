@@ -19,6 +19,7 @@ import dev.tidepool.driver.Driver;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
+import dev.tidepool.env.FaultHandler;
 import dev.tidepool.health.HealthSettings;
 import dev.tidepool.member.Replica;
 import dev.tidepool.node.Node;
@@ -61,6 +62,10 @@ public final class Pool {
     public final Map<Integer, Running> running = new LinkedHashMap<>();
     public final List<Route> routes = new ArrayList<>();
     public final Rpc client;
+
+    /** For every node, from now on. */
+    public FaultHandler faults = FaultHandler.RETHROW;
+
     private final Map<Integer, SimStorage> storages = new HashMap<>();
     private final SplittableRandom random;
     private final List<Integer> seeds;
@@ -215,7 +220,16 @@ public final class Pool {
         Store store = storage.open(host);
         var config = new Node.Config(
                 info, seeds, new HealthSettings(HOLD_NS, 10 * SECOND), () -> false, SETTINGS, folderCopied);
-        return new Running(host, store, new Node(config, host, host, store, random.split()));
+        return new Running(
+                host,
+                store,
+                new Node(
+                        config,
+                        host,
+                        host,
+                        store,
+                        random.split(),
+                        (consequence, fault) -> faults.contain(consequence, fault)));
     }
 
     public void change(RosterChange change) {

@@ -98,7 +98,7 @@ public final class NodeProcess implements AutoCloseable {
         });
     }
 
-    /** Starts a node that halts the JVM if it finds a bug in itself, since a node in doubt must not vote. */
+    /** Starts a node that halts the JVM at any bug that is not confined to one cell, since a node in doubt must not vote. */
     public static NodeProcess start(Config config) throws IOException {
         return start(config, bug -> {
             try {
@@ -211,6 +211,7 @@ public final class NodeProcess implements AutoCloseable {
         if (copied) {
             LOG.info("{} was copied, restored or moved here", config.dataDir());
         }
+        var faultLog = new FaultLog(loop, LOG);
         var assembled = new Node(
                 new Node.Config(
                         self,
@@ -222,7 +223,9 @@ public final class NodeProcess implements AutoCloseable {
                 loop,
                 board == null ? party : new Headless(party, board),
                 disk.store(),
-                new KernelRandom());
+                new KernelRandom(),
+                faultLog);
+        assembled.inspection().report(Fact.FAULTS, faultLog::countIfAny);
         assembled.roster().view().followNodes(peer -> socket.addresses().put(peer.id(), peer.address()));
         assembled.tellTime(NodeProcess::wallClockUs);
         // Until the log has noted that the folder is a copy, the old note must go on showing it.

@@ -52,9 +52,9 @@ public final class StepService {
 
         void take(Step step) {
             if (step instanceof Step.AskPromise ask) {
-                add(acceptor.prepare(ask.prepare(), false));
+                add(ask.prepare().cell(), acceptor.prepare(ask.prepare(), false));
             } else if (step instanceof Step.AskVote ask) {
-                add(acceptor.accept(ask.accept(), false));
+                add(ask.accept().cell(), acceptor.accept(ask.accept(), false));
             } else if (step instanceof Step.OfferSeat offer) {
                 needsSync = true;
                 answers.add(new Step.Answer(null, seating.offer(offer.state(), offer.hasNoSlack()), null));
@@ -64,10 +64,11 @@ public final class StepService {
             }
         }
 
-        private void add(Answer answer) {
+        private void add(long cell, Answer answer) {
             needsSync |= answer.when() == Answer.When.AFTER_SYNC;
             boolean refused = answer.when() != Answer.When.NOW && answer.when() != Answer.When.AFTER_SYNC;
-            answers.add(new Step.Answer(refused ? null : answer.decode(), null, null));
+            answers.add(new Step.Answer(
+                    refused ? null : replicas.quarantine().callOrNull(cell, answer::decode), null, null));
             Vote vote = answer.fields().highestKnown();
             if (answer.state() != null
                     || (vote != null && !vote.value().commands().isEmpty())) {

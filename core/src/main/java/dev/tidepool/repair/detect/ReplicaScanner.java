@@ -39,6 +39,7 @@ public final class ReplicaScanner implements Replicas.Listener {
 
     private static final int LEAST_SLICE_ROWS = 32;
 
+    private final Replicas replicas;
     private final Store store;
     private final Scheduler scheduler;
     private final ClusterViewTracker cluster;
@@ -53,13 +54,14 @@ public final class ReplicaScanner implements Replicas.Listener {
     private boolean swapsExpected;
 
     public ReplicaScanner(
-            int self,
+            Replicas replicas,
             Store store,
             Scheduler scheduler,
             ClusterViewTracker cluster,
             Pacer pacer,
             TaskSelector selector) {
-        this.self = self;
+        this.replicas = replicas;
+        self = replicas.node();
         this.store = store;
         this.scheduler = scheduler;
         this.cluster = cluster;
@@ -148,7 +150,7 @@ public final class ReplicaScanner implements Replicas.Listener {
             long size = Math.max(1, store.size(Table.REPLICAS));
             boolean gentle = !swapsExpected && counts.inNeed() == 0 && next.inNeed() == 0;
             int rows = gentle ? gentleSliceRows(size) : SLICE_ROWS;
-            cursor = store.scan(Table.REPLICAS, cursor, rows, this::visit);
+            cursor = replicas.scan(cursor, rows, this::visit);
             if (cursor != 0) {
                 long wantedNs = lookForMoves ? SLOW_SLICE_PAUSE_NS : gentle ? GENTLE_PASS_NS * rows / size : 0;
                 long calmNs = Math.max(SLICE_PAUSE_NS, Math.min(SLOW_SLICE_PAUSE_NS, wantedNs));

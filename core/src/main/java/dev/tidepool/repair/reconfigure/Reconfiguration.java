@@ -13,6 +13,7 @@ import dev.tidepool.consensus.Prepare;
 import dev.tidepool.consensus.Vote;
 import dev.tidepool.driver.Route;
 import dev.tidepool.driver.Tally;
+import dev.tidepool.env.FaultHandler;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.repair.batch.Links;
 import dev.tidepool.repair.batch.Step;
@@ -58,6 +59,7 @@ final class Reconfiguration {
     private int offersAwaited;
     private boolean offerRefused;
     private int ballots;
+    private boolean ended;
 
     /** {@code done} gets a state past this one's generation, whether this plan or a rival's decided it; or null. */
     Reconfiguration(
@@ -73,12 +75,23 @@ final class Reconfiguration {
     }
 
     void start(boolean hasNoSlack) {
-        offers = new StepCall(new Step.OfferSeat(state, hasNoSlack), this::onOfferAnswered);
+        offers = new StepCall(
+                new Step.OfferSeat(state, hasNoSlack), (node, answer) -> guard(() -> onOfferAnswered(node, answer)));
         offersAwaited = links.send(plan.asked(), offers);
         if (links.carryConsensus()) {
             prepare(Ballot.NONE);
         } else if (offersAwaited == 0) {
             rpc.scheduler().soon(this::advance);
+        }
+    }
+
+    /** A fault ends this swap alone. One in what follows its end is no longer the cell's. */
+    private void guard(Runnable step) {
+        try {
+            step.run();
+        } catch (RuntimeException | AssertionError fault) {
+            (ended ? FaultHandler.RETHROW : rpc.faults()).contain("a swap in " + state.name() + " is given up", fault);
+            end(null);
         }
     }
 
@@ -155,7 +168,7 @@ final class Reconfiguration {
         if (counted.awaited == 0) {
             missedQuorum(counted);
         } else if (counted.timer == null && counted.replies.size() >= Seat.MAJORITY && mayDoBetter(counted, tally)) {
-            counted.timer = rpc.scheduler().after(GRACE_NS, () -> missedQuorum(counted));
+            counted.timer = rpc.scheduler().after(GRACE_NS, () -> guard(() -> missedQuorum(counted)));
         }
     }
 
@@ -216,6 +229,7 @@ final class Reconfiguration {
     }
 
     private void end(@Nullable CellState newest) {
+        ended = true;
         endPhase();
         Objects.requireNonNull(offers).cancel();
         done.accept(newest != null && newest.generation() > generation ? newest : null);
@@ -244,7 +258,7 @@ final class Reconfiguration {
             this.ballot = ballot;
             this.value = value;
             this.carries = carries;
-            call = new StepCall(step, this::heard);
+            call = new StepCall(step, (node, answer) -> guard(() -> heard(node, answer)));
         }
 
         void stopTimer() {

@@ -76,7 +76,7 @@ public final class Scrub {
             return;
         }
         long rows = Math.max(MIN_ROWS_PER_TICK, 1 + parts.store().size(Table.REPLICAS) * tickNs / periodNs);
-        cursor = parts.store().scan(Table.REPLICAS, cursor, (int) rows, this::consider);
+        cursor = parts.replicas().scan(cursor, (int) rows, this::consider);
         passes += cursor == 0 ? 1 : 0;
     }
 

@@ -155,6 +155,14 @@ final class Metrics {
         }
         out.gauge("disk_finding", "1 for what is known of the age of this node's disk.", findings);
         out.gauge("set_aside_bytes", "The size of the void data that starts have kept.", reading.setAsideBytes());
+        out.gauge(
+                "quarantined_replicas",
+                "Replicas that refuse all work, since the code threw on them.",
+                reading.vitals().facts().number(Fact.QUARANTINED, 0));
+        out.counter(
+                "contained_faults_total",
+                "Exceptions that cost one replica, one cell's requests or one message, and not the node.",
+                reading.vitals().facts().number(Fact.FAULTS, 0));
         out.gauge("log_bytes", "The size of the log's files.", reading.logBytes());
     }
 

@@ -1,0 +1,45 @@
+package dev.tidepool.server;
+
+import dev.tidepool.env.FaultHandler;
+import dev.tidepool.env.Scheduler;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+
+/** Counts the bugs that a node contains, and logs the first few of each minute. It runs on the node's loop. */
+final class FaultLog implements FaultHandler {
+    private static final int LINES_PER_PERIOD = 10;
+    private static final long PERIOD_NS = 60 * Scheduler.SECOND;
+
+    private final Scheduler scheduler;
+    private final Logger log;
+    private long count;
+    private int inPeriod;
+
+    FaultLog(Scheduler scheduler, Logger log) {
+        this.scheduler = scheduler;
+        this.log = log;
+    }
+
+    @Override
+    public void contain(String consequence, Throwable fault) {
+        count++;
+        if (inPeriod++ == 0) {
+            scheduler.after(PERIOD_NS, this::endPeriod);
+        }
+        if (inPeriod <= LINES_PER_PERIOD) {
+            log.error("A bug was contained: {}", consequence, fault);
+        }
+    }
+
+    @Nullable
+    Long countIfAny() {
+        return count == 0 ? null : count;
+    }
+
+    private void endPeriod() {
+        if (inPeriod > LINES_PER_PERIOD) {
+            log.error("A bug was contained {} more times in the last minute", inPeriod - LINES_PER_PERIOD);
+        }
+        inPeriod = 0;
+    }
+}

@@ -170,3 +170,29 @@ tests:
             exp_annotations:
               summary: "a met a bug, and went on"
               action: Look for "A bug was contained" in its log, and report it.
+
+
+  - name: refused callers and a credential near its end alert, but not a member's doubt
+    interval: 1m
+    input_series:
+      - {series: 'tidepool_access_denied_total{instance="a", reason="unproven"}', values: 0+5x15}
+      - {series: 'tidepool_access_denied_total{instance="a", reason="expired"}', values: 0x5 1+9x9}
+      - {series: 'tidepool_credential_soonest_expiry_seconds{instance="a"}', values: 0x15}
+      - {series: 'tidepool_credential_soonest_expiry_seconds{instance="b"}', values: 605100x15}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: TidepoolCallersRefused}
+      - {eval_time: 4m, alertname: TidepoolCredentialExpiring}
+      - eval_time: 8m
+        alertname: TidepoolCallersRefused
+        exp_alerts:
+          - exp_labels: {severity: page, reason: expired}
+            exp_annotations:
+              summary: "Nodes refuse a credential, key or token: expired"
+              action: "A storage server that is refused cannot fail over. `tidepool status` says whose it is."
+      - eval_time: 8m
+        alertname: TidepoolCredentialExpiring
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations:
+              summary: A credential that is in use expires within a week
+              action: Run `tidepool credential issue` again, and replace the files. Nothing needs a restart.

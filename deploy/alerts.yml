@@ -99,6 +99,18 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} takes no writes"
           action: Free some space, or replace the disk. Never restore a data folder from a copy.
+      - alert: TidepoolCallersRefused
+        expr: sum by (reason) (increase(tidepool_access_denied_total{reason!="unproven"}[5m])) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "Nodes refuse a credential, key or token: {{ $labels.reason }}"
+          action: "A storage server that is refused cannot fail over. `tidepool status` says whose it is."
+      - alert: TidepoolCredentialExpiring
+        expr: min(tidepool_credential_soonest_expiry_seconds > 0) - time() < 7 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: A credential that is in use expires within a week
+          action: Run `tidepool credential issue` again, and replace the files. Nothing needs a restart.
       - alert: TidepoolTwinRefused
         expr: tidepool_twin_refused == 1
         labels: {severity: ticket}

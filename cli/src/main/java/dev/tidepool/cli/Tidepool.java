@@ -18,6 +18,8 @@ import dev.tidepool.cli.command.recovery.BackupCommand;
 import dev.tidepool.cli.command.recovery.RecoverCommand;
 import dev.tidepool.cli.command.recovery.RestoreCommand;
 import dev.tidepool.cli.command.upkeep.AddServersCommand;
+import dev.tidepool.cli.command.upkeep.AuthorityCommand;
+import dev.tidepool.cli.command.upkeep.CredentialCommand;
 import dev.tidepool.cli.command.upkeep.DrainCommand;
 import dev.tidepool.cli.command.upkeep.HoldCommand;
 import dev.tidepool.cli.command.upkeep.KeysCommand;
@@ -102,7 +104,9 @@ public final class Tidepool {
             ServerCommand.Bar.class,
             ServerCommand.Unbar.class,
             ServerCommand.Remove.class,
+            CredentialCommand.class,
             TokenCommand.class,
+            AuthorityCommand.class,
             CreateCommand.class,
             DeleteCommand.class,
             ListCommand.class,

@@ -1,5 +1,6 @@
 package dev.tidepool.client;
 
+import dev.tidepool.rpc.Denial;
 import java.lang.System.Logger.Level;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.Executor;
@@ -27,6 +28,10 @@ final class ClientLog {
             new ThreadPoolExecutor.DiscardPolicy());
 
     private ClientLog() {}
+
+    static void refused(Denial why) {
+        log(Level.WARNING, "A node refuses this client's credential or cluster file, as " + why.because());
+    }
 
     static void log(Level level, String line) {
         log(level, line, null);

@@ -56,6 +56,7 @@ public final class ClientLoop implements AutoCloseable {
             throw e;
         }
         rpc = new Rpc(transport.client(null), loop, random);
+        rpc.refusals().onNews(ClientLog::refused);
         directory = new NodeDirectory(rpc, cluster.seedIds(), this::learnAddress);
         directory.followRemovals(addresses::ban);
         nextObstacleLogNs = loop.nowNs();

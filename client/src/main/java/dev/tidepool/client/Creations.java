@@ -23,6 +23,12 @@ final class Creations {
     private static final Creation NO_ROSTER =
             new Creation(Creation.Status.FAILED, null, "no node of the cluster answered");
 
+    private static final Creation NOT_ALLOWED = new Creation(
+            Creation.Status.BAD_INPUT,
+            null,
+            "a credential creates no volumes; that takes the cluster file or an operator's token");
+
+    private final boolean allowed;
     private final RosterReader roster;
     private final Creator creator;
 
@@ -32,12 +38,17 @@ final class Creations {
     private boolean fetching;
 
     Creations(Rpc rpc, List<Integer> seeds, Consumer<NodeInfo> addressBook) {
+        allowed = rpc.claims() == null;
         roster = new RosterReader(rpc, seeds);
         roster.view().followNodes(addressBook);
         creator = new Creator(rpc, roster.view());
     }
 
     void create(NewVolume volume, Consumer<Creation> done) {
+        if (!allowed) {
+            done.accept(NOT_ALLOWED);
+            return;
+        }
         afterFetch(fetched -> {
             if (fetched) {
                 roster.seekServers(volume.servers(), () -> creator.create(volume, done));
@@ -49,6 +60,10 @@ final class Creations {
 
     /** {@code progress} hears how many volumes have ended, and {@code done} how each did, in the order given. */
     void createAll(List<NewVolume> volumes, IntConsumer progress, Consumer<List<Creation>> done) {
+        if (!allowed) {
+            done.accept(Collections.nCopies(volumes.size(), NOT_ALLOWED));
+            return;
+        }
         var results = new ArrayList<>(Collections.nCopies(volumes.size(), NO_ROSTER));
         var servers = new HashSet<String>();
         volumes.forEach(volume -> servers.addAll(volume.servers()));

@@ -37,6 +37,10 @@ final class Replies {
             case FULL -> Reply.Reason.FULL;
             case GONE -> Reply.Reason.NO_SUCH_VOLUME;
             case FORGOTTEN -> Reply.Reason.FORGOTTEN;
+            case FORBIDDEN -> Reply.Reason.FORBIDDEN;
+            case CREDENTIAL_EXPIRED -> Reply.Reason.CREDENTIAL_EXPIRED;
+            case CREDENTIAL_REVOKED -> Reply.Reason.CREDENTIAL_REVOKED;
+            case KEY_UNKNOWN -> Reply.Reason.KEY_UNKNOWN;
         };
     }
 }

@@ -49,6 +49,12 @@ public sealed interface Reply {
         FORGOTTEN,
         CLIENT_CLOSED,
         /** A node of the volume is short of memory, disk or descriptors, and the write would have needed more. */
-        FULL
+        FULL,
+        /** The client's credential does not allow it: it is a reader's, or its server holds no copy of the volume, or another server was named. */
+        FORBIDDEN,
+        CREDENTIAL_EXPIRED,
+        CREDENTIAL_REVOKED,
+        /** The key of the client's credential or cluster file has been retired, or is of another cluster. */
+        KEY_UNKNOWN
     }
 }

@@ -58,6 +58,10 @@ public final class TidepoolClient implements Operations<CompletableFuture<Reply>
         rpc = new Rpc(party, scheduler, home.rpc().random());
         rpc.containWith((consequence, fault) ->
                 ClientLog.log(System.Logger.Level.ERROR, "A bug was contained: " + consequence, fault));
+        rpc.refusals().onNews(ClientLog::refused);
+        if (options.credential == null) {
+            rpc.refusals().shareWith(home.rpc().refusals());
+        }
         volumes = new Volumes(rpc, Contacts.of(home.directory(), options.site));
         volumes.onFailover(new WaitReporter(rpc, home.directory()::nodeIds));
         volumes.holdLazily(options.preloaded);

@@ -8,6 +8,7 @@ import dev.tidepool.catalog.CatalogMethods.Routed;
 import dev.tidepool.cell.Amend;
 import dev.tidepool.cell.Amendment;
 import dev.tidepool.cell.CellState;
+import dev.tidepool.driver.Effort;
 import dev.tidepool.env.Invariant;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.Method;
@@ -95,6 +96,11 @@ public final class CatalogClient {
     public void amend(
             List<Amendment> amendments, Priority priority, long timeoutNs, Consumer<CatalogReply<Entries>> done) {
         int key = Shards.keyOf(amendments.get(0).name());
+        if (rpc.claims() != null) {
+            // No credential may. Whoever deleted the volume frees its name, or else repair does.
+            rpc.scheduler().soon(() -> done.accept(new CatalogReply<>(null, Effort.NONE, 0)));
+            return;
+        }
         askPatiently(CatalogMethods.AMEND, new Amendments(new Amend(amendments)), key, priority, timeoutNs, done);
     }
 

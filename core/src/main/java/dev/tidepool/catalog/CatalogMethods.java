@@ -2,6 +2,7 @@ package dev.tidepool.catalog;
 
 import dev.tidepool.cell.Amend;
 import dev.tidepool.cell.Location;
+import dev.tidepool.env.Role;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.wire.WireReader;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** The requests about the catalog. All names of one request belong to one shard, except in {@link #REFRESH}. */
 final class CatalogMethods {
     static final Method<LookUp, Routed<Entries>> LOOK_UP =
-            new Method<>(40, "catalog.look-up", LookUp::read, Routed.reader(Entries::read));
+            new Method<>(40, "catalog.look-up", LookUp::read, Routed.reader(Entries::read)).openTo(Role.READER);
     static final Method<Amendments, Routed<Entries>> AMEND =
             new Method<>(41, "catalog.amend", Amendments::read, Routed.reader(Entries::read));
 
@@ -27,7 +28,7 @@ final class CatalogMethods {
 
     /** Any node looks the names up on the asker's behalf. */
     static final Method<LookUp, Routed<Found>> REFRESH =
-            new Method<>(44, "catalog.refresh", LookUp::read, Routed.reader(Found::read));
+            new Method<>(44, "catalog.refresh", LookUp::read, Routed.reader(Found::read)).openTo(Role.READER);
 
     private CatalogMethods() {}
 

@@ -1,8 +1,10 @@
 package dev.tidepool.catalog;
 
 import dev.tidepool.catalog.CatalogMethods.Routed;
+import dev.tidepool.cell.Seat;
 import dev.tidepool.driver.Effort;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.rpc.Denial;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
@@ -24,6 +26,7 @@ final class ShardCall<Q extends Writable, R extends Writable> implements Rpc.Lis
     private final Question<Q, R> question;
     private final Consumer<CatalogReply<R>> done;
     private final Rpc.Exchange<Q, Routed<R>> exchange;
+    private final long startNs;
     private final long deadlineNs;
     private final ArrayDeque<Integer> next = new ArrayDeque<>();
     private final Map<Integer, Long> quietUntilNs = new HashMap<>();
@@ -32,6 +35,7 @@ final class ShardCall<Q extends Writable, R extends Writable> implements Rpc.Lis
     private int repeats;
     private int repeatsBeforeRedirect;
     private int hints;
+    private int denials;
     private long lastHintNs;
 
     /** {@code hedgeNs} is the first pause. Later ones double at every other try. */
@@ -44,7 +48,8 @@ final class ShardCall<Q extends Writable, R extends Writable> implements Rpc.Lis
         this.question = question;
         this.done = done;
         this.exchange = rpc.open(question.method(), question.priority(), this);
-        this.deadlineNs = rpc.scheduler().nowNs() + timeoutNs;
+        this.startNs = rpc.scheduler().nowNs();
+        this.deadlineNs = startNs + timeoutNs;
     }
 
     void askNext() {
@@ -52,6 +57,10 @@ final class ShardCall<Q extends Writable, R extends Writable> implements Rpc.Lis
         if (next.isEmpty()) {
             next.addAll(members);
             next.addAll(contacts.toAsk(question.shardKey(), rpc.random()));
+        }
+        if (next.isEmpty() && repeats > 0 && rpc.refusals().since(startNs) != null) {
+            finish(null);
+            return;
         }
         long queuedNs = 0;
         while (!next.isEmpty()) {
@@ -102,6 +111,13 @@ final class ShardCall<Q extends Writable, R extends Writable> implements Rpc.Lis
         quietUntilNs.put(node, rpc.scheduler().nowNs() + retryAfterNs);
         lastHintNs = retryAfterNs;
         hints++;
+    }
+
+    @Override
+    public void denied(int node, Denial why) {
+        if (++denials == Seat.MAJORITY) {
+            finish(null);
+        }
     }
 
     private void finish(@Nullable R answer) {

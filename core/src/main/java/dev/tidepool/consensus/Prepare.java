@@ -47,6 +47,11 @@ public record Prepare(
                 in.hasMore() && in.bool());
     }
 
+    /** The same question with all that could change a member left out. */
+    public Prepare asRead() {
+        return new Prepare(cell, knownSlot, Ballot.NONE, lastEpoch, null, null, recordOnly);
+    }
+
     @Override
     public void write(WireWriter out) {
         out.int64(cell).varint(knownSlot + 1).value(ballot).varint(lastEpoch);

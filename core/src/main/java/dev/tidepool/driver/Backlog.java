@@ -166,7 +166,9 @@ final class Backlog {
         for (int i = 0; i < waiting.size(); i++) {
             Operation operation = waiting.get(i);
             boolean settled = operation.canUse(state)
-                    && (settleByReceipt(operation, state) || settleAsRead(operation, state, behindWrite));
+                    && (settleByReceipt(operation, state)
+                            || settleAsRead(operation, state, behindWrite)
+                            || settleAsOutsider(operation, state));
             if (!settled) {
                 behindWrite |= !operation.action.readOnly();
                 waiting.set(kept++, operation);
@@ -205,6 +207,23 @@ final class Backlog {
             answer(operation, effect.result(), state);
         }
         return unchanged;
+    }
+
+    /** Members promise nothing to a credential that the record does not name, so no slot can settle its writes. */
+    private boolean settleAsOutsider(Operation operation, CellState state) {
+        if (operation.isProposed() || !operation.isFresh(state) || proposer.mayChange(state.record())) {
+            return false;
+        }
+        Effect effect = operation.action.applyTo(state);
+        // No other try of a keyed write can take effect either, once its epoch is over.
+        boolean over =
+                state.deleted() || operation.action.lastEpoch() < state.record().epoch();
+        if (effect.unchangedFrom(state) && (over || !operation.inPlay())) {
+            answer(operation, effect.result(), state);
+        } else {
+            giveUp(operation, Outcome.Reason.FORBIDDEN);
+        }
+        return true;
     }
 
     /** Ends the writes that members under this pressure have no room for. Returns whether any write is left. */

@@ -39,6 +39,12 @@ public sealed interface Outcome {
         /** The catalog no longer names this cell. */
         GONE,
         /** The cell has gone on so far that it no longer knows. */
-        FORGOTTEN
+        FORGOTTEN,
+        /** The party's credential does not allow it. */
+        FORBIDDEN,
+        CREDENTIAL_EXPIRED,
+        CREDENTIAL_REVOKED,
+        /** The nodes lack the key of the party's credential or cluster file. */
+        KEY_UNKNOWN
     }
 }

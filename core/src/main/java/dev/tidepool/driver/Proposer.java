@@ -4,12 +4,14 @@ import dev.tidepool.cell.Action;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Location;
 import dev.tidepool.cell.Seat;
+import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.consensus.Accept;
 import dev.tidepool.consensus.AcceptorState;
 import dev.tidepool.consensus.Ballot;
 import dev.tidepool.consensus.Consensus;
 import dev.tidepool.consensus.Prepare;
 import dev.tidepool.consensus.Vote;
+import dev.tidepool.env.Claims;
 import dev.tidepool.env.Invariant;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.limits.Pressure;
@@ -439,6 +441,11 @@ final class Proposer {
     void abandon(Outcome.Reason reason) {
         backlog.abandon(reason);
         endIfIdle();
+    }
+
+    boolean mayChange(VolumeRecord record) {
+        Claims own = rpc.claims();
+        return own == null || own.isServer(record.primary()) || own.isServer(record.secondary());
     }
 
     boolean endIfIdle() {

@@ -4,11 +4,13 @@ import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.AcceptorState;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.rpc.Denial;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.Pacing;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.wire.Writable;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -63,6 +65,7 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
     private @Nullable QuorumCall<?> predecessor;
 
     private @Nullable QuorumCall<?> successor;
+    private @Nullable AttestationRelay relay;
 
     /** What the call knows of one node of the route's location. */
     private static final class Member {
@@ -82,6 +85,7 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
         boolean refusedForm;
 
         boolean hinted;
+        boolean refusesCredential;
         long quietUntilNs;
 
         Member(int node) {
@@ -175,6 +179,9 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
         closed = true;
         timer.cancel();
         exchange.close();
+        if (relay != null) {
+            relay.close();
+        }
     }
 
     long ageNs() {
@@ -305,6 +312,32 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
         }
         proposer.onHint(retryAfterNs);
         proposer.guard(this::askSpared);
+    }
+
+    @Override
+    public void denied(int node, Denial why) {
+        Member member = member(node);
+        if (member == null) {
+            return;
+        }
+        if (why == Denial.UNPROVEN) {
+            relay = relay != null ? relay : new AttestationRelay(rpc, route, priority, this::askIfMember);
+            relay.doubtedBy(node);
+            return;
+        }
+        member.refusesCredential = true;
+        if (Arrays.stream(members).filter(each -> each.refusesCredential).count() >= Seat.MAJORITY) {
+            proposer.abandon(Outcome.Reason.NO_MAJORITY);
+        } else {
+            askSpared();
+        }
+    }
+
+    private void askIfMember(int node) {
+        Member member = member(node);
+        if (member != null) {
+            ask(member);
+        }
     }
 
     private void awaitReplies() {

@@ -6,6 +6,7 @@ import dev.tidepool.gossip.Topic.News;
 import dev.tidepool.gossip.Topic.Page;
 import dev.tidepool.gossip.Topic.Summary;
 import dev.tidepool.gossip.Topic.Wanted;
+import dev.tidepool.rpc.Denial;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
@@ -74,8 +75,20 @@ public final class Gossip {
         this.pull = new Pull(rpc, topic, ledger, topic.groups, Priority.BACKGROUND);
         changedAtNs = burstFromNs = newcomersSinceNs = scheduler.nowNs();
         dispatcher.serve(topic.news, (news, unused) -> heard(news));
-        dispatcher.serve(topic.compare, (question, responder) -> responder.answer(summarize(question)));
-        dispatcher.serve(topic.pull, (wanted, responder) -> responder.answer(page(wanted)));
+        dispatcher.serve(topic.compare, (question, responder) -> {
+            if (responder.claims() != null && question.newcomer()) {
+                responder.deny(Denial.FORBIDDEN); // It would use up the turns of nodes that join.
+            } else {
+                responder.answer(summarize(question));
+            }
+        });
+        dispatcher.serve(topic.pull, (wanted, responder) -> {
+            if (responder.claims() != null && !topic.isOpen(wanted)) {
+                responder.deny(Denial.FORBIDDEN);
+            } else {
+                responder.answer(page(wanted));
+            }
+        });
         ledger.onChange(this::queue);
     }
 

@@ -1,5 +1,6 @@
 package dev.tidepool.gossip;
 
+import dev.tidepool.env.Role;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.Nothing;
 import dev.tidepool.wire.MalformedException;
@@ -18,10 +19,18 @@ public final class Topic {
     final Method<Compare, Summary> compare;
     final Method<Wanted, Page> pull;
     final int groups;
+    private final int openBuckets;
     private final Consumer<Entry> check;
 
     /** {@code check} throws if an entry is not fully understood, and its whole message is then refused. */
     public Topic(int firstCode, String name, int groups, Consumer<Entry> check) {
+        this(firstCode, name, groups, 0, check);
+    }
+
+    /** Any credential may pull the first {@code openGroups} groups. */
+    public Topic(int firstCode, String name, int groups, int openGroups, Consumer<Entry> check) {
+        this.openBuckets = openGroups * Ledger.BUCKETS_PER_GROUP;
+        Role least = openGroups == 0 ? null : Role.READER;
         this.groups = groups;
         this.check = check;
         news = new Method<>(
@@ -30,12 +39,18 @@ public final class Topic {
                 firstCode + 1,
                 name + ".compare",
                 in -> new Compare(in.int64(), in.bool()),
-                in -> new Summary(in.bool(), in.list(WireReader::int64), readEntries(in)));
+                in -> new Summary(in.bool(), in.list(WireReader::int64), readEntries(in)),
+                least);
         pull = new Method<>(
                 firstCode + 2,
                 name + ".pull",
                 in -> new Wanted(in.upTo(buckets() - 1), in.list(WireReader::int64)),
-                in -> new Page(in.upTo(buckets()), readEntries(in)));
+                in -> new Page(in.upTo(buckets()), readEntries(in)),
+                least);
+    }
+
+    boolean isOpen(Wanted wanted) {
+        return wanted.firstBucket() + wanted.digests().size() <= openBuckets;
     }
 
     public List<Entry> readEntries(WireReader in) {

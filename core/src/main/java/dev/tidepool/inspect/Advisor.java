@@ -27,11 +27,15 @@ final class Advisor {
             UnprovenDisks unproven,
             RepairProgress repair,
             UpgradeStatus upgrade,
-            List<String> obstacles) {
+            List<String> obstacles,
+            RefusedCallers refused) {
         var advisor = new Advisor(nodes);
         advisor.network(obstacles);
         advisor.cells(stuck, unproven);
         advisor.faults();
+        if (refused.requests() > 0) {
+            advisor.advice.add(refused.advice());
+        }
         advisor.repair(repair);
         advisor.disks(unproven);
         advisor.nodes();

@@ -10,6 +10,10 @@ public enum Fact {
     FULL(21),
     /** The {@link dev.tidepool.witness.DiskCheck.Finding} of this start, unless the disk is trusted. */
     DISK(10),
+    /** How many requests it has lately refused for their credential, key or token. */
+    REFUSED(60),
+    /** Whose was the last of those, and why. */
+    LAST_REFUSED(61),
     /** The address of a process that was lately refused this node's name. */
     TWIN(11),
     /** The seconds until repair gives up the last of the nodes that it waits for. */

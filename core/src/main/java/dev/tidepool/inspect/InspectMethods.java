@@ -1,5 +1,6 @@
 package dev.tidepool.inspect;
 
+import dev.tidepool.env.Role;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.Nothing;
 import dev.tidepool.wire.WireWriter;
@@ -21,8 +22,9 @@ final class InspectMethods {
     static final Method<Vouch, Inspector.Vouched> VOUCH =
             new Method<>(85, "inspect.vouch", in -> new Vouch(in.int32(), in.bool()), Inspector.Vouched::read);
 
-    static final Method<WaitReport, Nothing> WAITS =
-            new Method<>(86, "inspect.waits", in -> new WaitReport(in.int64(), Waits.read(in)), Nothing::read);
+    static final Method<WaitReport, Nothing> WAITS = new Method<>(
+                    86, "inspect.waits", in -> new WaitReport(in.int64(), Waits.read(in)), Nothing::read)
+            .openTo(Role.SERVER);
 
     private InspectMethods() {}
 

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * The state of the cluster, by name. Its JSON is what {@code status --json} prints and the status page draws.
  *
  * @param seenFrom the node that made the survey, or null if the command made it itself
- * @param healthy whether every node is fit and every cell whole. There may be advice even so
+ * @param healthy whether every node is fit, every cell whole, and no caller refused. There may be advice even so
  * @param headline the most pressing finding, in a few words
  * @param nodes in the order of zone, rack and name
  * @param cannotSee the limits of this report, in sentences
@@ -37,6 +37,7 @@ public record StatusReport(
         RepairProgress repair,
         Failovers failovers,
         UpgradeStatus upgrade,
+        RefusedCallers refused,
         List<String> cannotSee) {
 
     /** The most pressing thing about a node. */
@@ -189,7 +190,8 @@ public record StatusReport(
                 impact.examples());
         RepairProgress repair = repair(roll, sighting, nodes, total - impact.get(Count.SLACK_3));
         UpgradeStatus upgrade = UpgradeStatus.of(roll, sighting);
-        List<Advice> advice = Advisor.on(nodes, stuck, unproven, repair, upgrade, obstacles);
+        RefusedCallers refused = RefusedCallers.of(sighting);
+        List<Advice> advice = Advisor.on(nodes, stuck, unproven, repair, upgrade, obstacles, refused);
         var cells = new Cells(total, sighting.volumes(), canLose, withoutQuorum);
         List<String> cannotSee = roll.blindSpots(sighting);
         long quarantined = nodes.stream().mapToLong(NodeStatus::quarantined).sum();
@@ -202,8 +204,10 @@ public record StatusReport(
                         .allMatch(node -> node.condition() == Condition.UP || node.condition() == Condition.DRAINING);
         return new StatusReport(
                 seenFrom,
-                healthy,
-                headline(healthy, cells, stuck, quarantined, advice),
+                healthy && refused.requests() == 0,
+                healthy && refused.requests() > 0
+                        ? "Every cell is whole, but callers are refused"
+                        : headline(healthy, cells, stuck, quarantined, advice),
                 advice,
                 nodes,
                 cells,
@@ -211,6 +215,7 @@ public record StatusReport(
                 repair,
                 failovers(sighting),
                 upgrade,
+                refused,
                 cannotSee);
     }
 

@@ -39,8 +39,14 @@ public final class Acceptor {
         this.replicas = replicas;
     }
 
+    /** Serves callers with the cluster key only. */
     public void serve(Dispatcher dispatcher) {
-        new AcceptorService(this, replicas).serve(dispatcher);
+        new AcceptorService(this, replicas, null).serve(dispatcher);
+    }
+
+    public void serve(Dispatcher dispatcher, Permissions permissions) {
+        permissions.serve(dispatcher);
+        new AcceptorService(this, replicas, permissions).serve(dispatcher);
     }
 
     public Answer prepare(Prepare prepare, boolean forFailover) {

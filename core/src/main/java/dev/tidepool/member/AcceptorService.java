@@ -2,11 +2,19 @@ package dev.tidepool.member;
 
 import dev.tidepool.consensus.Accept;
 import dev.tidepool.consensus.AcceptorState;
+import dev.tidepool.consensus.Ballot;
 import dev.tidepool.consensus.Consensus;
+import dev.tidepool.consensus.Decision;
 import dev.tidepool.consensus.Prepare;
+import dev.tidepool.env.Claims;
+import dev.tidepool.member.Permissions.Ruling;
+import dev.tidepool.rpc.Denial;
 import dev.tidepool.rpc.Dispatcher;
+import dev.tidepool.rpc.Nothing;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Responder;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Serves the {@link Acceptor} to proposers, one cell to a request. */
 final class AcceptorService {
@@ -14,8 +22,10 @@ final class AcceptorService {
 
     private final Acceptor acceptor;
     private final Replicas replicas;
+    private final @Nullable Permissions permissions;
 
-    AcceptorService(Acceptor acceptor, Replicas replicas) {
+    AcceptorService(Acceptor acceptor, Replicas replicas, @Nullable Permissions permissions) {
+        this.permissions = permissions;
         this.acceptor = acceptor;
         this.replicas = replicas;
     }
@@ -23,10 +33,18 @@ final class AcceptorService {
     void serve(Dispatcher dispatcher) {
         dispatcher.serveAbout(Prepare::cell, Consensus.PREPARE, replicas.unlessFaulty(this::onPrepare));
         dispatcher.serveSequels(Consensus.ACCEPT, replicas.unlessFaulty(this::onAccept));
-        dispatcher.serveSequels(Consensus.DECIDE, replicas.unlessFaulty((decision, none) -> acceptor.learn(decision)));
+        dispatcher.serveSequels(Consensus.DECIDE, replicas.unlessFaulty(this::onDecision));
     }
 
     private void onPrepare(Prepare prepare, Responder<AcceptorState> responder) {
+        Claims caller = responder.claims();
+        if (caller != null) {
+            Ruling ruling = ruling(prepare.cell(), rules -> rules.on(prepare, caller));
+            if (ruling != Ruling.OBEY) {
+                onlyRead(ruling, prepare.asRead(), responder);
+                return;
+            }
+        }
         Answer answer = acceptor.prepare(prepare, isFailover(responder));
         if (!prepare.ballot().isNone()
                 && !isFailover(responder)
@@ -37,7 +55,41 @@ final class AcceptorService {
     }
 
     private void onAccept(Accept accept, Responder<AcceptorState> responder) {
+        Claims caller = responder.claims();
+        if (caller != null) {
+            Ruling ruling = ruling(accept.cell(), rules -> rules.on(accept, caller));
+            if (ruling != Ruling.OBEY) {
+                onlyRead(ruling, new Prepare(accept.cell(), accept.slot() - 1, Ballot.NONE, 0, null, null), responder);
+                return;
+            }
+        }
         reply(accept.cell(), acceptor.accept(accept, isFailover(responder)), responder);
+    }
+
+    private void onDecision(Decision decision, Responder<Nothing> responder) {
+        Claims caller = responder.claims();
+        if (caller == null || ruling(decision.cell(), rules -> rules.on(decision, caller)) == Ruling.OBEY) {
+            acceptor.learn(decision);
+        }
+    }
+
+    /** A quarantined cell says that it is, when it is read. */
+    private Ruling ruling(long cell, Function<Permissions, Ruling> question) {
+        Permissions rules = permissions;
+        return rules == null
+                ? Ruling.FORBIDDEN
+                : replicas.quarantine().call(cell, () -> question.apply(rules), Ruling.READ);
+    }
+
+    private void onlyRead(Ruling ruling, Prepare read, Responder<AcceptorState> responder) {
+        if (ruling == Ruling.FORBIDDEN) {
+            responder.deny(Denial.FORBIDDEN);
+            return;
+        }
+        if (ruling == Ruling.UNPROVEN) {
+            responder.deny(Denial.UNPROVEN);
+        }
+        reply(read.cell(), acceptor.prepare(read, isFailover(responder)), responder);
     }
 
     private void reply(long cell, Answer answer, Responder<AcceptorState> responder) {

@@ -99,8 +99,18 @@ public final class ReplicaRow implements Writable {
         return readerAt(nameAt).text();
     }
 
+    /** As {@link CellState#isSystem}. */
+    boolean isSystem() {
+        WireReader in = readerAt(nameAt);
+        return in.varint() > 0 && in.int8() == CellState.SYSTEM_PREFIX.charAt(0);
+    }
+
     long epoch() {
         return epoch;
+    }
+
+    String primary() {
+        return readerAt(primaryAt).text();
     }
 
     @Nullable

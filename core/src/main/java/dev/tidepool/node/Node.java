@@ -1,5 +1,7 @@
 package dev.tidepool.node;
 
+import dev.tidepool.access.Access;
+import dev.tidepool.access.SlotFinisher;
 import dev.tidepool.antientropy.SyncRequest;
 import dev.tidepool.catalog.Catalog;
 import dev.tidepool.catalog.ShardMap;
@@ -14,9 +16,11 @@ import dev.tidepool.inspect.Fact;
 import dev.tidepool.inspect.InspectService;
 import dev.tidepool.inspect.KeyUse;
 import dev.tidepool.inspect.TimeOfDay;
+import dev.tidepool.inspect.TokenUse;
 import dev.tidepool.inventory.SearchService;
 import dev.tidepool.limits.Limits;
 import dev.tidepool.member.Acceptor;
+import dev.tidepool.member.Permissions;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.member.Seating;
 import dev.tidepool.recovery.RemnantService;
@@ -57,6 +61,7 @@ public final class Node {
     private final Repair repair;
     private final InspectService inspection;
     private final Dispatcher dispatcher;
+    private final Access access;
 
     /**
      * What a node is told at start.
@@ -94,7 +99,6 @@ public final class Node {
         replicas.quarantine().containWith(faults, scheduler);
         var acceptor = new Acceptor(store, replicas);
         var seating = new Seating(store, replicas);
-        acceptor.serve(dispatcher);
         seating.serve(dispatcher);
         new StepService(replicas, acceptor, seating).serve(dispatcher);
         SyncRequest.serve(dispatcher, store, replicas);
@@ -107,10 +111,17 @@ public final class Node {
                 ProtocolMode.DEFAULT == ProtocolMode.TAKEOVERS ? ProtocolMode.LIGHT_PROMISES : ProtocolMode.DEFAULT;
         volumes = new Volumes(
                 rpc, new ShardMap(roster.view(), config.self().site()), shortcuts, Volumes.DEFAULT_CACHED_ROUTES);
+        access = new Access(scheduler, roster.view());
+        dispatcher.checkCredentialsWith(access);
+        acceptor.serve(
+                dispatcher,
+                new Permissions(replicas, access, access::nowSeconds, new SlotFinisher(replicas, driver(), rpc)));
         catalog = new Catalog(roster, replicas, volumes.driver(), rpc, dispatcher, config.discoveryFrozen());
         var parts = new Parts(store, replicas, rpc, dispatcher, volumes.driver(), roster, health, catalog);
         repair = new Repair(parts, config.repair());
         inspection = new InspectService(parts, repair, volumes, diskCheck);
+        inspection.report(Fact.REFUSED, access.refusals()::recent);
+        inspection.report(Fact.LAST_REFUSED, access.refusals()::example);
         inspection.report(Fact.SHORTAGE, limits()::shortage);
         inspection.report(Fact.FULL, () -> limits().refusesGrowth() ? 1 : null);
         inspection.report(Fact.QUARANTINED_EXAMPLE, replicas.quarantine()::example);
@@ -148,6 +159,10 @@ public final class Node {
         dispatcher.serve(KeyUse.METHOD, (nothing, responder) -> responder.answer(keys.get()));
     }
 
+    public void reportTokens(Supplier<TokenUse> tokens) {
+        dispatcher.serve(TokenUse.METHOD, (nothing, responder) -> responder.answer(tokens.get()));
+    }
+
     /** Makes the queues and the route cache fit the heap. Call it before any request. */
     public void fitInto(long heapBytes) {
         dispatcher.queueAtMost(Limits.workingBytes(heapBytes) / 3);
@@ -157,6 +172,10 @@ public final class Node {
     /** Whoever runs the node hands these their gauges. */
     public Limits limits() {
         return replicas.limits();
+    }
+
+    public Access access() {
+        return access;
     }
 
     public DiskCheck diskCheck() {

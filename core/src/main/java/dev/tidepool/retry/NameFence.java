@@ -67,6 +67,9 @@ final class NameFence {
             done.accept(new Outcome.Unknown(Outcome.Reason.GONE, reply.effort()));
         } else if (entry.horizon() >= stamp) {
             done.accept(new Outcome.NotApplied(Outcome.Reason.GONE, 0, reply.effort()));
+        } else if (means.rpc().claims() != null) {
+            // With a fence, one storage server could keep all others from using a name.
+            done.accept(new Outcome.Unknown(Outcome.Reason.GONE, reply.effort()));
         } else {
             clearedCell = entry.cell();
             raise(entry);

@@ -4,6 +4,7 @@ import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Result;
 import dev.tidepool.cell.Verdict;
 import dev.tidepool.cell.VolumeRecord;
+import dev.tidepool.env.Role;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
@@ -21,8 +22,9 @@ import org.jspecify.annotations.Nullable;
  */
 record ReceiptReport(@Nullable CellState state, @Nullable Result result, long horizon, long completeForNs)
         implements Writable {
-    static final Method<Question, ReceiptReport> METHOD =
-            new Method<>(110, "receipt", in -> new Question(in.int64(), in.int64()), ReceiptReport::read);
+    static final Method<Question, ReceiptReport> METHOD = new Method<>(
+                    110, "receipt", in -> new Question(in.int64(), in.int64()), ReceiptReport::read)
+            .openTo(Role.SERVER);
 
     static final ReceiptReport NO_SUCH_CELL = new ReceiptReport(null, null, 0, 0);
 

@@ -77,7 +77,11 @@ enum Kind {
     }
 
     long key(String name) {
-        return Entry.key(firstBucket, buckets, Names.hash(name));
+        return keyOfHash(Names.hash(name));
+    }
+
+    long keyOfHash(long hash) {
+        return Entry.key(firstBucket, buckets, hash);
     }
 
     int number(Entry entry) {

@@ -1,5 +1,6 @@
 package dev.tidepool.roster;
 
+import dev.tidepool.env.Role;
 import dev.tidepool.gossip.Entry;
 import dev.tidepool.gossip.Topic;
 import dev.tidepool.rpc.Method;
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The requests about the roster. */
 final class RosterMethods {
-    static final Topic TOPIC = new Topic(20, "roster", Kind.GROUPS, Kind::check);
+    static final Topic TOPIC = new Topic(20, "roster", Kind.GROUPS, Kind.NODE_LIST_GROUPS, Kind::check);
 
     static final Method<Save, Saved> SAVE = new Method<>(
             23,
@@ -19,8 +20,9 @@ final class RosterMethods {
             in -> new Save(in.bool(), TOPIC.readEntries(in)),
             in -> new Saved(TOPIC.readEntries(in)));
 
-    static final Method<ServerName, ServerReply> FIND_SERVER =
-            new Method<>(95, "roster.find-server", in -> new ServerName(in.text()), ServerReply::read);
+    static final Method<ServerName, ServerReply> FIND_SERVER = new Method<>(
+                    95, "roster.find-server", in -> new ServerName(in.text()), ServerReply::read)
+            .openTo(Role.SERVER);
 
     private RosterMethods() {}
 

@@ -186,6 +186,19 @@ public final class RosterView {
         return "server.barred." + Long.toHexString(Names.hash(server));
     }
 
+    /** The name of the server whose {@link Names#hash} this is. */
+    public @Nullable String serverWithHash(long hash) {
+        Server server = read(Kind.SERVER.keyOfHash(hash), Server::read);
+        return server != null && Names.hash(server.name()) == hash ? server.name() : null;
+    }
+
+    /** Visits the names of the settings. */
+    public void forEachSetting(Consumer<String> visitor) {
+        Kind.SETTING.forEach(
+                ledger,
+                entry -> visitor.accept(Setting.read(entry.value().reader()).name()));
+    }
+
     /** Those of the names that this copy has no server for. */
     public List<String> missingServers(Collection<String> names) {
         return names.stream().filter(name -> server(name) == null).toList();

@@ -13,6 +13,7 @@ public final class Refusals {
     private Consumer<Denial> listener = why -> {};
     private @Nullable Denial last;
     private long lastNs;
+    private @Nullable Refusals shared;
 
     Refusals(Scheduler scheduler) {
         this.scheduler = scheduler;
@@ -23,8 +24,14 @@ public final class Refusals {
         this.listener = listener;
     }
 
-    public boolean anySince(long sinceNs) {
-        return last != null && lastNs - sinceNs >= 0;
+    /** Also counts those of a party with the same credential: one that is refused the list of nodes has nobody to ask. */
+    public void shareWith(Refusals other) {
+        shared = other;
+    }
+
+    /** The latest refusal, if it came at that time or after. */
+    public @Nullable Denial since(long sinceNs) {
+        return last != null && lastNs - sinceNs >= 0 ? last : shared == null ? null : shared.since(sinceNs);
     }
 
     void heard(Denial why) {

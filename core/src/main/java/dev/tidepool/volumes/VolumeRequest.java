@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One request for a volume by name. It takes effect at most once, however many cells the name goes through. */
 final class VolumeRequest {
+    /** For a party that may not finish a deletion, and waits for another to. */
+    private static final long BURIAL_POLL_NS = 100 * Scheduler.MS;
+
     private final Scheduler scheduler;
     private final Driver driver;
     private final RouteResolver resolver;
@@ -146,6 +149,8 @@ final class VolumeRequest {
         if (buried) {
             // This try's answer came from that cell, so no other try took effect there.
             noSuchVolume(new CatalogEntry(0, state.record().epoch(), state.cell(), 0, null));
+        } else if (leftNs() > BURIAL_POLL_NS) {
+            scheduler.after(BURIAL_POLL_NS, () -> lookUp(true));
         } else {
             giveUp(Outcome.Reason.NO_MAJORITY, 0);
         }

@@ -6,6 +6,7 @@ import dev.tidepool.cell.Action;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Location;
 import dev.tidepool.driver.Driver;
+import dev.tidepool.driver.Effort;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.ProtocolMode;
 import dev.tidepool.driver.Request;
@@ -72,7 +73,9 @@ public final class Volumes {
      * @throws IllegalArgumentException if the name is not a valid one, or the action is too large
      */
     public void submit(String name, Request request, Consumer<Outcome> done) {
-        if (request.action() instanceof Action.Attach attach) {
+        if (CredentialGuard.forbids(rpc.claims(), request.action())) {
+            rpc.scheduler().soon(() -> done.accept(new Outcome.NotApplied(Outcome.Reason.FORBIDDEN, 0, Effort.NONE)));
+        } else if (request.action() instanceof Action.Attach attach) {
             attaches.submit(name, request, attach, done);
         } else {
             run(name, request, done);
@@ -80,7 +83,13 @@ public final class Volumes {
     }
 
     private void run(String name, Request request, Consumer<Outcome> done) {
-        var volumeRequest = new VolumeRequest(rpc.scheduler(), driver, resolver, name, request, timed(request, done));
+        var volumeRequest = new VolumeRequest(
+                rpc.scheduler(),
+                driver,
+                resolver,
+                name,
+                request,
+                CredentialGuard.explaining(rpc, timed(request, done)));
         Route route = routes.get(name);
         if (route != null) {
             volumeRequest.send(route);

@@ -1,5 +1,6 @@
 package dev.tidepool.testing;
 
+import dev.tidepool.env.Claims;
 import dev.tidepool.env.Invariant;
 import dev.tidepool.env.Network;
 import dev.tidepool.env.Scheduler;
@@ -19,6 +20,7 @@ public final class SimHost implements Network, Scheduler {
     private ReplyListener replies = (node, reply) -> {};
     private IntPredicate knownAddresses = node -> true;
     private @Nullable SimCore core;
+    private @Nullable Claims claims;
     private boolean killed;
     private boolean paused;
     private long messagesSent;
@@ -36,6 +38,16 @@ public final class SimHost implements Network, Scheduler {
     /** From now on its work takes time. */
     public void runOn(SimCore shared) {
         core = shared;
+    }
+
+    /** From now on it asks under a credential. */
+    public void claim(Claims own) {
+        claims = own;
+    }
+
+    @Override
+    public @Nullable Claims claims() {
+        return claims;
     }
 
     public void kill() {
@@ -164,6 +176,11 @@ public final class SimHost implements Network, Scheduler {
         @Override
         public long id() {
             return asker.run;
+        }
+
+        @Override
+        public @Nullable Claims claims() {
+            return asker.claims;
         }
 
         @Override

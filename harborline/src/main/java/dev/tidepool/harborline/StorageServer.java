@@ -17,7 +17,7 @@ import java.util.function.UnaryOperator;
 /** The process: one Tidepool client, one socket, and a copy and a steward for each volume. */
 public final class StorageServer {
     private static final String USAGE =
-            "usage: StorageServer NAME DATA_DIR CLUSTER_FILE VOLUME[,VOLUME...] SERVER=[HOST:]PORT SERVER=[HOST:]PORT...";
+            "usage: StorageServer NAME DATA_DIR CREDENTIAL VOLUME[,VOLUME...] SERVER=[HOST:]PORT SERVER=[HOST:]PORT...";
     private static final System.Logger LOG = System.getLogger(StorageServer.class.getName());
     private static final Duration TIDEPOOL_TIMEOUT = Duration.ofSeconds(2);
 

@@ -2,10 +2,13 @@ package dev.tidepool.harborline;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidepool.cli.Tidepool;
 import dev.tidepool.cli.local.Loopback;
 import dev.tidepool.workload.format.Node;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.net.InetAddress;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -19,14 +22,28 @@ final class Servers implements AutoCloseable {
     static final String VOLUME = "vol-1";
 
     private final Path folder;
-    private final Path clusterFile;
+    private final Path credentials;
     private final List<String> ports;
     private final Map<String, Process> running = new HashMap<>();
     private final List<Path> cuts = new ArrayList<>();
 
     Servers(Path folder, Path clusterFile) throws IOException {
         this.folder = folder;
-        this.clusterFile = clusterFile;
+        credentials = folder.resolve("credentials");
+        var log = new PrintWriter(System.err, true, StandardCharsets.UTF_8);
+        String[] issue = {
+            "credential",
+            "issue",
+            "server",
+            "--all",
+            "--days",
+            "1",
+            "--out",
+            credentials.toString(),
+            "--cluster",
+            clusterFile.toString()
+        };
+        assertThat(Tidepool.run(log, log, issue)).isZero();
         ports = Loopback.place(NAMES.stream()
                         .map(name -> new Node(name, "", "", "", ""))
                         .toList())
@@ -53,7 +70,7 @@ final class Servers implements AutoCloseable {
                 folder.toString(),
                 name,
                 folder.resolve(name).toString(),
-                clusterFile.toString(),
+                credentials.resolve(name + ".credential").toString(),
                 VOLUME));
         command.addAll(ports);
         var builder = new ProcessBuilder(command)

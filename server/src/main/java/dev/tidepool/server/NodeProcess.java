@@ -1,5 +1,6 @@
 package dev.tidepool.server;
 
+import dev.tidepool.clock.ClusterClock;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.health.HealthSettings;
 import dev.tidepool.inspect.Fact;
@@ -11,6 +12,7 @@ import dev.tidepool.server.disk.FolderOrigin;
 import dev.tidepool.server.disk.SetAside;
 import dev.tidepool.server.faults.FaultBoard;
 import dev.tidepool.server.faults.Headless;
+import dev.tidepool.server.gateway.access.TokenLog;
 import dev.tidepool.server.log.LogQueue;
 import dev.tidepool.store.DiskException;
 import dev.tidepool.store.LogStore;
@@ -53,6 +55,8 @@ public final class NodeProcess implements AutoCloseable {
     private final Transport transport;
     private final Node node;
     private final KeyWatcher keys;
+    private final ClusterClock clock;
+    private final TokenLog tokens;
     private final FolderOrigin origin;
     private @Nullable DiskStore disk;
     private @Nullable LimitsWatch limits;
@@ -92,6 +96,8 @@ public final class NodeProcess implements AutoCloseable {
             throw e;
         }
         keys = new KeyWatcher(config.clusterFile(), cluster, transport, LOG::info);
+        clock = loop.call(() -> new ClusterClock(node.rpc(), node.roster().view()::nodeIds, NodeProcess::wallClockUs));
+        tokens = loop.call(() -> AccessWiring.connect(node, transport, clock, this::keys));
         loop.runAndWait(() -> {
             node.reportKeys(this::keyUse);
             node.refusal().tell(this::stopAsRefused);
@@ -140,6 +146,14 @@ public final class NodeProcess implements AutoCloseable {
 
     public SetAside setAside() {
         return Objects.requireNonNull(disk).setAside();
+    }
+
+    public ClusterClock clock() {
+        return clock;
+    }
+
+    public TokenLog tokens() {
+        return tokens;
     }
 
     public EventLoop loop() {

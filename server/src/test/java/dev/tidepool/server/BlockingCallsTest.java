@@ -55,9 +55,11 @@ class BlockingCallsTest {
                         callersOf(
                                 classes,
                                 "(java.nio.file.(Files|FileStore)|java.nio.channels.FileChannel|java.io.(File\\w*|RandomAccessFile))\\..*"
-                                        + "|.*\\.(getResourceAsStream|toRealPath|ClusterFile.read|Routes.read|PrivateFile.\\w+)\\(.*"))
+                                        + "|.*\\.(getResourceAsStream|toRealPath|(Access|Cluster)File.read|Routes.read|PrivateFile.\\w+)\\(.*"))
                 .isSubsetOf(
                         // Before anything is served, or by an operator's command.
+                        "AccessFields",
+                        "AccessFile",
                         "AgentSocket",
                         "ApiRehearsal",
                         "Authority",

@@ -6,6 +6,7 @@ import dev.tidepool.client.TidepoolClient;
 import dev.tidepool.client.rehearsal.Rehearsal;
 import dev.tidepool.server.agent.Agent;
 import dev.tidepool.server.log.LogQueue;
+import dev.tidepool.transport.CredentialFile;
 import dev.tidepool.workload.format.BadInputException;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -111,8 +112,8 @@ public final class AgentCommand implements Callable<Integer> {
     }
 
     private Agent start() throws IOException {
-        if (!cluster.exists()) {
-            throw new BadInputException("there is no file at " + cluster.path() + "; name one with --cluster");
+        if (cluster.readEither() instanceof CredentialFile own && !own.name().equals(server)) {
+            throw new BadInputException(cluster.path() + " is the credential of " + own.name() + ", not of " + server);
         }
         try {
             ClientBuilder options = TidepoolClient.builder()

@@ -3,11 +3,13 @@ package dev.tidepool.cli.command;
 import dev.tidepool.cli.admin.Operator;
 import dev.tidepool.client.TidepoolClient;
 import dev.tidepool.server.gateway.access.Authority;
+import dev.tidepool.transport.AccessFile;
 import dev.tidepool.transport.ClusterFile;
 import dev.tidepool.workload.format.BadInputException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -18,7 +20,8 @@ public final class ClusterOption {
             names = "--cluster",
             paramLabel = "FILE",
             defaultValue = "${env:TIDEPOOL_CLUSTER:-${sys:user.home}/.tidepool/cluster}",
-            description = "The cluster file. Default: TIDEPOOL_CLUSTER, or else ~/.tidepool/cluster.")
+            description =
+                    "The cluster file, or for a volume's commands and the agent a credential. Default: TIDEPOOL_CLUSTER, or else ~/.tidepool/cluster.")
     private Path path = Path.of("");
 
     public Path path() {
@@ -30,25 +33,33 @@ public final class ClusterOption {
     }
 
     public ClusterFile read() {
+        if (readEither() instanceof ClusterFile file) {
+            return file;
+        }
+        throw new BadInputException(path + " is a credential, and this command needs the cluster file");
+    }
+
+    /** The cluster file, or a credential in its place. */
+    public AccessFile readEither() {
         if (!exists()) {
             throw new BadInputException("there is no cluster file at " + path
                     + "; name one with --cluster, or start a cluster with `tidepool up`");
         }
         try {
-            return ClusterFile.read(path);
+            return AccessFile.read(path);
         } catch (IOException e) {
             throw new BadInputException("cannot read the cluster file: " + e.getMessage(), e);
         }
     }
 
-    void write(ClusterFile file) throws IOException {
+    void write(ClusterFile file, List<String> tlsNames) throws IOException {
         Files.createDirectories(Objects.requireNonNull(path().getParent()));
-        Authority.create(path(), file.clusterId());
+        Authority.create(path(), file.clusterId(), tlsNames, null);
         file.write(path());
     }
 
     public TidepoolClient client() throws IOException {
-        return TidepoolClient.builder().rehearse(false).open(read());
+        return TidepoolClient.builder().rehearse(false).open(readEither());
     }
 
     public Operator operator() throws IOException {

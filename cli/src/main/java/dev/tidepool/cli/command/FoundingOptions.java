@@ -2,6 +2,8 @@ package dev.tidepool.cli.command;
 
 import dev.tidepool.catalog.Shards;
 import dev.tidepool.cli.admin.Topology;
+import dev.tidepool.cli.console.BadInput;
+import dev.tidepool.server.gateway.access.Authority;
 import dev.tidepool.transport.ClusterFile;
 import dev.tidepool.workload.format.BadInputException;
 import dev.tidepool.workload.format.Node;
@@ -24,6 +26,19 @@ final class FoundingOptions {
 
     @Option(names = "--testing", description = "Let the nodes obey fault controls. Never use this in production.")
     private boolean testing;
+
+    @Option(
+            names = "--tls-names",
+            split = ",",
+            paramLabel = "NAME",
+            description =
+                    "Domains and address ranges of later nodes, such as tidepool.example.com,10.1.0.0/16. The certificate authority can sign only for these and for the first nodes' hosts.")
+    private List<String> tlsNames = List.of();
+
+    List<String> tlsNames(List<Node> nodes) {
+        return BadInput.guard(() ->
+                Authority.namesFor(tlsNames, nodes.stream().map(Node::address).toList()));
+    }
 
     List<Server> servers(List<Server> otherwise) {
         return serversFile == null ? otherwise : Server.read(serversFile);

@@ -55,7 +55,7 @@ public final class InitCommand implements Callable<Integer> {
         List<Server> servers = founding.servers(List.of());
         Topology.check(nodes, servers);
         if (!cluster.exists()) {
-            cluster.write(founding.newCluster(nodes));
+            cluster.write(founding.newCluster(nodes), founding.tlsNames(nodes));
             console.note("wrote " + cluster.path() + "; it holds the cluster's key, so keep it secret");
         }
         if (!noWait) {

@@ -96,7 +96,7 @@ public final class UpCommand implements Callable<Integer> {
         List<Server> servers = founding.servers(topology == null ? defaultServers() : List.of());
         if (isNew) {
             Topology.check(nodes, servers);
-            cluster.write(founding.newCluster(nodes));
+            cluster.write(founding.newCluster(nodes), founding.tlsNames(nodes));
         }
         var local = new LocalNodes(cluster.path(), cluster.read().clusterId(), folder);
         int started =

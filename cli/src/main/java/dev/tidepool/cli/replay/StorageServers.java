@@ -1,14 +1,20 @@
 package dev.tidepool.cli.replay;
 
+import dev.tidepool.cli.admin.Issuer;
+import dev.tidepool.cli.admin.Operator;
 import dev.tidepool.cli.console.CommandFailure;
 import dev.tidepool.cli.console.Exit;
+import dev.tidepool.client.ClientBuilder;
 import dev.tidepool.client.ClientLoop;
 import dev.tidepool.client.TidepoolClient;
+import dev.tidepool.env.Role;
+import dev.tidepool.roster.Protocol;
 import dev.tidepool.transport.ClusterFile;
 import dev.tidepool.transport.EventLoop;
 import dev.tidepool.workload.format.Operation;
 import dev.tidepool.workload.format.Workload;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -16,11 +22,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
 /**
- * A workload's storage servers. Each has its own client, and so its own session, packets, cached locations and view
+ * A workload's storage servers. Each has its own client, and so its own credential, session, packets, cached locations and view
  * of the network. They share only a few threads and sockets.
  */
 final class StorageServers implements AutoCloseable {
@@ -28,6 +35,7 @@ final class StorageServers implements AutoCloseable {
     private static final int CORES_PER_LOOP = 2;
 
     private static final int MAX_LOOPS = 16;
+    private static final Duration CREDENTIAL_LIFE = Duration.ofDays(30);
     private static final long READY_TIMEOUT_SECONDS = 60;
 
     private final List<ClientLoop> loops = new ArrayList<>();
@@ -35,25 +43,34 @@ final class StorageServers implements AutoCloseable {
     /** Only of the servers that ever ask anything, by their index in the fleet. */
     private final Map<Integer, TidepoolClient> clients = new HashMap<>();
 
-    private StorageServers() {}
+    /** With the cluster key, for what no server's credential allows. Each is opened when it is first needed. */
+    private final Map<Integer, TidepoolClient> privileged = new ConcurrentHashMap<>();
+
+    private final Links links;
+
+    private StorageServers(Links links) {
+        this.links = links;
+    }
 
     /** Returns when every loop knows the addresses of the nodes. */
     static StorageServers open(ClusterFile cluster, Workload workload, Birthplaces birthplaces, Links links)
             throws IOException {
-        var servers = new StorageServers();
-        try {
+        var servers = new StorageServers(links);
+        try (var operator = new Operator(cluster)) {
+            Issuer issuer = operator.protocol() >= Protocol.V2 ? new Issuer(operator) : null;
             int cores = Runtime.getRuntime().availableProcessors();
             for (int i = 0; i < Math.max(1, Math.min(MAX_LOOPS, cores / CORES_PER_LOOP)); i++) {
                 servers.loops.add(ClientLoop.open(cluster));
             }
             for (Operation operation : workload.operations()) {
-                servers.clients.computeIfAbsent(
-                        workload.fleet().serverIndex(operation.server()),
-                        server -> TidepoolClient.builder()
-                                .callbacksOn(Runnable::run)
-                                .linkFilter(links.filterOf(server))
-                                .preloaded(volume -> birthplaces.knownTo(server, volume))
-                                .openOn(servers.homeOf(server)));
+                servers.clients.computeIfAbsent(workload.fleet().serverIndex(operation.server()), server -> {
+                    ClientBuilder options =
+                            servers.optionsOf(server).preloaded(volume -> birthplaces.knownTo(server, volume));
+                    if (issuer != null) {
+                        options.credential(issuer.issue(Role.SERVER, operation.server(), CREDENTIAL_LIFE));
+                    }
+                    return options.openOn(servers.homeOf(server));
+                });
             }
             if (!servers.loops.stream()
                     .allMatch(loop -> loop.ready()
@@ -75,6 +92,14 @@ final class StorageServers implements AutoCloseable {
 
     TidepoolClient clientOf(int server) {
         return Objects.requireNonNull(clients.get(server));
+    }
+
+    TidepoolClient privilegedClientOf(int server) {
+        return privileged.computeIfAbsent(server, same -> optionsOf(server).openOn(homeOf(server)));
+    }
+
+    private ClientBuilder optionsOf(int server) {
+        return TidepoolClient.builder().callbacksOn(Runnable::run).linkFilter(links.filterOf(server));
     }
 
     EventLoop loopOf(int server) {

@@ -64,13 +64,21 @@ public final class Gateway implements AutoCloseable {
     public Gateway(NodeProcess process, Config config) throws IOException {
         SslContextBuilder tls = config.supplied();
         if (tls == null && config.needsTls()) {
-            tls = Authority.read(config.clusterFile()).serverFor(config.host());
+            Authority authority = Authority.read(config.clusterFile());
+            long clusterId = process.cluster().clusterId();
+            tls = authority.serverFor(config.host(), clusterId);
+            if (!authority.permits(config.host())) {
+                LOG.warn(
+                        "The cluster's authority may not sign for {}, so TLS callers can reach this node only as {}. `tidepool authority` widens it",
+                        config.host(),
+                        Authority.nameOf(clusterId));
+            }
         }
         backend = process.loop().call(() -> new NodeBackend(process));
         ClusterClock clock = backend.clock();
         new VolumeApi(backend, Quota.forMany()).addTo(routes);
         new MonitorApi(process).addTo(routes);
-        var tokens = new Tokens(process.cluster().clusterId(), process::keys);
+        var tokens = new Tokens(process.cluster().clusterId(), process::keys, process.tokens());
         server = new HttpServer(
                 config.bind(),
                 tls,

@@ -34,7 +34,7 @@ final class NodeBackend implements Backend {
         loop = process.loop();
         node = process.node();
         seeds = process.cluster().seedIds();
-        clock = new ClusterClock(node.rpc(), node.roster().view()::nodeIds, NodeProcess::wallClockUs);
+        clock = process.clock();
         ownCells = new NameIndex(node, process.store());
         creator = new Creator(node.rpc(), node.roster().view());
     }

@@ -9,6 +9,7 @@ import dev.tidepool.limits.Resource;
 import dev.tidepool.repair.Census;
 import dev.tidepool.roster.NodeVersion;
 import dev.tidepool.roster.Protocol;
+import dev.tidepool.rpc.Denial;
 import dev.tidepool.rpc.RequestCount;
 import dev.tidepool.server.log.LogQueue;
 import dev.tidepool.topology.NodeInfo;
@@ -19,6 +20,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 
 /** The metrics of one node. docs/monitoring.md lists them, and deploy/alerts.yml relies on their names. */
 final class Metrics {
@@ -31,6 +33,7 @@ final class Metrics {
         metrics.node(reading);
         metrics.versions(reading);
         metrics.requests(reading);
+        metrics.credentials(reading);
         metrics.disk(reading);
         metrics.limits(reading);
         metrics.cells(reading);
@@ -135,6 +138,18 @@ final class Metrics {
                 "failovers_unanswered",
                 "Promotes that ended without an answer.",
                 reading.waits().unanswered());
+    }
+
+    private void credentials(Reading reading) {
+        var denials = new HashMap<Labels, Long>();
+        for (Denial why : Denial.values()) {
+            denials.put(Labels.of("reason", label(why)), reading.denials().getOrDefault(why, 0L));
+        }
+        out.counter("access_denied", "Requests that were refused for their credential, key or token.", denials);
+        out.gauge(
+                "credential_soonest_expiry_seconds",
+                "When the first of the credentials lately used here expires, since 1970; 0 if none was used.",
+                Objects.requireNonNullElse(reading.soonestExpiry(), 0L));
     }
 
     private void disk(Reading reading) {

@@ -11,11 +11,13 @@ import dev.tidepool.node.Node;
 import dev.tidepool.repair.Repair;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.Roster;
+import dev.tidepool.rpc.Denial;
 import dev.tidepool.rpc.RequestCount;
 import dev.tidepool.server.NodeProcess;
 import dev.tidepool.store.LogStore;
 import dev.tidepool.topology.NodeInfo;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +38,8 @@ record Reading(
         long setAsideBytes,
         long logBytes,
         boolean full,
+        Map<Denial, Long> denials,
+        @Nullable Long soonestExpiry,
         List<Long> usedPercents) {
 
     static void take(NodeProcess process, Consumer<Reading> done) {
@@ -58,6 +62,8 @@ record Reading(
                         process.setAside().bytes(),
                         store.logBytes(),
                         node.limits().refusesGrowth(),
+                        node.access().refusals().sinceStart(),
+                        node.access().soonestExpiry(),
                         Resource.ALL.stream().map(node.limits()::usedPercent).toList())));
     }
 

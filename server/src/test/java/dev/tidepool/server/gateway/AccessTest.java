@@ -148,7 +148,7 @@ class AccessTest extends ServedCluster {
 
     @Test
     void nodeIsTrustedThroughTheClustersAuthorityAndNoOther() throws IOException, GeneralSecurityException {
-        Authority.create(cluster.file, cluster.cluster.clusterId());
+        Authority.create(cluster.file, cluster.cluster.clusterId(), List.of("127.0.0.1"), null);
         String url = serve(2, Gateway.Security.STRICT).url();
         String token = mint(Caller.Role.OPERATOR, "ops");
         for (HttpClient.Version version : HttpClient.Version.values()) {

@@ -7,6 +7,7 @@ import dev.tidepool.cli.console.Console;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.inspect.KeyUse;
+import dev.tidepool.inspect.TokenUse;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.transport.ClusterFile;
 import dev.tidepool.transport.KeyRing;
@@ -28,12 +29,12 @@ import picocli.CommandLine.Parameters;
         name = "keys",
         header = "Rotate the cluster's key.",
         description = {
-            "Each step edits the cluster file here. Copy that to every node and Java client, which reread it within 2 s, and then take the next step:",
+            "Each step edits the cluster file here. Copy that to every node and every Java client that has it, which reread it within 2 s, and then take the next step:",
             "  add       makes a new key, which nobody uses yet",
             "  activate  seals with it; refused until every node has it",
-            "  retire    drops the others; refused while any node or client uses one",
+            "  retire    drops the others; refused while any node, credential or token uses one",
             "  status    says whether the next step is safe, and exits with 5 if not",
-            "Retiring a key also ends the tokens that were made under it, so renew those first."
+            "Retiring a key also ends the credentials and tokens that were made under it, so issue new ones after `activate`."
         })
 public final class KeysCommand implements Callable<Integer> {
     private static final long POLL_MS = 500;
@@ -56,6 +57,13 @@ public final class KeysCommand implements Callable<Integer> {
             description =
                     "How long an old key must be unused. Idle clients speak every 45 s at the least. Default: ${DEFAULT-VALUE}.")
     private int quietSeconds = 60;
+
+    @Option(
+            names = "--token-quiet",
+            paramLabel = "SECONDS",
+            description =
+                    "How long a token under an old key must be unused, unless its holder has shown the same node a newer one. Default: a day.")
+    private int tokenQuietSeconds = 86_400;
 
     @Option(names = "--force", description = "Take the step anyway, and shut out whoever is not ready.")
     private boolean force;
@@ -108,7 +116,7 @@ public final class KeysCommand implements Callable<Integer> {
                                         Objects.requireNonNull(ring.keys().get(ring.activeId()))));
         file.withKeys(next).write(cluster.path());
         console.result(
-                next + "\ncopy " + cluster.path() + " to every node and Java client",
+                next + "\ncopy " + cluster.path() + " to every node and every Java client that has it",
                 Map.of("keys", next.keys().keySet(), "active", next.activeId()));
         return Exit.OK;
     }
@@ -127,6 +135,16 @@ public final class KeysCommand implements Callable<Integer> {
                                 .computeIfAbsent(obstacle, first -> new ArrayList<>())
                                 .add(node.name());
                     }
+                }
+                if (due == Step.RETIRE) {
+                    operator.askAll(nodes, TokenUse.METHOD, Operator.SURVEY_PATIENCE)
+                            .forEach((node, use) -> use.latest().stream()
+                                    .filter(holder -> holder.quietMs() < tokenQuietSeconds * 1_000L)
+                                    .forEach(holder -> byObstacle
+                                            .computeIfAbsent(
+                                                    "last shown a token under an old key by " + holder.who(),
+                                                    first -> new ArrayList<>())
+                                            .add(node)));
                 }
                 if (byObstacle.isEmpty() || System.nanoTime() - deadlineNs >= 0) {
                     return byObstacle.entrySet().stream()
@@ -153,7 +171,7 @@ public final class KeysCommand implements Callable<Integer> {
         boolean oldInUse = use.keys().stream()
                 .anyMatch(key -> key.id() != ring.activeId() && key.quietMs() < quietSeconds * 1_000L);
         return due == Step.RETIRE && oldInUse
-                ? "started, or asked under an old key, in the last " + quietSeconds + " s"
+                ? "started, or asked under an old key or its credentials, in the last " + quietSeconds + " s"
                 : null;
     }
 

@@ -62,7 +62,8 @@ record Answer(
     }
 
     boolean lacksMajority() {
-        return Words.of(Reply.Reason.NO_MAJORITY).equals(reason);
+        return Words.of(Reply.Reason.NO_MAJORITY).equals(reason)
+                || Words.of(Reply.Reason.KEY_UNKNOWN).equals(reason);
     }
 
     /** Returns the exit code. */

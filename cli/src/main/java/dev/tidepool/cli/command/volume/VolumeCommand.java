@@ -8,7 +8,7 @@ import dev.tidepool.cli.console.Console;
 import dev.tidepool.client.ClientBuilder;
 import dev.tidepool.client.Reply;
 import dev.tidepool.client.TidepoolClient;
-import dev.tidepool.transport.ClusterFile;
+import dev.tidepool.transport.AccessFile;
 import dev.tidepool.wire.Bytes;
 import java.io.IOException;
 import java.time.Duration;
@@ -38,7 +38,7 @@ abstract class VolumeCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        ClusterFile file = cluster.read();
+        AccessFile file = cluster.readEither();
         Action action = BadInput.guard(this::action);
         ClientBuilder options = BadInput.guard(() ->
                 TidepoolClient.builder().rehearse(false).timeout(Duration.ofMillis((long) (timeoutSeconds * 1000))));

@@ -1,13 +1,12 @@
 package dev.tidepool.server.gateway.access;
 
+import dev.tidepool.transport.AddressBook;
 import dev.tidepool.transport.PrivateFile;
 import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.io.StringReader;
 import java.io.StringWriter;
 import java.math.BigInteger;
-import java.net.IDN;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,9 +19,13 @@ import java.security.SecureRandom;
 import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Date;
+import java.util.List;
+import java.util.stream.Stream;
 import javax.security.auth.x500.X500Principal;
-import org.bouncycastle.asn1.DEROctetString;
+import org.bouncycastle.asn1.ASN1OctetString;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
@@ -31,6 +34,7 @@ import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.asn1.x509.NameConstraints;
 import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
@@ -42,10 +46,11 @@ import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
 import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The cluster's own certificate authority. Each node issues itself a certificate at every start, so adding a node or
- * changing its address needs no ceremony, and callers trust one file for good.
+ * The cluster's own certificate authority. Each node issues itself a certificate at every start, and callers trust one file.
+ * Name constraints keep whoever steals its key from posing as any other site to those callers.
  */
 public record Authority(PrivateKey key, X509Certificate certificate) {
     /** RFC 5280's "no expiry". Dates from a clock would outlast its being wrong, so certificates have none. */
@@ -64,15 +69,44 @@ public record Authority(PrivateKey key, X509Certificate certificate) {
         return Path.of(clusterFile + ".crt");
     }
 
-    /** Makes a new authority, and writes its two files beside the cluster file. */
-    public static void create(Path clusterFile, long clusterId) throws IOException {
+    /** Every node's certificate has this name, which resolves nowhere. A caller can ask for it in place of a host's. */
+    public static String nameOf(long clusterId) {
+        return Long.toHexString(clusterId) + ".tidepool.internal";
+    }
+
+    /** The given names, and the host of each {@code host:port} that they do not cover. */
+    public static List<String> namesFor(List<String> given, List<String> addresses) {
+        NameConstraints covered = PermittedNames.of(
+                Stream.concat(given.stream(), Stream.of(nameOf(0))).toList());
+        Stream<String> hosts =
+                addresses.stream().map(address -> AddressBook.parse(address).getHostString());
+        return Stream.concat(given.stream(), hosts.distinct().filter(host -> !PermittedNames.permits(covered, host)))
+                .toList();
+    }
+
+    /**
+     * Writes an authority's two files beside the cluster file. It can sign only for these domains, addresses and ranges.
+     *
+     * @param earlier the authority whose key is kept, so that certificates that are in use stay good
+     * @throws IllegalArgumentException if a name is none of those
+     */
+    public static void create(Path clusterFile, long clusterId, Collection<String> names, @Nullable Authority earlier)
+            throws IOException {
+        var permitted = new ArrayList<>(names);
+        permitted.add(nameOf(clusterId));
         try {
-            KeyPair pair = newKeyPair();
+            KeyPair pair =
+                    earlier == null ? newKeyPair() : new KeyPair(earlier.certificate.getPublicKey(), earlier.key);
             var name = new X500Principal("CN=Tidepool cluster " + Long.toHexString(clusterId));
             X509Certificate own = sign(
                     draft(name, name, pair.getPublic(), NO_EXPIRY)
                             .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
-                            .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign)),
+                            .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign))
+                            .addExtension(
+                                    Extension.extendedKeyUsage,
+                                    false,
+                                    new ExtendedKeyUsage(KeyPurposeId.id_kp_serverAuth))
+                            .addExtension(Extension.nameConstraints, true, PermittedNames.of(permitted)),
                     pair.getPrivate());
             String secret = pem(new JcaPKCS8Generator(pair.getPrivate(), null)) + pem(own);
             PrivateFile.replace(keyFile(clusterFile), secret.getBytes(StandardCharsets.UTF_8));
@@ -101,20 +135,31 @@ public record Authority(PrivateKey key, X509Certificate certificate) {
         }
     }
 
-    /** A TLS server with a new key that never leaves memory, certified for a host name or IP address. */
-    public SslContextBuilder serverFor(String host) throws IOException {
+    /** An authority from before 0.4.0 has no constraints. */
+    public boolean permits(String host) {
+        byte[] extension = certificate.getExtensionValue(Extension.nameConstraints.getId());
+        return extension == null
+                || PermittedNames.permits(
+                        NameConstraints.getInstance(
+                                ASN1OctetString.getInstance(extension).getOctets()),
+                        host);
+    }
+
+    /** A TLS server with a new key that never leaves memory, certified for the cluster's name and, if permitted, a host. */
+    public SslContextBuilder serverFor(String host, long clusterId) throws IOException {
         try {
             KeyPair pair = newKeyPair();
-            byte[] address = NetUtil.createByteArrayFromIpAddressString(host);
-            var name = address != null
-                    ? new GeneralName(GeneralName.iPAddress, new DEROctetString(address))
-                    : new GeneralName(GeneralName.dNSName, IDN.toASCII(host));
+            // One name outside the constraints would void the whole certificate.
+            GeneralName[] names = Stream.of(host, nameOf(clusterId))
+                    .filter(this::permits)
+                    .map(PermittedNames::nameOf)
+                    .toArray(GeneralName[]::new);
             X509v3CertificateBuilder draft = draft(
                             certificate.getSubjectX500Principal(),
                             new X500Principal("O=Tidepool node"),
                             pair.getPublic(),
                             certificate.getNotAfter().toInstant())
-                    .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(name))
+                    .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names))
                     .addExtension(
                             Extension.extendedKeyUsage, false, new ExtendedKeyUsage(KeyPurposeId.id_kp_serverAuth))
                     .addExtension(

@@ -1,27 +1,25 @@
 package dev.tidepool.server.gateway.access;
 
+import dev.tidepool.rpc.Denial;
+import dev.tidepool.transport.Hmac;
 import dev.tidepool.transport.KeyRing;
 import dev.tidepool.wire.Bytes;
 import java.nio.charset.StandardCharsets;
-import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.Locale;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import javax.crypto.Mac;
-import javax.crypto.spec.SecretKeySpec;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bearer tokens: {@code tp1.ROLE.NAME.EXPIRY.KEY.SIGNATURE}. Any node can check one from its key ring alone, also in a
  * partition, and removing a key from the ring revokes every token made under it.
  */
 public final class Tokens {
-    private static final String HMAC = "HmacSHA256";
     private static final Pattern FORM = Pattern.compile(
             "(tp1\\.(monitor|server|operator)\\.([\\w-]{1,171})\\.(\\d{1,12})\\.(\\d{1,3}))\\.([\\w-]{43})");
     private static final Base64.Encoder BASE64 = Base64.getUrlEncoder().withoutPadding();
@@ -29,7 +27,22 @@ public final class Tokens {
     private final long clusterId;
     private final Supplier<KeyRing> keys;
 
+    private final Observer observer;
+
+    /** Hears how each token of the right form fared, on the thread that checked it. */
+    public interface Observer {
+        default void accepted(Caller caller, int keyId, Instant expiry) {}
+
+        /** The caller is null unless the signature was good. */
+        default void refused(@Nullable Caller caller, Denial why) {}
+    }
+
     public Tokens(long clusterId, Supplier<KeyRing> keys) {
+        this(clusterId, keys, new Observer() {});
+    }
+
+    public Tokens(long clusterId, Supplier<KeyRing> keys, Observer observer) {
+        this.observer = observer;
         this.clusterId = clusterId;
         this.keys = keys;
     }
@@ -44,7 +57,7 @@ public final class Tokens {
                 BASE64.encodeToString(caller.name().getBytes(StandardCharsets.UTF_8)),
                 Long.toString(expiry.getEpochSecond()),
                 Integer.toString(ring.activeId()));
-        byte[] signature = sign(Objects.requireNonNull(ring.keys().get(ring.activeId())), claims);
+        byte[] signature = sign(ring.activeKey(), claims);
         return claims + "." + new String(signature, StandardCharsets.UTF_8);
     }
 
@@ -54,18 +67,23 @@ public final class Tokens {
         if (!parts.matches()) {
             throw new IllegalArgumentException("this is not a token; `tidepool token` makes one");
         }
-        Bytes key = keys.get().keys().get(Integer.parseInt(parts.group(5)));
+        int keyId = Integer.parseInt(parts.group(5));
+        Bytes key = keys.get().keys().get(keyId);
         byte[] signature = parts.group(6).getBytes(StandardCharsets.UTF_8);
         if (key == null || !MessageDigest.isEqual(sign(key, parts.group(1)), signature)) {
+            observer.refused(null, Denial.UNKNOWN_KEY);
             throw new IllegalArgumentException("the token is not of this cluster, or its key has been retired");
         }
-        long expiry = Long.parseLong(parts.group(4));
-        if (now.getEpochSecond() >= expiry) {
-            throw new IllegalArgumentException("the token expired at " + Instant.ofEpochSecond(expiry));
-        }
-        return new Caller(
+        var caller = new Caller(
                 Caller.Role.valueOf(parts.group(2).toUpperCase(Locale.ROOT)),
                 new String(Base64.getUrlDecoder().decode(parts.group(3)), StandardCharsets.UTF_8));
+        Instant expiry = Instant.ofEpochSecond(Long.parseLong(parts.group(4)));
+        if (!now.isBefore(expiry)) {
+            observer.refused(caller, Denial.EXPIRED);
+            throw new IllegalArgumentException("the token expired at " + expiry);
+        }
+        observer.accepted(caller, keyId, expiry);
+        return caller;
     }
 
     /** When the token in a header ends, if it has one. This checks no signature. */
@@ -83,12 +101,6 @@ public final class Tokens {
     }
 
     private static byte[] hmac(byte[] key, String text) {
-        try {
-            Mac mac = Mac.getInstance(HMAC);
-            mac.init(new SecretKeySpec(key, HMAC));
-            return mac.doFinal(text.getBytes(StandardCharsets.UTF_8));
-        } catch (GeneralSecurityException e) {
-            throw new IllegalStateException("every JDK has " + HMAC, e);
-        }
+        return Hmac.of(key, text.getBytes(StandardCharsets.UTF_8));
     }
 }

@@ -8,6 +8,7 @@ import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.creation.Creation;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.rpc.Denial;
 import dev.tidepool.server.gateway.http.Code;
 import dev.tidepool.server.gateway.http.Exchange;
 import dev.tidepool.v1.Reply;
@@ -22,6 +23,7 @@ record Answer(Code code, Reply reply) {
     private static final String FORGOTTEN =
             "the volume no longer knows what became of a request this old: read it to find out, and check your clock";
 
+    private static final String REFUSED = "the nodes refuse the agent's credential, as ";
     private static final String FULL =
             "a node of this volume is short of memory, disk space or file descriptors, and takes no write that needs more; `tidepool status` names it";
 
@@ -38,6 +40,14 @@ record Answer(Code code, Reply reply) {
                 case OVERLOADED -> retryable(Code.OVERLOADED, failed.reason(), failed.retryAfterNs());
                 case FULL -> retryable(Code.FULL, failed.reason(), failed.retryAfterNs());
                 case NO_MAJORITY, FORGOTTEN -> retryable(Code.UNAVAILABLE, failed.reason(), 0);
+                case FORBIDDEN ->
+                    new Answer(
+                            Code.FORBIDDEN,
+                            because(Code.FORBIDDEN, failed.reason()).build());
+                case CREDENTIAL_EXPIRED, CREDENTIAL_REVOKED, KEY_UNKNOWN ->
+                    new Answer(
+                            Code.UNAUTHENTICATED,
+                            because(Code.UNAUTHENTICATED, failed.reason()).build());
             };
         }
         var unknown = (Outcome.Unknown) outcome;
@@ -49,7 +59,7 @@ record Answer(Code code, Reply reply) {
         }
         return switch (reason) {
             case OVERLOADED, FULL, NO_MAJORITY -> retryable(Code.TIMED_OUT, reason, 0);
-            case GONE, FORGOTTEN ->
+            case GONE, FORGOTTEN, FORBIDDEN, CREDENTIAL_EXPIRED, CREDENTIAL_REVOKED, KEY_UNKNOWN ->
                 new Answer(Code.UNKNOWN, because(Code.UNKNOWN, reason).build());
         };
     }
@@ -130,6 +140,14 @@ record Answer(Code code, Reply reply) {
             case FULL -> reply(code, "full", FULL);
             case GONE -> reply(code, "no_such_volume", "there is no such volume");
             case FORGOTTEN -> reply(code, "forgotten", FORGOTTEN);
+            case FORBIDDEN ->
+                reply(
+                        code,
+                        "forbidden",
+                        "the agent's credential changes only the volumes of which its server has a copy");
+            case CREDENTIAL_EXPIRED -> reply(code, "credential_expired", REFUSED + Denial.EXPIRED.because());
+            case CREDENTIAL_REVOKED -> reply(code, "credential_revoked", REFUSED + Denial.REVOKED.because());
+            case KEY_UNKNOWN -> reply(code, "key_unknown", REFUSED + Denial.UNKNOWN_KEY.because());
         };
     }
 

@@ -1,0 +1,72 @@
+package dev.tidepool.cli.admin;
+
+import dev.tidepool.access.Revocations;
+import dev.tidepool.cli.console.CommandFailure;
+import dev.tidepool.cli.console.Exit;
+import dev.tidepool.env.Role;
+import dev.tidepool.inspect.TimeOfDay;
+import dev.tidepool.recovery.AgreedTime;
+import dev.tidepool.roster.Protocol;
+import dev.tidepool.server.NodeProcess;
+import dev.tidepool.transport.Credential;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/** Issues and revokes credentials, by the roster as it is when this is made and by the nodes' time of day. */
+public final class Issuer {
+    private static final int CLOCKS_ASKED = 15;
+
+    private final Operator operator;
+    private final Instant now;
+
+    public Issuer(Operator operator) {
+        this.operator = operator;
+        if (operator.protocol() < Protocol.V2) {
+            throw new CommandFailure(
+                    Exit.REFUSED,
+                    "credentials need every node on 0.4.0 or later; `tidepool upgrade` shows how far that is");
+        }
+        var nodes = new ArrayList<>(operator.members().nodes());
+        Collections.shuffle(nodes);
+        List<Long> clocksUs = operator
+                .askAll(
+                        nodes.subList(0, Math.min(CLOCKS_ASKED, nodes.size())),
+                        TimeOfDay.METHOD,
+                        Operator.SURVEY_PATIENCE)
+                .values()
+                .stream()
+                .map(TimeOfDay::sinceEpochUs)
+                .toList();
+        // An operator must be able to revoke while most nodes are down.
+        now = Instant.EPOCH.plus(AgreedTime.of(clocksUs).orElseGet(NodeProcess::wallClockUs), ChronoUnit.MICROS);
+    }
+
+    public List<String> servers() {
+        var names = new ArrayList<String>();
+        operator.fromRoster(view -> {
+            view.forEachServer((name, site) -> names.add(name));
+            return names;
+        });
+        return names;
+    }
+
+    public boolean hasServer(String name) {
+        return operator.fromRoster(view -> view.server(name) != null);
+    }
+
+    public Credential issue(Role role, String name, Duration life) {
+        return Credential.issue(operator.connection.cluster, role, name, generationOf(name), now.plus(life));
+    }
+
+    public void revoke(String name) {
+        operator.change(operator.fromRoster(view -> Revocations.revoke(name, view, now.getEpochSecond())));
+    }
+
+    private long generationOf(String name) {
+        return operator.fromRoster(view -> Revocations.generationOf(name, view));
+    }
+}

@@ -1,0 +1,51 @@
+package dev.tidepool.cli.command.upkeep;
+
+import dev.tidepool.cli.admin.Operator;
+import dev.tidepool.cli.command.ClusterOption;
+import dev.tidepool.cli.console.BadInput;
+import dev.tidepool.cli.console.Console;
+import dev.tidepool.cli.console.Exit;
+import dev.tidepool.server.gateway.access.Authority;
+import dev.tidepool.topology.NodeInfo;
+import dev.tidepool.transport.ClusterFile;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "authority",
+        header = "Set the names that the cluster's certificate authority can sign for.",
+        description = {
+            "They become the hosts of the cluster's present nodes, and the names given here. The authority keeps its key, so running nodes stay trusted.",
+            "Copy FILE.crt to the callers, and FILE.authority to the nodes' machines. A node reads it when it starts."
+        })
+public final class AuthorityCommand implements Callable<Integer> {
+    @Mixin
+    private final Console console = new Console();
+
+    @Mixin
+    private final ClusterOption cluster = new ClusterOption();
+
+    @Parameters(paramLabel = "NAME", description = "A domain, an address, or a range such as 10.1.0.0/16.")
+    private List<String> given = List.of();
+
+    @Override
+    public Integer call() throws IOException {
+        ClusterFile file = cluster.read();
+        Authority earlier = Authority.read(cluster.path());
+        try (var operator = new Operator(file)) {
+            List<String> addresses =
+                    operator.members().nodes().stream().map(NodeInfo::address).toList();
+            List<String> names = BadInput.guard(() -> Authority.namesFor(given, addresses));
+            Authority.create(cluster.path(), file.clusterId(), names, earlier);
+            console.result(
+                    Authority.certificateFile(cluster.path()) + " now covers " + String.join(", ", names),
+                    Map.of("names", names, "cluster_name", Authority.nameOf(file.clusterId())));
+        }
+        return Exit.OK;
+    }
+}

@@ -1,0 +1,137 @@
+package dev.tidepool.cli.command.upkeep;
+
+import dev.tidepool.cli.admin.Issuer;
+import dev.tidepool.cli.admin.Operator;
+import dev.tidepool.cli.command.ClusterOption;
+import dev.tidepool.cli.console.BadInput;
+import dev.tidepool.cli.console.Console;
+import dev.tidepool.cli.console.Exit;
+import dev.tidepool.env.Role;
+import dev.tidepool.topology.Names;
+import dev.tidepool.transport.ClusterFile;
+import dev.tidepool.transport.Credential;
+import dev.tidepool.transport.CredentialFile;
+import dev.tidepool.workload.format.BadInputException;
+import java.io.IOException;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "credential",
+        header = "Issue or revoke the credentials of storage servers and hosts.",
+        description = {
+            "A credential is a file that a Java client, an agent or a volume command takes in place of the cluster file. "
+                    + "A server's reads any volume, and changes those of which that server has a copy. A reader's only reads.",
+            "To renew one, issue it again and replace the file, which is reread within 2 s. "
+                    + "Revoking ends all that were issued under a name so far, and no later ones."
+        })
+public final class CredentialCommand implements Callable<Integer> {
+    private static final int MAX_DAYS = 3_650;
+    private static final int MINUTES_PER_DAY = 24 * 60;
+
+    @Mixin
+    private final Console console = new Console();
+
+    @Mixin
+    private final ClusterOption cluster = new ClusterOption();
+
+    @Parameters(index = "0", paramLabel = "issue|revoke", description = "What to do.")
+    private Verb verb = Verb.ISSUE;
+
+    @Parameters(index = "1", paramLabel = "server|reader", description = "Whose credential it is.")
+    private Role role = Role.SERVER;
+
+    @Parameters(index = "2..*", paramLabel = "NAME", description = "A storage server's name, or a label for a reader.")
+    private List<String> names = List.of();
+
+    @Option(names = "--all", description = "Issue one for every storage server of the cluster.")
+    private boolean all;
+
+    @Option(
+            names = "--days",
+            paramLabel = "N",
+            description =
+                    "How long it lasts. There is no default: a server whose credential has expired cannot fail over.")
+    private @Nullable Double days;
+
+    @Option(names = "--out", paramLabel = "DIR", description = "Where to write each NAME.credential. Default: here.")
+    private Path out = Path.of("");
+
+    enum Verb {
+        ISSUE,
+        REVOKE
+    }
+
+    @Override
+    public Integer call() throws IOException {
+        if (all != names.isEmpty() || (all && (verb != Verb.ISSUE || role != Role.SERVER))) {
+            throw new BadInputException("give one or more names, or else `issue server --all`");
+        }
+        names.forEach(name -> BadInput.guard(() -> Names.check(role.label(), name)));
+        Duration life = verb == Verb.ISSUE ? life() : Duration.ZERO;
+        ClusterFile file = cluster.read();
+        try (var operator = new Operator(file)) {
+            var issuer = new Issuer(operator);
+            names.forEach(name -> checkRole(name, issuer));
+            if (verb == Verb.ISSUE) {
+                issue(all ? issuer.servers() : names, life, issuer, file);
+            } else {
+                names.forEach(issuer::revoke);
+                console.result("revoked " + String.join(", ", names), Map.of("revoked", names));
+            }
+        }
+        return Exit.OK;
+    }
+
+    private Duration life() {
+        if (days == null || !(days > 0 && days <= MAX_DAYS)) {
+            throw new BadInputException("--days must be above 0, and at most " + MAX_DAYS
+                    + "; a server whose credential has expired cannot fail over, so plan its renewal");
+        }
+        return Duration.ofMinutes((long) Math.ceil(days * MINUTES_PER_DAY));
+    }
+
+    /** A removed server can still be revoked. A reader's label must not be a server's, as both would be revoked together. */
+    private void checkRole(String name, Issuer issuer) {
+        if (role == Role.READER && issuer.hasServer(name)) {
+            throw new BadInputException("'" + name + "' is a storage server; give the reader another label");
+        }
+        if (role == Role.SERVER && !issuer.hasServer(name)) {
+            if (verb == Verb.ISSUE) {
+                throw new BadInputException(
+                        "there is no storage server named '" + name + "'; `tidepool add-servers` adds one");
+            }
+            console.note("the cluster has no storage server named '" + name + "'; check the spelling");
+        }
+    }
+
+    private void issue(List<String> holders, Duration life, Issuer issuer, ClusterFile file) throws IOException {
+        Path folder = Files.createDirectories(out.toAbsolutePath());
+        var files = new TreeMap<String, String>();
+        String expires = "";
+        for (String name : holders) {
+            Credential credential = issuer.issue(role, name, life);
+            // A name is any text, and must not reach outside the folder.
+            Path path = folder.resolve(URLEncoder.encode(name, StandardCharsets.UTF_8) + ".credential");
+            CredentialFile.of(file, credential).write(path);
+            files.put(name, path.toString());
+            expires = credential.expiry().toString();
+        }
+        String written = files.size() == 1 ? files.firstEntry().getValue() : files.size() + " credentials in " + folder;
+        console.result(
+                "wrote " + written + (files.isEmpty() ? "" : ", good until " + expires),
+                Map.of("files", files, "key", file.keys().activeId(), "expires", expires));
+    }
+}

@@ -1,0 +1,113 @@
+package dev.tidepool.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidepool.cli.console.Exit;
+import dev.tidepool.client.Reply;
+import dev.tidepool.client.TidepoolClient;
+import dev.tidepool.creation.NewVolume;
+import dev.tidepool.env.Role;
+import dev.tidepool.transport.ClusterFile;
+import dev.tidepool.transport.Credential;
+import dev.tidepool.transport.CredentialFile;
+import dev.tidepool.wire.Bytes;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A storage server's life on a cluster of processes, from its first credential to the rotation of the key. */
+class CredentialsTest {
+    private static final Bytes KEY = Bytes.utf8("k");
+
+    @Test
+    void serverRenewsWithoutARestartAndEachRefusalShows(@TempDir Path folder) throws IOException, InterruptedException {
+        try (var yard = new Yard(folder)) {
+            yard.createVolumes(1);
+            yard.ok("create only-s1 s1");
+            yard.run("credential issue server s1").exitsWith(Exit.BAD_INPUT);
+            yard.run("credential issue server s9 --days 1").exitsWith(Exit.BAD_INPUT);
+            yard.ok("credential issue server --all --days 30 --out", folder);
+            yard.ok("credential issue reader ../hosts --days 30 --out", folder);
+            Path s1 = folder.resolve("s1.credential");
+            Path s2 = folder.resolve("s2.credential");
+            Path hosts = folder.resolve("..%2Fhosts.credential");
+
+            assertThat(as(hosts, "read v0").exitsWith(Exit.OK)).contains("primary s1");
+            assertThat(as(hosts, "promote v0 --server s2 --epoch 1").exitsWith(Exit.NOT_APPLIED))
+                    .contains("forbidden");
+            assertThat(as(s2, "cas only-s1 k v").exitsWith(Exit.NOT_APPLIED)).contains("forbidden");
+            as(s2, "token operator me").exitsWith(Exit.BAD_INPUT);
+
+            try (TidepoolClient client =
+                    TidepoolClient.builder().rehearse(false).open(s2)) {
+                var volumes = client.blocking();
+                assertThat(volumes.promote("v0", "s2", 1)).isInstanceOf(Reply.Ok.class);
+                assertThat(volumes.attach("v0", "s2", 2, "s1")).isInstanceOf(Reply.Ok.class);
+                assertThat(client.create(new NewVolume("new", "s2", null))
+                                .join()
+                                .problem())
+                        .contains("credential");
+                yard.awaitOk("status");
+
+                yard.ok("credential revoke server s2");
+                Yard.await(
+                        "the refusal",
+                        () -> volumes.put("v0", "s2", 3, KEY, KEY) instanceof Reply.NotApplied refused
+                                && refused.reason() == Reply.Reason.CREDENTIAL_REVOKED);
+                assertThat(yard.run("status").exitsWith(Exit.UNHEALTHY)).contains("REFUSED", "s2", "revoked");
+                as(s1, "read v0").exitsWith(Exit.OK);
+                yard.ok("credential issue server s2 --days 30 --out", folder);
+                Yard.await("the new credential", () -> volumes.put("v0", "s2", 3, KEY, KEY) instanceof Reply.Ok);
+
+                ClusterFile cluster = ClusterFile.read(yard.file);
+                CredentialFile.of(
+                                cluster,
+                                Credential.issue(
+                                        cluster,
+                                        Role.READER,
+                                        "old",
+                                        0,
+                                        Instant.now().minusSeconds(600)))
+                        .write(hosts);
+                Yard.await("the expiry", () -> as(hosts, "read v0").out().contains("credential-expired"));
+
+                String token = yard.ok("token monitor watcher");
+                assertThat(metrics(cluster, token)).contains("tidepool_access_denied_total{reason=\"expired\"}");
+                yard.ok("keys add");
+                yard.ok("keys activate --wait 60");
+                assertThat(volumes.put("v0", "s2", 3, KEY, KEY)).isInstanceOf(Reply.Ok.class);
+                Yard.await(
+                        "the nodes to read the file",
+                        () -> yard.run("keys status").out().contains("its credentials"));
+                assertThat(yard.run("keys retire").err()).contains("token under an old key by monitor watcher");
+                yard.ok("credential issue server s2 --days 30 --out", folder);
+                metrics(cluster, yard.ok("token monitor watcher"));
+                yard.ok("keys retire --quiet 4 --wait 60");
+                yard.ok("keys status --wait 60");
+                assertThat(volumes.put("v0", "s2", 3, KEY, KEY)).isInstanceOf(Reply.Ok.class);
+                assertThat(as(s1, "read v0 --timeout 1").exitsWith(Exit.NOT_APPLIED))
+                        .contains("key-unknown");
+            }
+        }
+    }
+
+    private static Run as(Path credential, String line) {
+        return Run.of(Stream.concat(Stream.of(line.split(" ", -1)), Stream.of("--cluster", credential))
+                .toArray());
+    }
+
+    private static String metrics(ClusterFile cluster, String token) throws IOException {
+        var connection = URI.create("http://" + cluster.seeds().get(0).address() + "/metrics")
+                .toURL()
+                .openConnection();
+        connection.setRequestProperty("Authorization", "Bearer " + token);
+        try (var in = connection.getInputStream()) {
+            return new String(in.readAllBytes(), StandardCharsets.UTF_8);
+        }
+    }
+}

@@ -1,0 +1,95 @@
+package dev.tidepool.access;
+
+import dev.tidepool.env.Claims;
+import dev.tidepool.env.Role;
+import dev.tidepool.env.Scheduler;
+import dev.tidepool.env.Signer;
+import dev.tidepool.roster.RosterView;
+import dev.tidepool.rpc.CredentialCheck;
+import dev.tidepool.rpc.Denial;
+import dev.tidepool.wire.Bytes;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Judges the credentials that one node is shown. Whoever runs the node supplies the time of day and a signer. */
+public final class Access implements CredentialCheck, Signer {
+    /** Idle clients ask only a random node now and then, so a few nodes of the cluster remember each. */
+    private static final long EXPIRY_KEPT_NS = 300 * Scheduler.SECOND;
+
+    private final Scheduler scheduler;
+    private final RosterView view;
+    private final Revocations revocations;
+    private final RefusalLog refusals;
+    private LongSupplier nowSeconds = () -> 0;
+    private @Nullable Signer signer;
+    private long soonestExpiry = Long.MAX_VALUE;
+    private long soonestSeenNs;
+
+    public Access(Scheduler scheduler, RosterView view) {
+        this.scheduler = scheduler;
+        this.view = view;
+        this.revocations = new Revocations(view);
+        this.refusals = new RefusalLog(scheduler);
+    }
+
+    /** The clock gives 0 while the time is not known, and then no credential counts as expired. */
+    public void use(LongSupplier clock, Signer nodesSigner) {
+        nowSeconds = clock;
+        signer = nodesSigner;
+    }
+
+    public long nowSeconds() {
+        return nowSeconds.getAsLong();
+    }
+
+    public RefusalLog refusals() {
+        return refusals;
+    }
+
+    /** Of the good credentials that were lately used here, in seconds since 1970; null if there were none. */
+    public @Nullable Long soonestExpiry() {
+        if (scheduler.nowNs() - soonestSeenNs > EXPIRY_KEPT_NS) {
+            soonestExpiry = Long.MAX_VALUE;
+        }
+        return soonestExpiry == Long.MAX_VALUE ? null : soonestExpiry;
+    }
+
+    @Override
+    public @Nullable Denial objectionTo(Claims claims) {
+        if (revocations.covers(claims)) {
+            return Denial.REVOKED;
+        }
+        long expiry = claims.expirySeconds();
+        if (nowSeconds() >= expiry) {
+            return Denial.EXPIRED;
+        }
+        if (expiry <= soonestExpiry) {
+            soonestExpiry = expiry;
+            soonestSeenNs = scheduler.nowNs();
+        }
+        return null;
+    }
+
+    @Override
+    public void denied(Claims claims, Denial why) {
+        refusals.add(why, 1, () -> describe(claims));
+    }
+
+    /** The roster has no names of readers. */
+    public String describe(Claims claims) {
+        String server = claims.role() == Role.SERVER ? view.serverWithHash(claims.holder()) : null;
+        return server != null
+                ? "the credential of server " + server
+                : "a " + claims.role().label() + "'s credential";
+    }
+
+    @Override
+    public Bytes sign(byte[] message) {
+        return signer == null ? Bytes.EMPTY : signer.sign(message);
+    }
+
+    @Override
+    public boolean verifies(byte[] message, Bytes signature) {
+        return signer != null && signer.verifies(message, signature);
+    }
+}

@@ -1,0 +1,34 @@
+package dev.tidepool.consensus;
+
+import dev.tidepool.wire.Bytes;
+import dev.tidepool.wire.WireReader;
+import dev.tidepool.wire.WireWriter;
+import dev.tidepool.wire.Writable;
+
+/**
+ * One member's signed word on a cell, which a caller with a credential takes to the members that do not believe it.
+ *
+ * @param content the member's state and its highest known vote. The caller need not read it
+ */
+public record Attestation(Bytes content, Bytes signature) implements Writable {
+    /** Names the cell to attest. */
+    public record Request(long cell) implements Writable {
+        static Request read(WireReader in) {
+            return new Request(in.int64());
+        }
+
+        @Override
+        public void write(WireWriter out) {
+            out.int64(cell);
+        }
+    }
+
+    static Attestation read(WireReader in) {
+        return new Attestation(in.bytes(), in.bytes());
+    }
+
+    @Override
+    public void write(WireWriter out) {
+        out.bytes(content).bytes(signature);
+    }
+}

@@ -1,0 +1,66 @@
+package dev.tidepool.driver;
+
+import dev.tidepool.consensus.Attestation;
+import dev.tidepool.consensus.Consensus;
+import dev.tidepool.env.Scheduler;
+import dev.tidepool.rpc.Nothing;
+import dev.tidepool.rpc.Priority;
+import dev.tidepool.rpc.Rpc;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.IntConsumer;
+
+/** For one phase under a credential: fetches the members' signed words, and takes them to those that doubt the caller. */
+final class AttestationRelay implements Rpc.Listener<Attestation> {
+    /** A member that still doubts after hearing all has no more to learn until the cell has moved on. */
+    private static final long LEAST_GAP_NS = 100 * Scheduler.MS;
+
+    private final Rpc rpc;
+    private final Route route;
+    private final Rpc.Exchange<Attestation, Nothing> relays;
+    private final Rpc.Exchange<Attestation.Request, Attestation> exchange;
+    private final Set<Integer> doubters = new LinkedHashSet<>();
+
+    /** Members that agree say the same. */
+    private final Set<Attestation> words = new LinkedHashSet<>();
+
+    private long nextFetchNs;
+
+    AttestationRelay(Rpc rpc, Route route, Priority priority, IntConsumer askAgain) {
+        this.rpc = rpc;
+        this.route = route;
+        this.relays = rpc.open(Consensus.RELAY, priority, (node, taken) -> askAgain.accept(node));
+        this.exchange = rpc.open(Consensus.ATTEST, priority, this);
+        this.nextFetchNs = rpc.scheduler().nowNs();
+    }
+
+    void doubtedBy(int node) {
+        long nowNs = rpc.scheduler().nowNs();
+        if (nowNs - nextFetchNs >= 0) {
+            nextFetchNs = nowNs + LEAST_GAP_NS;
+            doubters.clear();
+            words.clear();
+            exchange.send(route.location().nodes(), new Attestation.Request(route.cell()));
+        }
+        if (doubters.add(node)) {
+            words.forEach(word -> relay(word, node));
+        }
+    }
+
+    @Override
+    public void answered(int node, Attestation word) {
+        if (words.add(word)) {
+            doubters.forEach(doubter -> relay(word, doubter));
+        }
+    }
+
+    private void relay(Attestation word, int doubter) {
+        relays.send(List.of(doubter), word);
+    }
+
+    void close() {
+        exchange.close();
+        relays.close();
+    }
+}

@@ -1,0 +1,37 @@
+package dev.tidepool.inspect;
+
+import dev.tidepool.access.RefusalLog;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * The requests that nodes have lately refused for their credential, key or token.
+ *
+ * @param examples whose they were and why, as the last of each node that has any
+ */
+public record RefusedCallers(int minutes, long requests, List<String> examples) {
+    private static final int MAX_EXAMPLES = 5;
+
+    static RefusedCallers of(Sighting sighting) {
+        return new RefusedCallers(
+                RefusalLog.RECENT_MINUTES,
+                sighting.vitals().stream()
+                        .mapToLong(vitals -> vitals.facts().number(Fact.REFUSED, 0))
+                        .sum(),
+                sighting.vitals().stream()
+                        .map(vitals -> vitals.facts().text(Fact.LAST_REFUSED))
+                        .filter(Objects::nonNull)
+                        .distinct()
+                        .sorted()
+                        .limit(MAX_EXAMPLES)
+                        .toList());
+    }
+
+    Advice advice() {
+        return Advice.urgent(
+                "REFUSED: " + Words.count(requests, "request") + " in the last " + minutes
+                        + " minutes, for a credential, key or token.",
+                "A storage server that is refused cannot fail over. Among them: " + String.join("; ", examples)
+                        + ". `tidepool credential issue` and `tidepool token` make new ones.");
+    }
+}

@@ -1,0 +1,31 @@
+package dev.tidepool.inspect;
+
+import dev.tidepool.rpc.Method;
+import dev.tidepool.rpc.Nothing;
+import dev.tidepool.wire.WireReader;
+import dev.tidepool.wire.WireWriter;
+import dev.tidepool.wire.Writable;
+import java.util.List;
+
+/**
+ * The holders whose latest token at one node is under a key that is not the active one, and has not expired.
+ *
+ * @param latest the most recent of them, at most {@link #MAX_LISTED}
+ */
+public record TokenUse(List<Holder> latest) implements Writable {
+    public static final int MAX_LISTED = 16;
+    public static final Method<Nothing, TokenUse> METHOD =
+            new Method<>(113, "inspect.tokens", Nothing::read, TokenUse::read);
+
+    /** {@code who} is a role and a name. */
+    public record Holder(String who, long quietMs) {}
+
+    private static TokenUse read(WireReader in) {
+        return new TokenUse(in.list(each -> new Holder(each.text(), each.varint())));
+    }
+
+    @Override
+    public void write(WireWriter out) {
+        out.list(latest, (each, holder) -> each.text(holder.who()).varint(holder.quietMs()));
+    }
+}

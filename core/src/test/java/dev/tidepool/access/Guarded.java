@@ -1,0 +1,136 @@
+package dev.tidepool.access;
+
+import static dev.tidepool.env.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidepool.catalog.Contacts;
+import dev.tidepool.cell.Action;
+import dev.tidepool.cell.Batch;
+import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Command;
+import dev.tidepool.cell.Result;
+import dev.tidepool.driver.Outcome;
+import dev.tidepool.driver.Request;
+import dev.tidepool.driver.Route;
+import dev.tidepool.env.Claims;
+import dev.tidepool.env.Role;
+import dev.tidepool.env.Signer;
+import dev.tidepool.repair.Pool;
+import dev.tidepool.rpc.Method;
+import dev.tidepool.rpc.Priority;
+import dev.tidepool.rpc.Rpc;
+import dev.tidepool.store.Table;
+import dev.tidepool.testing.SimHost;
+import dev.tidepool.volumes.Volumes;
+import dev.tidepool.wire.Bytes;
+import dev.tidepool.wire.Writable;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+
+/** Ten whole nodes that judge credentials. Volume v0 is on s0 and s1, v1 on s1 and s2, and s3 holds nothing. */
+final class Guarded {
+    static final long NOW_SECONDS = 1_800_000_000;
+    static final long EXPIRY_SECONDS = NOW_SECONDS + 3_600;
+
+    final Pool pool;
+    final CellState first;
+    final long cell;
+    final List<Integer> members;
+    long skippedSeconds;
+    private int lastParty = -1_000;
+
+    Guarded(long seed) {
+        pool = new Pool(seed, 10, 4, 1, 2);
+        cell = pool.routes.get(0).cell();
+        first = pool.newest(cell);
+        members = first.membership().nodes();
+        Signer signer = new Signer() {
+            @Override
+            public Bytes sign(byte[] message) {
+                return Bytes.utf8("secret " + Arrays.hashCode(message));
+            }
+
+            @Override
+            public boolean verifies(byte[] message, Bytes signature) {
+                return sign(message).equals(signature);
+            }
+        };
+        pool.running.values().forEach(each -> each.node().access().use(this::nowSeconds, signer));
+    }
+
+    long nowSeconds() {
+        return NOW_SECONDS + skippedSeconds + pool.clock.nowNs() / SECOND;
+    }
+
+    Party server(String name) {
+        return new Party(Claims.of(Role.SERVER, name, 0, EXPIRY_SECONDS));
+    }
+
+    Party reader() {
+        return new Party(Claims.of(Role.READER, "host", 0, EXPIRY_SECONDS));
+    }
+
+    /** Whatever members learn from now on, they learn through their callers. */
+    void cutNodesFromEachOther() {
+        pool.network.cut(pool.running::containsKey, pool.running::containsKey);
+    }
+
+    /** Sends what a sound party with the cluster key sent before it died. */
+    <Q extends Writable> void plant(List<Integer> nodes, Method<Q, ?> method, Q request) {
+        pool.client.tell(nodes, method, Priority.CLIENT, request);
+        pool.clock.runFor(SECOND / 50);
+    }
+
+    /** All that the nodes store of a cell. */
+    List<String> stored(long ofCell) {
+        return pool.running.values().stream()
+                .flatMap(each -> Stream.of(Table.REPLICAS, Table.PLEDGES)
+                        .map(table -> Arrays.toString(each.store().get(table, ofCell))))
+                .toList();
+    }
+
+    static Batch batchOf(Action action) {
+        return new Batch(List.of(new Command(77, 1, action)));
+    }
+
+    /** A client with a credential, which knows where v0 was created. */
+    final class Party {
+        final int id = --lastParty;
+        final SimHost host = pool.network.start(id);
+        final Rpc rpc = new Rpc(host, host, new SplittableRandom(id));
+        final Volumes volumes;
+
+        Party(Claims claims) {
+            host.claim(claims);
+            List<Integer> nodes = List.copyOf(pool.running.keySet());
+            volumes = new Volumes(rpc, Contacts.among(() -> nodes, node -> null, null));
+            volumes.hold(new Route("v0", first.location(), first.record()));
+        }
+
+        Outcome run(Action action) {
+            return run("v0", Request.of(action, 3 * SECOND));
+        }
+
+        Outcome run(String volume, Request request) {
+            return pool.await(done -> volumes.submit(volume, request, done));
+        }
+
+        Result answer(Action action) {
+            Outcome outcome = run(action);
+            assertThat(outcome).isInstanceOf(Outcome.Answered.class);
+            return ((Outcome.Answered) outcome).result();
+        }
+
+        void reachOnly(List<Integer> nodes) {
+            pool.network.cut(from -> from == id, to -> !nodes.contains(to));
+        }
+
+        /** Sends to every node, with no regard for the protocol. */
+        <Q extends Writable> void force(Method<Q, ?> method, Q request) {
+            rpc.tell(List.copyOf(pool.running.keySet()), method, Priority.FAILOVER, request);
+            pool.clock.runFor(SECOND / 50);
+        }
+    }
+}

@@ -1,0 +1,386 @@
+package dev.tidepool.access;
+
+import static dev.tidepool.access.Guarded.batchOf;
+import static dev.tidepool.env.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidepool.cell.Action;
+import dev.tidepool.cell.Amend;
+import dev.tidepool.cell.Amendment;
+import dev.tidepool.cell.Batch;
+import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Command;
+import dev.tidepool.cell.Keys;
+import dev.tidepool.cell.Location;
+import dev.tidepool.cell.Membership;
+import dev.tidepool.cell.Receipts;
+import dev.tidepool.cell.Result;
+import dev.tidepool.cell.Transaction;
+import dev.tidepool.cell.Verdict;
+import dev.tidepool.cell.VolumeRecord;
+import dev.tidepool.consensus.Accept;
+import dev.tidepool.consensus.Attestation;
+import dev.tidepool.consensus.Ballot;
+import dev.tidepool.consensus.Consensus;
+import dev.tidepool.consensus.Decision;
+import dev.tidepool.consensus.Install;
+import dev.tidepool.consensus.Offer;
+import dev.tidepool.consensus.Prepare;
+import dev.tidepool.consensus.ServerLimits;
+import dev.tidepool.consensus.Vote;
+import dev.tidepool.driver.Outcome;
+import dev.tidepool.driver.Request;
+import dev.tidepool.env.Claims;
+import dev.tidepool.env.Role;
+import dev.tidepool.node.Node;
+import dev.tidepool.roster.RosterReader;
+import dev.tidepool.rpc.Denial;
+import dev.tidepool.rpc.Method;
+import dev.tidepool.rpc.Nothing;
+import dev.tidepool.rpc.Priority;
+import dev.tidepool.rpc.RequestCount;
+import dev.tidepool.rpc.Rpc;
+import dev.tidepool.wire.Bytes;
+import dev.tidepool.wire.WireReader;
+import dev.tidepool.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A client with a good credential that breaks the protocol on purpose. */
+class RogueCallerTest {
+    private static final Bytes KEY = Bytes.utf8("k");
+    private static final Ballot HIGH = new Ballot(5_000_000, 2);
+    private static final List<Long> NUMBERS =
+            List.of(0L, 1L, 1L, 2L, 3L, 900L, -1L, 1L << 56, 1L << 61, Long.MAX_VALUE, Long.MIN_VALUE);
+
+    private Guarded cluster = new Guarded(1);
+    private final CellState first = cluster.first;
+    private final long cell = cluster.cell;
+    private final SplittableRandom random = new SplittableRandom(1);
+
+    @Test
+    void onlyTheseMethodsAreOpenToCredentials() {
+        assertThat(openTo(cluster.reader())).containsExactlyInAnyOrder(READERS);
+        assertThat(openTo(cluster.server("s0")))
+                .contains(READERS)
+                .filteredOn(code -> !List.of(READERS).contains(code))
+                .containsExactlyInAnyOrder(SERVERS);
+    }
+
+    /** Prepare, accept, decide, the node list, look-up, refresh, watch, echo, attest and relay. */
+    private static final Integer[] READERS = {1, 2, 3, 21, 22, 40, 44, 46, 94, 111, 112};
+
+    /** Listing, reports of waits, finding a server, and receipts. */
+    private static final Integer[] SERVERS = {45, 86, 95, 110};
+
+    @Test
+    void outsidersAndFormerHoldersChangeNoByteOfACell() {
+        cluster.pool.answer(0, new Action.Attach("s0", 1, "s2"));
+        cluster.pool.clock.runFor(SECOND);
+        CellState now = cluster.pool.newest(cell);
+        List<String> before = cluster.stored(cell);
+        var namedAsPrimary = cluster.new Party(Claims.of(Role.READER, "s0", 0, Guarded.EXPIRY_SECONDS));
+        for (Guarded.Party rogue : List.of(cluster.server("s1"), cluster.server("s3"), namedAsPrimary)) {
+            for (String name : List.of("s1", "s2", "s3")) {
+                CellState forged = later(now, 1, new VolumeRecord(3, name, null));
+                rogue.force(Consensus.PREPARE, new Prepare(cell, -1, HIGH, 2, name, null));
+                carry(rogue, forged);
+                rogue.force(
+                        Consensus.RELAY,
+                        new Attestation(
+                                Bytes.wrap(new WireWriter()
+                                        .value(forged)
+                                        .bool(false)
+                                        .toArray()),
+                                KEY));
+                propose(rogue, now, batchOf(new Action.Attach("s0", 2, name)));
+            }
+            rogue.force(Consensus.ACCEPT, new Accept(cell, now.slot() + 1, Vote.TAKEOVER, null));
+            propose(rogue, now, Batch.TAKEOVER);
+            propose(rogue, now, Batch.EMPTY);
+            rogue.force(Consensus.INSTALL, new Install(List.of(later(now, 1, now.record()))));
+            rogue.force(Consensus.OFFER, new Offer(List.of(cell), List.of(now)));
+        }
+        assertThat(cluster.stored(cell)).isEqualTo(before);
+    }
+
+    @Test
+    void holderCannotMoveEndRenameOrInflateItsCellNorUseUpItsNumbers() {
+        Guarded.Party rogue = cluster.server("s0");
+        rogue.answer(Transaction.put("s0", 1, KEY, Bytes.utf8("v".repeat(8_000))));
+        cluster.pool.clock.runFor(SECOND);
+        CellState now = cluster.pool.newest(cell);
+        List<String> before = cluster.stored(cell);
+        var moved = new Membership(now.generation() + 1, now.membership().seats());
+        var big = new TreeMap<>(Map.of(KEY, Bytes.utf8("v".repeat(9_000))));
+        long next = now.slot() + 1;
+        VolumeRecord record = now.record();
+        var hoard = new Receipts.Receipt(1, 1, new Result(Verdict.OK, record, List.of(Bytes.utf8("v".repeat(70_000)))));
+
+        for (Action action : List.of(
+                new Action.Reseat(moved),
+                new Action.Delete(),
+                new Amend(List.of(new Amendment.Disown("v1", 1))),
+                Transaction.put("s0", 1, KEY, Bytes.utf8("v".repeat(60_000))))) {
+            propose(rogue, now, batchOf(action));
+        }
+        propose(rogue, now, new Batch(List.of(new Command(1, Long.MAX_VALUE, Transaction.READ))));
+        propose(rogue, now, commands(20, Transaction.get(KEY)));
+        propose(rogue, now, commands(100, Transaction.READ));
+        for (CellState forged : List.of(
+                new CellState(cell, next, moved, "v0", record, 0, false, Keys.NONE, Receipts.NONE),
+                new CellState(cell, next, now.membership(), "v1", record, 0, false, Keys.NONE, Receipts.NONE),
+                new CellState(cell, next, now.membership(), "v0", record, 0, true, Keys.NONE, Receipts.NONE),
+                new CellState(cell, next, now.membership(), "v0", record, 0, false, Keys.NONE.with(big), Receipts.NONE),
+                new CellState(
+                        cell,
+                        next,
+                        now.membership(),
+                        "v0",
+                        record,
+                        0,
+                        false,
+                        Keys.NONE,
+                        new Receipts(0, List.of(hoard))),
+                new CellState(
+                        cell,
+                        next,
+                        now.membership(),
+                        "v0",
+                        record,
+                        0,
+                        false,
+                        Keys.NONE,
+                        new Receipts(1L << 62, List.of())),
+                later(now, 1L << 61, record),
+                later(now, 1, new VolumeRecord(1L << 61, "s0", null)),
+                later(now, 1, new VolumeRecord(2, "s0", "\n")))) {
+            carry(rogue, forged);
+        }
+        var top = new Ballot((1L << 62) - 1, 1);
+        rogue.force(Consensus.PREPARE, new Prepare(cell, -1, top, 1, null, null));
+        rogue.force(Consensus.ACCEPT, new Accept(cell, next, new Vote(top, Batch.EMPTY), null));
+        rogue.force(Consensus.PREPARE, new Prepare(cell, -1, HIGH, 1, "s1", null));
+
+        assertThat(cluster.stored(cell)).isEqualTo(before);
+    }
+
+    @Test
+    void peerOutbidsTheHighestBallotThatAHolderCanTake() {
+        var top = new Ballot(ServerLimits.ceiling(cluster.nowSeconds()), 1);
+        cluster.server("s0").force(Consensus.PREPARE, new Prepare(cell, -1, top, 1, null, null));
+        assertThat(cluster.pool
+                        .at(cluster.members.get(0))
+                        .node()
+                        .replicas()
+                        .pledge(first)
+                        .promised())
+                .isEqualTo(top);
+        assertThat(cluster.server("s1").answer(new Action.Promote("s1", 1)).verdict())
+                .isEqualTo(Verdict.OK);
+    }
+
+    @Test
+    void catalogShardsAreNeitherReadNorChanged() {
+        Location shard = Objects.requireNonNull(
+                cluster.pool.at(cluster.members.get(0)).node().roster().view().shard(0));
+        CellState state = cluster.pool.newest(shard.cell());
+        List<String> before = cluster.stored(shard.cell());
+        Guarded.Party rogue = cluster.server("s0");
+        var heard = new ArrayList<Object>();
+        rogue.rpc.ask(
+                shard.nodes(),
+                Consensus.PREPARE,
+                Priority.CLIENT,
+                new Prepare(shard.cell(), -1, HIGH, 9, null, null),
+                SECOND,
+                heard::add);
+        rogue.rpc.ask(
+                shard.nodes(),
+                Consensus.ATTEST,
+                Priority.CLIENT,
+                new Attestation.Request(shard.cell()),
+                SECOND,
+                heard::add);
+        propose(rogue, state, Batch.EMPTY);
+        cluster.pool.clock.runFor(SECOND);
+        assertThat(heard).hasSize(2).containsOnlyNulls();
+        assertThat(cluster.stored(shard.cell())).isEqualTo(before);
+    }
+
+    @Test
+    void rosterShowsOnlyItsNodes() {
+        var reader = new RosterReader(cluster.server("s0").rpc, cluster.members);
+        assertThat(cluster.pool.<Boolean>await(done -> reader.fetch(SECOND, done)))
+                .isFalse();
+        assertThat(reader.view().nodeIds()).hasSize(10);
+        assertThat(reader.view().server("s0")).isNull();
+    }
+
+    /** The simulated nodes throw where real ones would halt. Repair and the nodes' own drivers meet the spoiled cell too. */
+    @Test
+    void holderThatSpoilsItsVolumeStopsNoNodeAndHarmsNoOtherVolume() {
+        int spoiled = 0;
+        for (int seed = 0; seed < Integer.getInteger("rogue.seeds", 6); seed++) {
+            cluster = new Guarded(seed);
+            Guarded.Party rogue = cluster.server("s0");
+            for (int step = 0; step < 400; step++) {
+                int node = any(cluster.members);
+                if (step == 200) {
+                    cluster.pool.kill(node);
+                }
+                if (cluster.pool.running.containsKey(node)) {
+                    misbehave(rogue, node);
+                }
+                cluster.pool.clock.runFor(random.nextInt(50) == 0 ? 5 * SECOND : SECOND / 500);
+            }
+            cluster.pool.clock.runFor(30 * SECOND);
+
+            CellState left = cluster.pool.newest(cluster.cell);
+            spoiled += left.slot() > 100 ? 1 : 0;
+            assertThat(left.name()).isEqualTo("v0");
+            assertThat(left.deleted()).isFalse();
+            assertThat(ServerLimits.fits(left)).isTrue();
+            var promote = Request.of(new Action.Promote("s2", 1), SECOND);
+            assertThat(((Outcome.Answered) cluster.server("s2").run("v1", promote))
+                            .result()
+                            .verdict())
+                    .isEqualTo(Verdict.OK);
+        }
+        assertThat(spoiled).as("runs in which forged states were taken").isPositive();
+    }
+
+    private void misbehave(Guarded.Party rogue, int node) {
+        Node member = cluster.pool.at(node).node();
+        CellState now = Objects.requireNonNullElse(member.replicas().state(cluster.cell), cluster.first);
+        var record = new VolumeRecord(now.record().epoch() + any(NUMBERS), "s0", any(List.of("s0", "s1", "nobody")));
+        var receipt = new Receipts.Receipt(
+                any(NUMBERS), any(NUMBERS), new Result(any(List.of(Verdict.values())), record, List.of()));
+        Keys unsorted = new WireReader(new byte[] {7, 1, 'z', 1, 'v', 1, 'k', 0}).whole(Keys::read);
+        var forged = new CellState(
+                now.cell(),
+                now.slot() + any(NUMBERS),
+                now.membership(),
+                "v0",
+                record,
+                any(NUMBERS),
+                random.nextInt(20) == 0,
+                unsorted,
+                new Receipts(any(NUMBERS), List.of(receipt, receipt)));
+        CellState carried = random.nextBoolean() ? forged : null;
+        Action action = any(List.of(
+                Transaction.cas(KEY, Bytes.EMPTY, KEY),
+                Transaction.get(KEY),
+                new Action.Promote("s0", now.record().epoch()),
+                new Action.Attach("s0", now.record().epoch(), "s1"),
+                new Action.Delete()));
+        var value = new Batch(List.of(new Command(any(NUMBERS), any(NUMBERS), action)));
+        var ballot = new Ballot(any(NUMBERS), random.nextInt(3));
+        List<Integer> to = random.nextInt(4) == 0 ? cluster.members : List.of(node);
+        switch (random.nextInt(5)) {
+            case 0 ->
+                rogue.rpc.tell(to, Consensus.DECIDE, Priority.CLIENT, new Decision(now.cell(), now.slot() + 1, value));
+            case 1 ->
+                rogue.rpc.tell(
+                        to,
+                        Consensus.ACCEPT,
+                        Priority.FAILOVER,
+                        new Accept(now.cell(), now.slot() + 1, new Vote(ballot, value), carried));
+            case 2 ->
+                member.volumes()
+                        .submit(
+                                "v0",
+                                Request.of(action instanceof Action.Delete ? Transaction.READ : action, SECOND),
+                                outcome -> {});
+            default ->
+                rogue.rpc.tell(
+                        to,
+                        Consensus.PREPARE,
+                        Priority.FAILOVER,
+                        new Prepare(
+                                now.cell(),
+                                any(NUMBERS),
+                                ballot,
+                                any(NUMBERS),
+                                any(Arrays.asList("s0", null)),
+                                carried,
+                                random.nextBoolean()));
+        }
+    }
+
+    /** The codes that a node serves and does not deny. */
+    private List<Integer> openTo(Guarded.Party party) {
+        int node = cluster.members.get(0);
+        var open = new ArrayList<Integer>();
+        for (int code = 0; code < 256; code++) {
+            var denials = new ArrayList<Denial>();
+            long unknownBefore = unknownRequestsAt(node);
+            var exchange = party.rpc.open(
+                    new Method<>(code, "any", Nothing::read, Nothing::read),
+                    Priority.CLIENT,
+                    new Rpc.Listener<Nothing>() {
+                        @Override
+                        public void answered(int by, Nothing reply) {}
+
+                        @Override
+                        public void denied(int by, Denial why) {
+                            denials.add(why);
+                        }
+                    });
+            exchange.send(List.of(node), Nothing.NOTHING);
+            cluster.pool.clock.runFor(SECOND / 100);
+            if (denials.isEmpty() && unknownRequestsAt(node) == unknownBefore) {
+                open.add(code);
+            }
+        }
+        return open;
+    }
+
+    private long unknownRequestsAt(int node) {
+        return cluster.pool.at(node).node().requestCounts().stream()
+                .filter(count -> count.method().equals("unknown"))
+                .mapToLong(RequestCount::received)
+                .sum();
+    }
+
+    private static void propose(Guarded.Party rogue, CellState after, Batch value) {
+        rogue.force(Consensus.ACCEPT, new Accept(after.cell(), after.slot() + 1, new Vote(HIGH, value), null));
+        rogue.force(Consensus.DECIDE, new Decision(after.cell(), after.slot() + 1, value));
+    }
+
+    private static void carry(Guarded.Party rogue, CellState forged) {
+        rogue.force(Consensus.PREPARE, new Prepare(forged.cell(), -1, Ballot.NONE, 0, null, forged));
+        rogue.force(
+                Consensus.ACCEPT, new Accept(forged.cell(), forged.slot() + 1, new Vote(HIGH, Batch.EMPTY), forged));
+    }
+
+    private static CellState later(CellState from, long slots, VolumeRecord record) {
+        return new CellState(
+                from.cell(),
+                from.slot() + slots,
+                from.membership(),
+                from.name(),
+                record,
+                0,
+                false,
+                Keys.NONE,
+                Receipts.NONE);
+    }
+
+    private static Batch commands(int count, Action action) {
+        return new Batch(IntStream.rangeClosed(1, count)
+                .mapToObj(id -> new Command(id, 9, action))
+                .toList());
+    }
+
+    private <T> T any(List<T> choices) {
+        return choices.get(random.nextInt(choices.size()));
+    }
+}

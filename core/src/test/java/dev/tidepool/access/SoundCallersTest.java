@@ -1,0 +1,206 @@
+package dev.tidepool.access;
+
+import static dev.tidepool.access.Guarded.batchOf;
+import static dev.tidepool.env.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidepool.cell.Action;
+import dev.tidepool.cell.Batch;
+import dev.tidepool.cell.Command;
+import dev.tidepool.cell.Membership;
+import dev.tidepool.cell.Result;
+import dev.tidepool.cell.Transaction;
+import dev.tidepool.cell.Verdict;
+import dev.tidepool.cell.VolumeRecord;
+import dev.tidepool.consensus.Accept;
+import dev.tidepool.consensus.Ballot;
+import dev.tidepool.consensus.Consensus;
+import dev.tidepool.consensus.Decision;
+import dev.tidepool.consensus.Prepare;
+import dev.tidepool.consensus.Vote;
+import dev.tidepool.driver.Outcome;
+import dev.tidepool.driver.Request;
+import dev.tidepool.env.Claims;
+import dev.tidepool.env.Role;
+import dev.tidepool.env.Scheduler;
+import dev.tidepool.roster.RosterView;
+import dev.tidepool.rpc.Priority;
+import dev.tidepool.volumes.Volumes;
+import dev.tidepool.wire.Bytes;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A credential costs a sound server no failover, and a sound reader no answer, that the cluster key would have had. */
+class SoundCallersTest {
+    private static final Bytes KEY = Bytes.utf8("k");
+    private static final Ballot DEAD = new Ballot(5, 2);
+    private static final Batch ATTACH_S3 = batchOf(new Action.Attach("s0", 1, "s3"));
+
+    private final Guarded cluster = new Guarded(1);
+    private final List<Integer> members = cluster.members;
+
+    @Test
+    void copiesFailOverAndAttachAndTheDeposedOneLearnsOfItWithNoDoubtAndNoWordBetweenNodes() {
+        cluster.cutNodesFromEachOther();
+        Guarded.Party s0 = cluster.server("s0");
+        Guarded.Party s1 = cluster.server("s1");
+        assertThat(s0.answer(Transaction.put("s0", 1, KEY, KEY)).verdict()).isEqualTo(Verdict.OK);
+        assertThat(s1.answer(new Action.Promote("s1", 1)).verdict()).isEqualTo(Verdict.OK);
+        assertThat(s1.answer(new Action.Attach("s1", 2, "s3")).verdict()).isEqualTo(Verdict.OK);
+        var current = new Result(Verdict.REFUSED, new VolumeRecord(3, "s1", "s3"), List.of());
+
+        assertThat(s0.answer(new Action.Promote("s0", 1))).isEqualTo(current);
+        assertThat(s0.answer(Transaction.put("s0", 1, KEY, KEY))).isEqualTo(current);
+        assertThat(cluster.reader().answer(Transaction.get(KEY)).values()).containsExactly(KEY);
+        assertThat(cluster.server("s3").answer(new Action.Promote("s3", 3)).verdict())
+                .isEqualTo(Verdict.OK);
+        assertThat(cluster.pool.running.values())
+                .allSatisfy(each ->
+                        assertThat(each.node().access().refusals().sinceStart()).isEmpty());
+
+        var keyed = new Request(Transaction.put("s0", 1, KEY, KEY), Priority.CLIENT, SECOND, new Request.Key(9, 9));
+        assertThat(((Outcome.Answered) s0.run("v0", keyed)).result())
+                .isEqualTo(new Result(Verdict.REFUSED, new VolumeRecord(4, "s3", null), List.of()));
+    }
+
+    @Test
+    void primarySwitchesOver() {
+        assertThat(cluster.server("s0").answer(new Action.Switchover("s0", 1)).record())
+                .isEqualTo(new VolumeRecord(3, "s1", "s0"));
+    }
+
+    @Test
+    void newCopyFailsOverThroughThreeMembersThatMissedItsAttach() {
+        cluster.plant(
+                members.subList(0, 4), Consensus.ACCEPT, new Accept(cluster.cell, 1, new Vote(DEAD, ATTACH_S3), null));
+        cluster.plant(members.subList(0, 4), Consensus.DECIDE, new Decision(cluster.cell, 1, ATTACH_S3));
+        promotesThroughTheLastFour("s3", 2);
+    }
+
+    @Test
+    void newCopyFailsOverWhenItsAttachIsOnlyAVoteOnOneMemberInReach() {
+        cluster.plant(
+                members.subList(0, 4), Consensus.ACCEPT, new Accept(cluster.cell, 1, new Vote(DEAD, ATTACH_S3), null));
+        promotesThroughTheLastFour("s3", 2);
+    }
+
+    @Test
+    void copyFinishesAChangeOfSeatsThatRepairLeftOpenAndFailsOver() {
+        var next = new Membership(
+                1 + cluster.first.generation(), cluster.first.membership().seats());
+        var vote = new Vote(DEAD, new Batch(List.of(new Command(Command.ANONYMOUS, 0, new Action.Reseat(next)))));
+        cluster.plant(members.subList(3, 4), Consensus.ACCEPT, new Accept(cluster.cell, 1, vote, null));
+        promotesThroughTheLastFour("s1", 1);
+        assertThat(cluster.pool.newest(cluster.cell).membership()).isEqualTo(next);
+    }
+
+    @Test
+    void copyCatchesUpMembersThatMissedAChangeOfSeats() {
+        var next = new Membership(
+                1 + cluster.first.generation(), cluster.first.membership().seats());
+        cluster.cutNodesFromEachOther();
+        cluster.plant(
+                members.subList(0, 4),
+                Consensus.DECIDE,
+                new Decision(cluster.cell, 1, batchOf(new Action.Reseat(next))));
+        promotesThroughTheLastFour("s1", 1);
+    }
+
+    @Test
+    void readerFinishesADeadWritersSlotWithNoWordBetweenNodes() {
+        cluster.cutNodesFromEachOther();
+        cluster.plant(
+                members.subList(0, 4), Consensus.ACCEPT, new Accept(cluster.cell, 1, new Vote(DEAD, ATTACH_S3), null));
+        Guarded.Party host = cluster.reader();
+        host.reachOnly(members.subList(3, 7));
+        assertThat(host.answer(Transaction.READ).record().secondary()).isEqualTo("s3");
+    }
+
+    @Test
+    void membersFinishASlotForAReaderThatWouldNeedABallot() {
+        cluster.plant(
+                members.subList(0, 3), Consensus.ACCEPT, new Accept(cluster.cell, 1, new Vote(DEAD, ATTACH_S3), null));
+        cluster.plant(
+                members.subList(3, 4),
+                Consensus.ACCEPT,
+                new Accept(cluster.cell, 1, new Vote(new Ballot(6, 2), ATTACH_S3), null));
+        cluster.plant(members, Consensus.PREPARE, new Prepare(cluster.cell, 0, new Ballot(9, 2), 1, null, null));
+        assertThat(cluster.reader().answer(Transaction.READ).record().secondary())
+                .isEqualTo("s3");
+    }
+
+    @Test
+    void whatACredentialMayNotDoIsSaidAtOnce() {
+        long startNs = cluster.pool.clock.nowNs();
+        Action cas = Transaction.cas(KEY, Bytes.EMPTY, KEY);
+        assertThat(List.of(
+                        cluster.reader().run(cas),
+                        cluster.server("s3").run(cas),
+                        cluster.server("s0").run(new Action.Delete()),
+                        cluster.server("s0").run(new Action.Promote("s1", 1))))
+                .allSatisfy(outcome -> assertThat(reasonOf(outcome)).isEqualTo(Outcome.Reason.FORBIDDEN));
+        assertThat(cluster.pool.clock.nowNs() - startNs).isLessThan(SECOND / 10);
+        assertThat(cluster.server("s1").answer(cas).verdict()).isEqualTo(Verdict.OK);
+    }
+
+    @Test
+    void readerWaitsForAnotherToFinishADeletion() {
+        cluster.pool.answer(0, new Action.Delete());
+        Volumes operator = cluster.pool.at(members.get(0)).node().volumes();
+        cluster.pool.clock.after(
+                SECOND, () -> operator.submit("v0", Request.of(Transaction.READ, SECOND), outcome -> {}));
+        assertThat(reasonOf(cluster.reader().run(Transaction.READ))).isEqualTo(Outcome.Reason.GONE);
+    }
+
+    @Test
+    void revocationEndsOneHoldersCredentialsSoFarAndOutlastsARestart() {
+        RosterView view = cluster.pool.at(members.get(0)).node().roster().view();
+        cluster.pool.change(Revocations.revoke("s1", view, cluster.nowSeconds()));
+        cluster.pool.clock.runFor(30 * SECOND);
+        for (int node : members) {
+            cluster.pool.kill(node);
+            cluster.pool.start(node);
+        }
+        cluster.pool.clock.runFor(SECOND);
+        long startNs = cluster.pool.clock.nowNs();
+
+        assertThat(reasonOf(cluster.server("s1").run(Transaction.READ))).isEqualTo(Outcome.Reason.CREDENTIAL_REVOKED);
+        assertThat(reasonOf(cluster.server("s1").run("v1", Request.of(Transaction.READ, 10 * SECOND))))
+                .isEqualTo(Outcome.Reason.CREDENTIAL_REVOKED);
+        assertThat(cluster.pool.clock.nowNs() - startNs).isLessThan(SECOND);
+        assertThat(cluster.pool.at(members.get(0)).node().access().refusals().example())
+                .isEqualTo("the credential of server s1, as it has been revoked");
+        assertThat(cluster.server("s0").answer(Transaction.READ).verdict()).isEqualTo(Verdict.OK);
+        var anew = cluster
+        .new Party(Claims.of(Role.SERVER, "s1", Revocations.generationOf("s1", view), Guarded.EXPIRY_SECONDS));
+        assertThat(anew.answer(new Action.Promote("s1", 1)).verdict()).isEqualTo(Verdict.OK);
+    }
+
+    @Test
+    void expiredCredentialIsRefusedAndTheNodesForgetThatInTime() {
+        cluster.skippedSeconds = 3_600;
+        assertThat(reasonOf(cluster.reader().run(Transaction.READ))).isEqualTo(Outcome.Reason.CREDENTIAL_EXPIRED);
+        RefusalLog log = cluster.pool.at(members.get(0)).node().access().refusals();
+        cluster.pool.clock.runFor(SECOND);
+        assertThat(log.recent()).isPositive();
+        cluster.pool.clock.runFor(RefusalLog.RECENT_MINUTES * 60 * SECOND);
+        assertThat(log.recent()).isNull();
+    }
+
+    private void promotesThroughTheLastFour(String server, long epoch) {
+        cluster.cutNodesFromEachOther();
+        Guarded.Party party = cluster.server(server);
+        party.reachOnly(members.subList(3, 7));
+        long startNs = cluster.pool.clock.nowNs();
+        assertThat(party.answer(new Action.Promote(server, epoch)))
+                .isEqualTo(new Result(Verdict.OK, new VolumeRecord(epoch + 1, server, null), List.of()));
+        assertThat(cluster.pool.clock.nowNs() - startNs)
+                .as("it waits for no resend")
+                .isLessThan(40 * Scheduler.MS);
+    }
+
+    private static Outcome.Reason reasonOf(Outcome outcome) {
+        assertThat(outcome).isInstanceOf(Outcome.NotApplied.class);
+        return ((Outcome.NotApplied) outcome).reason();
+    }
+}

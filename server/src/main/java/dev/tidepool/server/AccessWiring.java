@@ -1,0 +1,35 @@
+package dev.tidepool.server;
+
+import dev.tidepool.access.Access;
+import dev.tidepool.clock.ClusterClock;
+import dev.tidepool.clock.ExpiryClock;
+import dev.tidepool.node.Node;
+import dev.tidepool.rpc.Denial;
+import dev.tidepool.server.gateway.access.TokenLog;
+import dev.tidepool.transport.KeyRing;
+import dev.tidepool.transport.RingSigner;
+import dev.tidepool.transport.Transport;
+import java.time.Instant;
+import java.util.function.Supplier;
+
+/** Gives a node's {@link Access} what only a real process has: the time of day, the keys, and rejected packets. */
+final class AccessWiring {
+    private AccessWiring() {}
+
+    /** Runs on the loop. */
+    static TokenLog connect(Node node, Transport transport, ClusterClock clock, Supplier<KeyRing> keys) {
+        Access access = node.access();
+        access.use(new ExpiryClock(transport.loop(), () -> clock.isKnown() ? clock.nowUs() : 0), new RingSigner(keys));
+        transport.watchCallers(
+                claims -> access.objectionTo(claims) == null,
+                (claims, source) -> access.refusals()
+                        .add(
+                                Denial.UNKNOWN_KEY,
+                                1,
+                                () -> (claims == null ? "a cluster file" : access.describe(claims)) + " from "
+                                        + source.getHostString()));
+        var tokens = new TokenLog(transport.loop(), access.refusals());
+        node.reportTokens(() -> tokens.underOtherKeys(keys.get(), Instant.ofEpochSecond(access.nowSeconds())));
+        return tokens;
+    }
+}

@@ -1,0 +1,71 @@
+package dev.tidepool.server.gateway.access;
+
+import dev.tidepool.access.RefusalLog;
+import dev.tidepool.env.Scheduler;
+import dev.tidepool.inspect.TokenUse;
+import dev.tidepool.rpc.Denial;
+import dev.tidepool.transport.KeyRing;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Remembers each holder's latest token, so that its key is not retired under it, and passes refusals on to the node. */
+public final class TokenLog implements Tokens.Observer {
+    /** Every storage server of the largest cluster, in some 10 MiB. The longest silent holder gives way. */
+    private static final int MAX_HOLDERS = 50_000;
+
+    private final Scheduler loop;
+    private final RefusalLog refusals;
+    private final Map<Caller, Use> latest = new LinkedHashMap<>(16, 0.75f, true);
+    private final Map<Denial, Refused> unreported = new EnumMap<>(Denial.class);
+
+    private record Use(int keyId, Instant expiry, long atNs) {}
+
+    private record Refused(long requests, @Nullable Caller last) {}
+
+    /** Built on the node's loop. Refusals are handed over once a second, so that a flood of them queues nothing there. */
+    public TokenLog(Scheduler loop, RefusalLog refusals) {
+        this.loop = loop;
+        this.refusals = refusals;
+        report();
+    }
+
+    @Override
+    public synchronized void accepted(Caller caller, int keyId, Instant expiry) {
+        latest.put(caller, new Use(keyId, expiry, loop.nowNs()));
+        if (latest.size() > MAX_HOLDERS) {
+            latest.remove(latest.keySet().iterator().next());
+        }
+    }
+
+    @Override
+    public synchronized void refused(@Nullable Caller caller, Denial why) {
+        unreported.merge(why, new Refused(1, caller), (old, one) -> new Refused(old.requests + 1, one.last));
+    }
+
+    public synchronized TokenUse underOtherKeys(KeyRing ring, Instant now) {
+        var newestFirst = new ArrayDeque<TokenUse.Holder>();
+        latest.forEach((caller, use) -> {
+            if (use.keyId != ring.activeId() && ring.keys().containsKey(use.keyId) && use.expiry.isAfter(now)) {
+                newestFirst.addFirst(new TokenUse.Holder(describe(caller), (loop.nowNs() - use.atNs) / Scheduler.MS));
+            }
+        });
+        return new TokenUse(newestFirst.stream().limit(TokenUse.MAX_LISTED).toList());
+    }
+
+    private synchronized void report() {
+        unreported.forEach((why, refused) -> {
+            Caller last = refused.last;
+            refusals.add(why, refused.requests, () -> last == null ? "a token" : "the token of " + describe(last));
+        });
+        unreported.clear();
+        loop.after(Scheduler.SECOND, this::report);
+    }
+
+    private static String describe(Caller caller) {
+        return caller.role().label() + " " + caller.name();
+    }
+}

@@ -1,0 +1,31 @@
+package dev.tidepool.transport;
+
+import dev.tidepool.env.Signer;
+import dev.tidepool.wire.Bytes;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.util.function.Supplier;
+
+/** Signs with a key ring's active key, and checks with any of its keys. A signature starts with the key's id. */
+public record RingSigner(Supplier<KeyRing> keys) implements Signer {
+    private static final byte[] PURPOSE = "tidepool attestation".getBytes(StandardCharsets.US_ASCII);
+
+    @Override
+    public Bytes sign(byte[] message) {
+        KeyRing ring = keys.get();
+        return Bytes.wrap(signature(ring.activeId(), ring.activeKey(), message));
+    }
+
+    @Override
+    public boolean verifies(byte[] message, Bytes signature) {
+        byte[] shown = signature.toArray();
+        Bytes key = shown.length == 0 ? null : keys.get().keys().get(shown[0] & 0xFF);
+        return key != null && MessageDigest.isEqual(signature(shown[0], key, message), shown);
+    }
+
+    private static byte[] signature(int keyId, Bytes key, byte[] message) {
+        byte[] mac = Hmac.of(Hmac.of(key.toArray(), PURPOSE), message);
+        return ByteBuffer.allocate(1 + mac.length).put((byte) keyId).put(mac).array();
+    }
+}

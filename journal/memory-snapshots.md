@@ -37,6 +37,7 @@ changes at most once a second, since heavy reordering looks the same.
 Fresh randomness cannot help, since the promises were for the old ballot. Members could refuse a second value, but a later driver that saw
 both could not tell which had won. So a driver compares the wall clock's offset from the monotonic one when it draws a ballot, and again
 once it has fixed the value. After a jump it starts over. A limit on the ballot's age would catch a little more, but could starve a slow machine.
+The [kept ballot](fewer-rounds.md#attach-in-one-round) is in use for up to 10 s after a promote, under the same check.
 Where the clock is not set before the client runs, this stays an [assumption](../docs/promises.md#what-all-of-them-assume).
 
 ## What was seen

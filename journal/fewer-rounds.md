@@ -94,6 +94,8 @@ saves the client from having to know the cluster's level.
 - **Old replies** are asked for again after 1 s, which [the model](reboot-model.md) needs. With a fixed limit, two members that each
   answer only every few seconds would never be counted together, so it doubles. The age counts from when the reply was read, and so
   misses a client that was paused with replies in its socket.
+- **The look-up of an attach's secondary** asked two more members after 4, 8, 16 ms and so on, which behind a queue of 200 ms made
+  12 requests, nearly as many as the attach. It now waits 250 ms after the first four.
 - **A burst** was refused as a flood once it had lasted 3 s, however little was left. It must now also fail to shrink fast enough
   to end within 9 s. A burst of eight seconds' worth of reads is served whole.
 

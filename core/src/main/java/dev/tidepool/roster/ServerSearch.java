@@ -25,6 +25,10 @@ public final class ServerSearch implements Rpc.Listener<ServerReply> {
     private static final int NODES_PER_ROUND = 2;
 
     private static final long FIRST_PAUSE_NS = 4 * Scheduler.MS;
+
+    /** Silence after those two rounds is a queue, which asking again would only lengthen. */
+    private static final long QUEUED_PAUSE_NS = 250 * Scheduler.MS;
+
     private static final long MAX_PAUSE_NS = 500 * Scheduler.MS;
 
     /** Only a name that is mistyped or brand new waits for this, and only if one of the holders is silent. */
@@ -121,7 +125,7 @@ public final class ServerSearch implements Rpc.Listener<ServerReply> {
         }
         long leftNs = Math.max(0, deadlineNs - scheduler.nowNs());
         timer = leftNs > pauseNs ? scheduler.after(pauseNs, this::ask) : scheduler.after(leftNs, this::conclude);
-        pauseNs = Math.min(2 * pauseNs, MAX_PAUSE_NS);
+        pauseNs = Math.min(Math.max(2 * pauseNs, holders.isEmpty() ? QUEUED_PAUSE_NS : 0), MAX_PAUSE_NS);
     }
 
     private void askContacts(int count) {

@@ -58,6 +58,16 @@ class AttachGuardTest {
     }
 
     @Test
+    void membersThatAreSlowToAnswerAreNotAskedOverAndOver() {
+        run(client, Transaction.READ);
+        pool.network.delay(SECOND / 10, SECOND / 10);
+        long before = host.messagesSent();
+        client.submit("v0", Request.of(attach("s2"), 10 * SECOND), outcome -> {});
+        pool.clock.runFor(SECOND / 5 - 1);
+        assertThat(host.messagesSent() - before).isEqualTo(4);
+    }
+
+    @Test
     void aServerThatGossipHasNotBroughtYetIsAccepted() {
         run(client, Transaction.READ);
         List<Integer> stale = addServerUnheard("new");

@@ -15,7 +15,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
-import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -63,8 +62,6 @@ public final class Dispatcher {
     private final Runnable drain = this::drain;
     CredentialCheck credentials = claims -> null;
     private FaultHandler faults = FaultHandler.RETHROW;
-    private Runnable onFailover = () -> {};
-    private LongSupplier backgroundDelayNs = () -> 0;
     private boolean draining;
     private int heardSinceTurn;
     private int backgroundBytesLeft;
@@ -101,16 +98,6 @@ public final class Dispatcher {
         credentials = check;
     }
 
-    /** The listener is run for every failover request that arrives, so that other work can make way. */
-    public void onFailover(Runnable listener) {
-        onFailover = listener;
-    }
-
-    /** Replies to background work report at least this delay, for a wait that no lane shows. */
-    public void delayBackgroundBy(LongSupplier delayNs) {
-        backgroundDelayNs = delayNs;
-    }
-
     /** Shrinks all lanes alike, if together they could hold more than this. */
     public void queueAtMost(long bytes) {
         long allBytes = Arrays.stream(lanes).mapToLong(Lane::maxBytes).sum();
@@ -142,9 +129,6 @@ public final class Dispatcher {
             Priority priority = in.oneOf(Priority.ALL);
             long exchange = in.int64();
             Denial denial = objectionTo(caller.claims(), service, priority);
-            if (priority == Priority.FAILOVER && denial == null) {
-                onFailover.run();
-            }
             RequestCount.Counter counter = (service == null ? unknownMethods : service.counters())
                     .computeIfAbsent(priority, first -> new RequestCount.Counter());
             counter.received++;
@@ -222,9 +206,6 @@ public final class Dispatcher {
     int delayMs(Priority priority) {
         Lane lane = laneOf(priority);
         long delayNs = lane.isEmpty() ? 0 : lane.delayNs(scheduler.nowNs());
-        if (lane == background) {
-            delayNs = Math.max(delayNs, backgroundDelayNs.getAsLong());
-        }
         return delayNs < Congestion.NOTICEABLE_NS ? 0 : (int) Math.min(delayNs / Scheduler.MS, MAX_HINT_MS);
     }
 

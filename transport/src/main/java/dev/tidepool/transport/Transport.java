@@ -5,7 +5,9 @@ import dev.tidepool.env.Network;
 import dev.tidepool.inspect.Words;
 import dev.tidepool.transport.Traffic.Count;
 import java.io.IOException;
+import java.net.Inet4Address;
 import java.net.InetSocketAddress;
+import java.net.StandardProtocolFamily;
 import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
 import java.nio.channels.DatagramChannel;
@@ -81,7 +83,10 @@ public final class Transport {
         if (bind.isUnresolved()) {
             throw new IOException("cannot listen on " + bind.getHostString() + ": unknown host");
         }
-        DatagramChannel channel = DatagramChannel.open();
+        // On a socket of both families, each IPv4 packet passes through the kernel's IPv6 code first.
+        boolean onlyIpv4 =
+                bind.getAddress() instanceof Inet4Address && !bind.getAddress().isAnyLocalAddress();
+        DatagramChannel channel = onlyIpv4 ? DatagramChannel.open(StandardProtocolFamily.INET) : DatagramChannel.open();
         try {
             channel.setOption(StandardSocketOptions.SO_RCVBUF, SOCKET_BUFFER_BYTES)
                     .setOption(StandardSocketOptions.SO_SNDBUF, SOCKET_BUFFER_BYTES)

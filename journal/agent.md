@@ -41,7 +41,8 @@ The last two rows also leave the caller's own JSON encoding out of the time, and
 reflective calls, so their gain is not the compiler's alone. A node's flags keep C2 from the driver and the JDK's collections.
 
 What remains is mostly cold caches. One `whoami` cost the gateway's thread 0.10 ms back to back, and 0.75 ms after a 5 ms pause.
-A profile of a `get` was flat: 27% kernel, 17% writing JSON, 8% reading it, and the rest Netty. So the aim of 0.5 ms is missed on this machine.
+A profile of a `get` was flat: 27% kernel, 17% writing JSON, 8% reading it, and the rest Netty. A later run of the chosen row added 1.01 and 0.34 ms,
+so the aim of 0.5 ms is missed after a pause on this machine.
 Not tried: serving the socket on the client's own loop, which would save two wake-ups and put large bodies' parsing in a promote's way.
 
 ## A member needs no catalog
@@ -54,5 +55,9 @@ claims the name, so the loser of a race leaves a whole, voting cell under the sa
 | A client has written to it | A volume's first write is often its first failover |
 | The creator tells the members | A new message and stored form, and nothing for existing volumes |
 | **Each member asks the catalog once, in the background** | Chosen. No protocol change, and 16 to 24 bytes a cell |
+
+With 16 real nodes and the uplink of a 4-node rack cut, a gateway in that rack granted 182 of 200 promotes under 0.3.0, and 200 with
+the index. An agent that was killed, and started behind that cut, granted 200 too. The look-ups cost something: 100,000 volumes on
+9 nodes were created in 3.8 s twice, against 3.0 and 3.5 s with no gateways at all.
 
 The index is in memory, so a node that restarts behind a cut needs the catalog again. Only nodes with a gateway keep one.

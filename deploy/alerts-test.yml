@@ -148,7 +148,7 @@ tests:
           - exp_labels: {severity: page}
             exp_annotations:
               summary: 1 nodes have a path that drops large datagrams
-              action: "`tidepool status` names the paths. Raise their MTU to 1,500, or let IP fragments through."
+              action: "`tidepool status` names the paths. Raise their MTU, or let IP fragments through."
   - name: a bug that a node outlives
     interval: 1m
     input_series:

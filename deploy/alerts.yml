@@ -196,7 +196,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $value }} nodes have a path that drops large datagrams"
-          action: "`tidepool status` names the paths. Raise their MTU to 1,500, or let IP fragments through."
+          action: "`tidepool status` names the paths. Raise their MTU, or let IP fragments through."
       - alert: TidepoolPacketsUnauthentic
         expr: rate(tidepool_packets_dropped_total{reason="unauthentic"}[5m]) > 1
         for: 10m

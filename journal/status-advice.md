@@ -48,12 +48,28 @@ that a write has overtaken is now repeated, and a survey never reports a loss fr
 Leftover rows can do the same, as a test with an unnamed cell shows. So a member asks the catalog before it calls a cell lost, for up to 32
 cells, and the number of volumes is the sum of the shards' entries, by the newest member of each.
 
+## One rule for a cell's health
+
+Status judged seats by their standings, and the census behind the metrics by incarnations alone. With 4 of 7 nodes running and 3 of them unwitnessed,
+nothing was answered while the metrics showed 4 healthy members in every cell. Both now use `CellHealth`. What the census lacked was the other nodes' standings.
+
+| option | why not, or why |
+| --- | --- |
+| One node exports its survey | Every scrape would make all nodes scan and audit, also in a storm |
+| Each node scans at a scrape | It still needs the standings, and loses the census's incremental counts |
+| A node puts a doubt into the roster once it has lasted 5 s | Chosen. An ordinary reboot writes nothing |
+
+The census keeps its own choice of the member that counts. Status's choice, the first voting member, left two cells looking short in `MendingTest`, as that member had
+missed their swaps. It would also have spoilt the sums beside nodes of 0.3.0.
+
+Repair still decides by incarnations. Renewing a seat of the announced incarnation would give it the same doubt, for ever.
+
 ## Naming the cause of silence
 
 | cause | tried or weighed | chosen |
 | --- | --- | --- |
 | retired key | Ask the node's HTTP port with a token made from the key: it needs the certificate, and nodes may run no API | The unsealed rejection that credentials get, sent to nodes too. A forged one needs the session id, and changes only a message |
-| large datagrams | Smaller packets would cure it, but a fragment's size is part of the wire format. Padded heartbeats would turn such a path into dead nodes, and start repair | Small and full echoes in turn |
+| large datagrams | Packets that fit an MTU of 1,280 cure most paths, but not all, nor those to 0.3.0. Padded heartbeats would turn such a path into dead nodes, and start repair | Small and full echoes in turn |
 
 ## All nodes at new addresses
 

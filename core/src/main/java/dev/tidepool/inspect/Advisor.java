@@ -143,7 +143,7 @@ final class Advisor {
         warn(
                 unsaid.and(node -> node.disk() == Finding.SUSPECT),
                 "Too few witnesses speak for the disk",
-                "Such a member counts only where all 7 answer, until its witnesses confirm it or repair has renewed its seat. Start any silent node.");
+                "Or the disk has moved. Such a member counts only where all 7 answer, until its witnesses confirm it or repair has renewed its seat. Start any silent node.");
         warn(
                 unsaid.and(node -> node.disk() == Finding.COPY),
                 "Running on a copied folder that no witness confirms",

@@ -81,7 +81,7 @@ public record Forecast(
                             + " 7 answer, until repair has renewed its seat. Wait for `tidepool status` before the next reboot.");
         }
         var sentences = new ArrayList<>(List.of("Nodes that return on their own disks count again seconds after their"
-                + " witnesses answer, with no operator. Stop them before their network, or they count only in a quorum of 5"
+                + " witnesses answer, with no operator. Stop them before their network, or they do not count in full"
                 + " until renewed."));
         if (2 * stopped > sighting.vitals().size()) {
             sentences.add("Stop them all at once: the last nodes of a staggered shutdown have no witnesses either.");

@@ -14,7 +14,8 @@ import java.util.function.Consumer;
 
 /** Finds a path that carries small datagrams and drops full ones, on which pings pass and work does not. */
 public final class PathProbe {
-    public static final String REMEDY = "Raise the path's MTU to 1,500, or let IP fragments through.";
+    public static final String REMEDY =
+            "Raise the path's MTU to 1,280, or to 1,500 while 0.3.0 is in use, or let IP fragments through.";
 
     private static final Method<Echo, Echo> ECHO =
             new Method<>(94, "inspect.echo", Echo::read, Echo::read).openTo(Role.READER);

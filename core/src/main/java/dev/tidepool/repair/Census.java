@@ -17,7 +17,8 @@ import java.util.List;
  *
  * @param seats the cells that this node is a member of. A draining node adds the moves that it has yet to see in the
  *     catalog, so it may be stopped at 0
- * @param cellsByHealthyMembers at index n, how many cells have n healthy members, for n from 0 to 7
+ * @param cellsByHealthyMembers at index n, how many cells have n {@linkplain dev.tidepool.health.CellHealth#healthyMembers
+ *     healthy members}, for n from 0 to 7
  * @param counting whether the node has yet to look at every cell since a node came or went
  * @param waiting the cells that this node has found in need of a swap
  * @param swapped the swaps that it has driven since it started

@@ -165,8 +165,11 @@ public final class Repair {
     }
 
     private void nodesChanged(ClusterView before, ClusterView after) {
-        selector.standBack();
         scanner.request(false);
+        if (after.differsOnlyInStandingsFrom(before)) {
+            return;
+        }
+        selector.standBack();
         stepInTimer.cancel();
         stepInTimer = scheduler.after(STEP_IN_CHECK_NS, this::stepInIfStalled);
         if (!after.sameUsableAs(before)) {

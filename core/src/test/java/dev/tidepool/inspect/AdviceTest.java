@@ -3,6 +3,8 @@ package dev.tidepool.inspect;
 import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidepool.cell.Transaction;
+import dev.tidepool.driver.Outcome;
 import dev.tidepool.inspect.StatusReport.NodeStatus;
 import dev.tidepool.inspect.StatusReport.RepairState;
 import dev.tidepool.repair.Pool;
@@ -12,6 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What status tells an operator to do, and what it must not. */
 class AdviceTest {
@@ -73,14 +77,31 @@ class AdviceTest {
     }
 
     @Test
-    void unwitnessedNodesAreNamedButNeedNoVouchWhileTheirCellsCommit() {
+    void suspectNodesAreNamedButNeedNoVouchWhileTheirCellsCommit() {
         pool.change(new RosterChange().stopRepair(true));
         pool.losePowerOutOfTouch(ids(5, 7));
         ids(5, 7).forEach(pool::start);
         pool.clock.runFor(5 * SECOND);
 
         assertThat(status().stuck().command()).isNull();
-        assertThat(titles()).contains("Went down out of touch with the witnesses: n5, n6.");
+        assertThat(titles()).contains("Too few witnesses speak for the disk: n5, n6.");
+    }
+
+    /** Four members that are unwitnessed cannot commit, and five can. */
+    @ParameterizedTest
+    @CsvSource({"4, true", "5, false"})
+    void theCensusBehindTheAlertsAgreesWithStatus(int running, boolean stuck) {
+        pool.change(new RosterChange().stopRepair(true));
+        pool.losePowerOutOfTouch(ids(0, 7));
+        ids(0, running).forEach(pool::start);
+        pool.clock.runFor(20 * SECOND);
+
+        assertThat(pool.run(0, Transaction.READ) instanceof Outcome.Answered).isNotEqualTo(stuck);
+        assertThat(pool.census().cellsWithAtMost(3))
+                .isEqualTo(status().cells().withoutQuorum())
+                .isEqualTo(stuck ? pool.cells() : 0);
+        assertThat(pool.census().cellsWith(4))
+                .isEqualTo(status().cells().canLose().get(0));
     }
 
     @Test

@@ -2,7 +2,9 @@ package dev.tidepool.repair.detect;
 
 import dev.tidepool.cell.Seat;
 import dev.tidepool.health.NodeState;
+import dev.tidepool.health.Presence;
 import dev.tidepool.placement.Placement;
+import dev.tidepool.roster.Standings;
 import dev.tidepool.topology.NodeInfo;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,7 +26,7 @@ public final class ClusterView {
     private @Nullable Placement placement;
 
     /** The incarnation is 0 until the node has announced one. */
-    public record Belief(NodeInfo info, NodeState state, boolean draining, int incarnation) {
+    public record Belief(NodeInfo info, NodeState state, boolean draining, int incarnation, Standings standings) {
         boolean usable() {
             return state == NodeState.UP && !draining;
         }
@@ -59,6 +61,10 @@ public final class ClusterView {
             boolean wasUsable = before != null && before.usable();
             boolean relabelled = before != null && !before.info().equals(after.info());
             return wasUsable != after.usable() || (wasUsable && relabelled);
+        }
+
+        boolean isOfStandingsOnly() {
+            return staysUp() && !callsForSwaps() && !altersUsable();
         }
 
         private boolean staysUp() {
@@ -115,6 +121,14 @@ public final class ClusterView {
         return belief.draining() ? SeatHealth.DRAINING : SeatHealth.HEALTHY;
     }
 
+    /** What the seat is worth to its cell, where {@link #of} says what repair can do about it. */
+    Presence presenceOf(Seat seat) {
+        Belief belief = beliefIn(seat.node());
+        return belief == null || belief.state() != NodeState.UP
+                ? Presence.ABSENT
+                : Presence.of(seat, belief.incarnation(), belief.standings().byIncarnation());
+    }
+
     public boolean isUsable(int node) {
         Belief belief = beliefIn(node);
         return belief != null && belief.usable();
@@ -140,6 +154,11 @@ public final class ClusterView {
         return cutOff == earlier.cutOff
                 && !changes.isEmpty()
                 && changes.stream().allMatch(change -> change.worsens() && !change.callsForSwaps());
+    }
+
+    /** Standings change how cells are counted, and nothing of what repair does. */
+    public boolean differsOnlyInStandingsFrom(ClusterView earlier) {
+        return cutOff == earlier.cutOff && changesSince(earlier).stream().allMatch(Change::isOfStandingsOnly);
     }
 
     /** How many nodes may be given seats. */

@@ -121,7 +121,8 @@ public final class ClusterViewTracker {
             if (info != null) {
                 boolean draining = roster.view().role(id) != NodeRole.ACTIVE;
                 int incarnation = id == self ? trust.incarnation() : health.incarnation(id);
-                beliefs.add(new ClusterView.Belief(info, health.state(id), draining, incarnation));
+                beliefs.add(
+                        new ClusterView.Belief(info, health.state(id), draining, incarnation, health.standings(id)));
             }
         }
         return beliefs;

@@ -2,9 +2,12 @@ package dev.tidepool.repair.detect;
 
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
+import dev.tidepool.health.CellHealth;
+import dev.tidepool.health.Presence;
 import dev.tidepool.repair.detect.ClusterView.SeatHealth;
 import dev.tidepool.repair.schedule.RepairTask;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -28,12 +31,19 @@ public final class RepairNeed {
         }
     }
 
-    int healthy() {
+    CellHealth health() {
+        var members = new Presence[Seat.PER_CELL];
+        Arrays.setAll(members, i -> view.presenceOf(seats.get(i)));
+        return new CellHealth(Arrays.asList(members));
+    }
+
+    /** The seats that need no swap. */
+    private int healthy() {
         return count(SeatHealth.HEALTHY) + count(SeatHealth.DRAINING);
     }
 
     /** Whether the cell has no majority that is surely good, and some of its members are silent. */
-    boolean mayBeStuck() {
+    private boolean mayBeStuck() {
         return healthy() < Seat.MAJORITY && healthy() + count(SeatHealth.STALE) < Seat.PER_CELL;
     }
 

@@ -2,6 +2,7 @@ package dev.tidepool.repair.detect;
 
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
+import dev.tidepool.health.CellHealth;
 import dev.tidepool.member.Replica;
 import dev.tidepool.repair.detect.ClusterView.SeatHealth;
 import java.util.Arrays;
@@ -37,9 +38,11 @@ public final class RowCounts {
     void count(RepairNeed needs, int weight) {
         seats += weight;
         inNeed += needs.task() == null ? 0 : weight;
+        // The first in line drives the cell's swaps, so it is the least likely to have missed one.
         if (needs.turnOf(self) == 0) {
-            cellsByHealthyMembers[needs.healthy()] += weight;
-            if (needs.mayBeStuck()) {
+            CellHealth health = needs.health();
+            cellsByHealthyMembers[health.healthyMembers()] += weight;
+            if (!health.commits()) {
                 needs.nodes(SeatHealth.DOWN, SeatHealth.HELD)
                         .forEach(node -> stuckCellsByAwaitedNode.merge(node, (long) weight, Long::sum));
             }

@@ -58,7 +58,9 @@ final class ShardCall<Q extends Writable, R extends Writable> implements Rpc.Lis
             next.addAll(members);
             next.addAll(contacts.toAsk(question.shardKey(), rpc.random()));
         }
-        if (next.isEmpty() && repeats > 0 && rpc.refusals().since(startNs) != null) {
+        // A key may only not have reached the nodes yet, and anyone can forge the word that it is unknown.
+        Denial refusal = next.isEmpty() && repeats > 0 ? rpc.refusals().since(startNs) : null;
+        if (refusal != null && refusal != Denial.UNKNOWN_KEY) {
             finish(null);
             return;
         }

@@ -5,6 +5,7 @@ import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.VolumeRecord;
+import dev.tidepool.client.ClientBuilder;
 import dev.tidepool.client.ClientLoop;
 import dev.tidepool.client.Reply;
 import dev.tidepool.client.TidepoolClient;
@@ -12,13 +13,17 @@ import dev.tidepool.consensus.Consensus;
 import dev.tidepool.consensus.Install;
 import dev.tidepool.consensus.Offer;
 import dev.tidepool.driver.Route;
+import dev.tidepool.env.Role;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.Priority;
+import dev.tidepool.transport.ClusterFile;
+import dev.tidepool.transport.Credential;
 import dev.tidepool.transport.LinkFilter;
 import dev.tidepool.wire.Bytes;
 import dev.tidepool.wire.Writable;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -43,9 +48,11 @@ public final class Rehearsal {
     private static @Nullable CompletableFuture<Void> once;
 
     private final ClientLoop home;
+    private final ClusterFile cluster;
     private final List<Integer> members;
 
-    private Rehearsal(ClientLoop home) {
+    private Rehearsal(ClientLoop home, ClusterFile cluster) {
+        this.cluster = cluster;
         this.home = home;
         this.members = home.cluster().seedIds();
     }
@@ -81,7 +88,7 @@ public final class Rehearsal {
     public static void perform(int volumes, Responders responders, CompletableFuture<Void> ended) {
         try (var stage = new Stage(responders, ended::completeExceptionally);
                 var home = ClientLoop.open(stage.cluster(), Stage.anyLoopbackPort())) {
-            var rehearsal = new Rehearsal(home);
+            var rehearsal = new Rehearsal(home, stage.cluster());
             for (long first = 1; first <= volumes; first += AT_ONCE) {
                 rehearsal.failOver(rehearsal.create(
                         LongStream.range(first, first + AT_ONCE).boxed().toList()));
@@ -141,23 +148,36 @@ public final class Rehearsal {
 
     /** Compiled code is thrown away when it meets a branch that it has never seen, so the lives vary. */
     private static List<Action> lifeOf(CellState volume) {
-        String survivor = volume.cell() % 2 == 0 ? "west" : "east";
+        String survivor = survivorOf(volume);
         var actions = new ArrayList<>(List.<Action>of(
                 new Action.Promote(survivor, 1),
                 new Action.Attach(survivor, 2, "north"),
                 Transaction.check("east", 1),
-                new Action.Promote(volume.cell() % 4 == 0 ? survivor : "north", 3),
+                new Action.Promote(hasCredential(volume) ? survivor : "north", 3),
                 Transaction.get(KEY),
                 Transaction.cas(KEY, Bytes.EMPTY, KEY)));
-        actions.add(volume.cell() % 3 == 0 ? 0 : actions.size(), Transaction.put("east", 1, KEY, KEY));
+        actions.add(
+                volume.cell() % 3 == 0 ? 0 : actions.size(),
+                Transaction.put(hasCredential(volume) ? survivor : "east", 1, KEY, KEY));
         return actions;
+    }
+
+    private static String survivorOf(CellState volume) {
+        return volume.cell() % 2 == 0 ? "west" : "east";
+    }
+
+    private static boolean hasCredential(CellState volume) {
+        return volume.cell() % 4 < 2;
     }
 
     private TidepoolClient clientOf(CellState volume) {
         int dead = members.get((int) (volume.cell() % Seat.PER_CELL));
         LinkFilter deafToOne = (node, direction) -> node == dead ? LinkFilter.DROP : LinkFilter.PASS;
-        return TidepoolClient.builder()
-                .callbacksOn(Runnable::run)
+        ClientBuilder options = TidepoolClient.builder();
+        if (hasCredential(volume)) {
+            options.credential(Credential.issue(cluster, Role.SERVER, survivorOf(volume), 0, Instant.EPOCH));
+        }
+        return options.callbacksOn(Runnable::run)
                 .linkFilter(deafToOne)
                 .preloaded(name -> new Route(name, volume.location(), FIRST))
                 .openOn(home);

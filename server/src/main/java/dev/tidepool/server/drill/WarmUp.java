@@ -3,10 +3,13 @@ package dev.tidepool.server.drill;
 import dev.tidepool.client.rehearsal.Rehearsal;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.member.Acceptor;
+import dev.tidepool.member.Permissions;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.member.Seating;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.store.LogStore;
+import dev.tidepool.transport.KeyRing;
+import dev.tidepool.transport.RingSigner;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 
@@ -25,7 +28,9 @@ public final class WarmUp {
     static void serve(int node, Dispatcher dispatcher, Scheduler scheduler) {
         LogStore store = Nowhere.store(node, scheduler, new SplittableRandom());
         var replicas = new Replicas(node, store);
-        new Acceptor(store, replicas).serve(dispatcher);
+        KeyRing keys = KeyRing.generate();
+        new Acceptor(store, replicas)
+                .serve(dispatcher, new Permissions(replicas, new RingSigner(() -> keys), () -> 0, cell -> {}));
         new Seating(store, replicas).serve(dispatcher);
     }
 }

@@ -16,6 +16,7 @@ final class RowFilter {
     private final byte[] prefix;
     private final byte[] server;
     private final byte[] after;
+    private final boolean oneCopy;
     private final int[] silent;
     private final TreeSet<Bytes> names = new TreeSet<>();
     private byte @Nullable [] last;
@@ -25,40 +26,37 @@ final class RowFilter {
         this.search = search;
         prefix = search.prefix().toArray();
         server = search.server().toArray();
+        oneCopy = search.oneCopy();
         after = search.after().toArray();
         silent = search.silent().stream().mapToInt(node -> node).sorted().toArray();
     }
 
-    /** Follows the layout of {@link Replica}. */
+    /** Follows the layout of {@link Replica}. A {@link WireReader} took several times as long: see journal/listing.md. */
     void visit(byte[] row) {
-        var in = new WireReader(row);
-        long grants = in.varint();
-        for (long i = 0; i < grants; i++) {
-            in.int32();
-            in.varint();
-            in.varint();
+        int grants = number(row, 0);
+        int at = afterNumber(row, 0);
+        for (int i = 0; i < grants; i++) {
+            at = afterNumber(row, afterNumber(row, at + Integer.BYTES));
         }
-        if (grants == 0 || !in.bool()) {
+        if (grants == 0 || row[at] == 0) {
             return;
         }
-        in.skip(Long.BYTES);
-        in.varint(); // The slot.
-        in.varint(); // The generation.
-        int silentSeats = 0;
-        for (long seats = in.varint(); seats > 0; seats--) {
-            silentSeats += Arrays.binarySearch(silent, Seat.read(in).node()) >= 0 ? 1 : 0;
+        at = afterNumber(row, afterNumber(row, at + 1 + Long.BYTES)); // The cell, the slot and the generation.
+        int seatsAt = at++;
+        for (int i = 0; i < Seat.PER_CELL; i++) {
+            at = afterNumber(row, at + 2 * Integer.BYTES);
         }
-        int nameAt = skipText(in);
-        int nameEnd = in.position();
-        if (row[nameAt] == CellState.SYSTEM_PREFIX.charAt(0)) {
-            return;
+        int nameAt = afterNumber(row, at);
+        int nameEnd = nameAt + number(row, at);
+        if (row[nameAt] == 0) {
+            return; // A system cell.
         }
-        stranded |= silentSeats >= Seat.MAJORITY;
-        in.varint(); // The epoch.
-        boolean hasCopy = isServer(row, in);
-        boolean hasSecondary = in.bool();
-        hasCopy |= hasSecondary && isServer(row, in);
-        if (hasCopy && !(search.oneCopy() && hasSecondary)) {
+        stranded = stranded || (silent.length >= Seat.MAJORITY && hasSilentMajority(row, seatsAt));
+        int primaryAt = afterNumber(row, nameEnd);
+        at = afterNumber(row, primaryAt) + number(row, primaryAt);
+        boolean hasSecondary = row[at] != 0;
+        boolean hasCopy = server.length == 0 || isServer(row, primaryAt) || (hasSecondary && isServer(row, at + 1));
+        if (hasCopy && !(oneCopy && hasSecondary)) {
             add(row, nameAt, nameEnd);
         }
     }
@@ -79,12 +77,33 @@ final class RowFilter {
         }
     }
 
-    private boolean isServer(byte[] row, WireReader in) {
-        int from = skipText(in);
-        return server.length == 0 || Arrays.equals(row, from, in.position(), server, 0, server.length);
+    private boolean hasSilentMajority(byte[] row, int seatsAt) {
+        var in = new WireReader(row);
+        in.skip(seatsAt);
+        int count = 0;
+        for (long left = in.varint(); left > 0; left--) {
+            count += Arrays.binarySearch(silent, Seat.read(in).node()) >= 0 ? 1 : 0;
+        }
+        return count >= Seat.MAJORITY;
     }
 
-    private static int skipText(WireReader in) {
-        return in.skip((int) in.varint());
+    /** Names mostly differ at their ends. */
+    private boolean isServer(byte[] row, int textAt) {
+        int from = afterNumber(row, textAt);
+        int end = from + number(row, textAt);
+        return row[end - 1] == server[server.length - 1] && Arrays.equals(row, from, end, server, 0, server.length);
+    }
+
+    /** A varint of one or two bytes, as the length of a name is. */
+    private static int number(byte[] row, int at) {
+        return row[at] >= 0 ? row[at] : (row[at] & 0x7F) | (row[at + 1] << 7);
+    }
+
+    private static int afterNumber(byte[] row, int from) {
+        int at = from;
+        while (row[at] < 0) {
+            at++;
+        }
+        return at + 1;
     }
 }

@@ -1,5 +1,12 @@
 package dev.tidepool.inventory;
 
+import dev.tidepool.creation.Creation;
+import dev.tidepool.creation.Creator;
+import dev.tidepool.creation.NewVolume;
+import dev.tidepool.roster.RosterChange;
+import dev.tidepool.topology.Names;
+import dev.tidepool.topology.Site;
+
 import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -48,6 +55,16 @@ class InventoryTest {
         assertThat(page(VolumeQuery.ALL.withOneCopy()).volumes())
                 .containsExactly(new VolumePage.Volume("v0", new VolumeRecord(2, "s1", null)));
         assertThat(names(VolumeQuery.ALL.onServer("s0"))).doesNotContain("v0").contains("v5", "v6");
+    }
+
+    @Test
+    void namesOfTheGreatestLengthAreFound() {
+        String server = "é".repeat(Names.MAX_BYTES / 2);
+        String volume = "x".repeat(Names.MAX_BYTES);
+        pool.change(new RosterChange().addServer(server, new Site("z0", "r0")));
+        pool.clock.runFor(5 * SECOND);
+        pool.<Creation>await(done -> new Creator(pool.client, roster).create(new NewVolume(volume, "s0", server), done));
+        assertThat(names(VolumeQuery.ALL.onServer(server).withPrefix(volume))).containsExactly(volume);
     }
 
     @Test

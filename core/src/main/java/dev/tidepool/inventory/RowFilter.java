@@ -1,6 +1,5 @@
 package dev.tidepool.inventory;
 
-import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.wire.Bytes;
 import dev.tidepool.wire.WireReader;

@@ -136,7 +136,7 @@ public final class Node {
         new Upgrader(roster, rpc, dispatcher, refusal::refuse);
         new Turnstile().serve(dispatcher);
         new SearchService(store, replicas, scheduler).serve(dispatcher);
-        new WatchService(store, replicas, scheduler).serve(dispatcher);
+        new WatchService(store, replicas, scheduler, dispatcher).serve();
         new DroppedReceipts(replicas, scheduler).serve(dispatcher);
         // Its cells may have been recovered without it, and must not answer beside their successors.
         replicas.abstainWhile(() -> roster.view().role(replicas.node()) == NodeRole.REMOVED);

@@ -106,6 +106,11 @@ public final class Dispatcher {
         }
     }
 
+    /** For work that no request starts, and that should make way all the same. */
+    public boolean hasFailoversWaiting() {
+        return !failovers.isEmpty();
+    }
+
     /** Since the start, for each method and priority that has been asked for. */
     public List<RequestCount> counts() {
         var counts = new ArrayList<RequestCount>();

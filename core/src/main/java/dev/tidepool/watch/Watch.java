@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What one party knows of one watched volume, and who is to hear of it. */
 final class Watch {
-    /** Votes that make no majority in this time may never, or their notices may be lost. */
-    private static final long VOTES_PATIENCE_NS = 50 * Scheduler.MS;
+    /** Votes that make no majority in this time may never, or their notices may be lost. A sooner read would add to a storm. */
+    private static final long VOTES_PATIENCE_NS = 250 * Scheduler.MS;
 
     private static final long READ_AGAIN_NS = 500 * Scheduler.MS;
 

@@ -2,6 +2,7 @@ package dev.tidepool.watch;
 
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
+import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.consensus.Vote;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.member.Replica;
@@ -27,13 +28,15 @@ public final class WatchService implements Replicas.Listener {
     private static final int MAX_LEASES = 65_536;
 
     /** Lets the vote's sync and its answer go first, and gathers a storm's notices into fewer packets. */
-    private static final long DELAY_NS = 10 * Scheduler.MS;
+    private static final long DELAY_NS = 30 * Scheduler.MS;
 
-    private static final int CELLS_PER_TURN = 64;
+    private static final int CELLS_PER_TURN = 16;
+    private static final long MAKE_WAY_NS = Scheduler.MS;
 
     private final Store store;
     private final Replicas replicas;
     private final Scheduler scheduler;
+    private final Dispatcher dispatcher;
     private final Map<Long, Map<Long, Lease>> leasesByCell = new HashMap<>();
     private final Set<Long> changed = new LinkedHashSet<>();
     private int leases;
@@ -46,6 +49,10 @@ public final class WatchService implements Replicas.Listener {
         long generation;
         Notices.@Nullable Round round;
 
+        /** What the vote of that round leads to. Its decision is no news: a watcher that could not count it has read. */
+        @Nullable
+        VolumeRecord voted;
+
         Lease(Responder<Notices> responder, long endsNs, Subscription.Known known) {
             this.responder = responder;
             this.endsNs = endsNs;
@@ -54,13 +61,14 @@ public final class WatchService implements Replicas.Listener {
         }
     }
 
-    public WatchService(Store store, Replicas replicas, Scheduler scheduler) {
+    public WatchService(Store store, Replicas replicas, Scheduler scheduler, Dispatcher dispatcher) {
+        this.dispatcher = dispatcher;
         this.store = store;
         this.replicas = replicas;
         this.scheduler = scheduler;
     }
 
-    public void serve(Dispatcher dispatcher) {
+    public void serve() {
         replicas.listen(this);
         dispatcher.serve(Subscription.METHOD, replicas.unlessFaulty(this::onSubscription));
     }
@@ -119,6 +127,10 @@ public final class WatchService implements Replicas.Listener {
     }
 
     private void notifyOfChanges() {
+        if (dispatcher.hasFailoversWaiting()) {
+            scheduler.after(MAKE_WAY_NS, this::notifyOfChanges);
+            return;
+        }
         var notices = new LinkedHashMap<Responder<Notices>, List<Notice>>();
         Iterator<Long> cells = changed.iterator();
         for (int i = 0; i < CELLS_PER_TURN && cells.hasNext(); i++) {
@@ -188,11 +200,12 @@ public final class WatchService implements Replicas.Listener {
                             || voted.record().epoch()
                                     > Math.max(lease.epoch, state.record().epoch()))) {
                 lease.round = round;
+                lease.voted = voted.record();
                 return counts && !voted.deleted() ? new Notice(cell, voted.record(), round) : Notice.unclear(cell);
             }
             if (state.record().epoch() > lease.epoch) {
                 lease.epoch = state.record().epoch();
-                return new Notice(cell, state.record(), null);
+                return state.record().equals(lease.voted) ? null : new Notice(cell, state.record(), null);
             }
             return null;
         }

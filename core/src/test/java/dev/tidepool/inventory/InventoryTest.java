@@ -1,12 +1,5 @@
 package dev.tidepool.inventory;
 
-import dev.tidepool.creation.Creation;
-import dev.tidepool.creation.Creator;
-import dev.tidepool.creation.NewVolume;
-import dev.tidepool.roster.RosterChange;
-import dev.tidepool.topology.Names;
-import dev.tidepool.topology.Site;
-
 import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,8 +8,14 @@ import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Result;
 import dev.tidepool.cell.Verdict;
 import dev.tidepool.cell.VolumeRecord;
+import dev.tidepool.creation.Creation;
+import dev.tidepool.creation.Creator;
+import dev.tidepool.creation.NewVolume;
 import dev.tidepool.repair.Pool;
+import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterView;
+import dev.tidepool.topology.Names;
+import dev.tidepool.topology.Site;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -63,7 +62,8 @@ class InventoryTest {
         String volume = "x".repeat(Names.MAX_BYTES);
         pool.change(new RosterChange().addServer(server, new Site("z0", "r0")));
         pool.clock.runFor(5 * SECOND);
-        pool.<Creation>await(done -> new Creator(pool.client, roster).create(new NewVolume(volume, "s0", server), done));
+        pool.<Creation>await(
+                done -> new Creator(pool.client, roster).create(new NewVolume(volume, "s0", server), done));
         assertThat(names(VolumeQuery.ALL.onServer(server).withPrefix(volume))).containsExactly(volume);
     }
 

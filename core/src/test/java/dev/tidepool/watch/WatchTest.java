@@ -62,7 +62,7 @@ class WatchTest {
         pool.members(0).subList(0, 3).forEach(pool::kill);
         pool.network.cut(from -> from == HOST, to -> true);
         pool.answer(0, new Action.Promote("s1", 1));
-        pool.clock.runFor(40 * MS);
+        pool.clock.runFor(60 * MS);
         assertThat(heard).containsExactly(FIRST, PROMOTED);
     }
 
@@ -71,9 +71,9 @@ class WatchTest {
         List<Integer> members = pool.members(0);
         pool.network.cut(members.subList(1, 7)::contains, to -> to == HOST);
         pool.answer(0, new Action.Promote("s1", 1));
-        pool.clock.runFor(40 * MS);
+        pool.clock.runFor(60 * MS);
         pool.network.heal();
-        pool.clock.runFor(50 * MS);
+        pool.clock.runFor(250 * MS);
         assertThat(heard).containsExactly(FIRST, PROMOTED);
     }
 
@@ -87,7 +87,7 @@ class WatchTest {
         pool.clock.runFor(200 * MS);
         members.subList(0, 3).forEach(pool::kill);
         pool.answer(0, new Action.Promote("s0", 1));
-        pool.clock.runFor(40 * MS);
+        pool.clock.runFor(60 * MS);
         assertThat(heard).containsExactly(FIRST, new VolumeRecord(2, "s0", null));
     }
 
@@ -111,7 +111,7 @@ class WatchTest {
         pool.within(300 * SECOND, () -> Collections.disjoint(old, pool.members(0)));
         pool.clock.runFor(SECOND);
         pool.answer(0, new Action.Promote("s1", 1));
-        pool.clock.runFor(40 * MS);
+        pool.clock.runFor(60 * MS);
         assertThat(heard).containsExactly(FIRST, PROMOTED);
     }
 

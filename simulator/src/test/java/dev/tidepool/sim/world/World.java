@@ -19,8 +19,8 @@ public final class World {
     public final Wires wires;
     private final Map<String, Long> reached = new TreeMap<>();
 
-    /** Thrown through a process that has just been killed in the middle of a task. */
-    static final class Death extends RuntimeException {
+    /** Thrown through a process that has just been killed in the middle of a task. An error, so that nothing contains it. */
+    static final class Death extends Error {
         private static final long serialVersionUID = 1;
 
         Death() {

@@ -1,5 +1,7 @@
 # Many drivers, few cores
 
+The throttles on this page were [replaced by batches and one pacer](cheap-repair.md).
+
 ## The problem
 
 The first run at [full size](scale.md) showed three faults of repair that no small cluster had. A drain left no CPU for clients. After

@@ -1,5 +1,7 @@
 # Repair
 
+The throttles on this page were [replaced by batches and one pacer](cheap-repair.md).
+
 ## The problem
 
 A dead node leaves thousands of cells a member short, and they must be whole in 10 s, plus 1 s for each further 10,000.

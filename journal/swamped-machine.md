@@ -1,5 +1,7 @@
 # A swamped machine
 
+The throttles on this page were [replaced by batches and one pacer](cheap-repair.md).
+
 ## The problem
 
 On [1,000 machines](scale.md#a-thousand-machines), a rebooted zone was 96% renewed after 105 s and whole after 340. Four machines were about twice

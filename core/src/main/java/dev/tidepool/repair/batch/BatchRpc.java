@@ -1,5 +1,7 @@
 package dev.tidepool.repair.batch;
 
+import java.util.Collections;
+
 import dev.tidepool.cell.CellState;
 import dev.tidepool.consensus.Consensus;
 import dev.tidepool.consensus.Install;
@@ -10,7 +12,6 @@ import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.wire.Writable;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -32,49 +33,47 @@ final class BatchRpc {
     /** {@code heard} gets the answers to the first so many steps, perhaps twice. The result stops listening. */
     Runnable send(int node, List<Step> steps, Consumer<List<Step.Answer>> heard) {
         if (carriesConsensus()) {
-            return send(
-                    node,
-                    StepBatch.METHOD,
-                    Priority.BACKGROUND,
-                    new StepBatch(steps),
-                    reply -> heard.accept(reply.answers()));
+            return send(node, StepBatch.METHOD, Priority.BACKGROUND, new StepBatch(steps), (from, reply) -> heard.accept(reply.answers()));
         }
-        var states = new ArrayList<CellState>();
-        if (!steps.isEmpty() && steps.get(0) instanceof Step.OfferSeat first) {
-            for (Step step : steps) {
-                if (!(step instanceof Step.OfferSeat offer) || offer.hasNoSlack() != first.hasNoSlack()) {
-                    break;
-                }
-                states.add(offer.state());
-            }
-            Priority priority =
-                    first.hasNoSlack() && !rpc.shortages().hasRoom(node) ? Priority.CLIENT : Priority.BACKGROUND;
-            return send(
-                    node,
-                    Consensus.OFFER,
-                    priority,
-                    new Offer(List.of(), states),
-                    reply -> heard.accept(reply.seats().stream()
-                            .map(seat -> new Step.Answer(null, seat.orElse(null), null))
-                            .toList()));
-        }
-        steps.stream()
-                .takeWhile(Step.InstallState.class::isInstance)
-                .forEach(step -> states.add(((Step.InstallState) step).state()));
-        return send(
-                node,
-                Consensus.INSTALL,
-                Priority.BACKGROUND,
-                new Install(states),
-                reply -> heard.accept(reply.holdings().stream()
-                        .map(holding -> new Step.Answer(null, null, holding))
-                        .toList()));
+        return !steps.isEmpty() && steps.get(0) instanceof Step.OfferSeat first
+                ? sendOffers(node, steps, first.hasNoSlack(), heard)
+                : sendInstalls(node, steps, heard);
     }
 
-    /** A refusal counts as silence, which the link backs off from. */
+    private Runnable sendOffers(int node, List<Step> steps, boolean hasNoSlack, Consumer<List<Step.Answer>> heard) {
+        List<CellState> states = steps.stream()
+                .takeWhile(step -> step instanceof Step.OfferSeat offer && offer.hasNoSlack() == hasNoSlack)
+                .map(step -> ((Step.OfferSeat) step).state())
+                .toList();
+        Priority priority = hasNoSlack && !rpc.shortages().hasRoom(node) ? Priority.CLIENT : Priority.BACKGROUND;
+        return send(node, Consensus.OFFER, priority, new Offer(List.of(), states), (from, reply) -> heard.accept(
+                reply.seats().stream().map(seat -> new Step.Answer(null, seat.orElse(null), null)).toList()));
+    }
+
+    private Runnable sendInstalls(int node, List<Step> steps, Consumer<List<Step.Answer>> heard) {
+        List<CellState> states = steps.stream()
+                .takeWhile(Step.InstallState.class::isInstance)
+                .map(step -> ((Step.InstallState) step).state())
+                .toList();
+        return send(node, Consensus.INSTALL, Priority.BACKGROUND, new Install(states), new Rpc.Listener<>() {
+            @Override
+            public void answered(int from, Install.Report report) {
+                heard.accept(report.holdings().stream().map(holding -> new Step.Answer(null, null, holding)).toList());
+            }
+
+            /** Taken for silence, a state that a full node has no room for would block all other steps for good. */
+            @Override
+            public void busy(int from, long retryAfterNs) {
+                if (!rpc.shortages().hasRoom(node)) {
+                    heard.accept(Collections.nCopies(states.size(), new Step.Answer(null, null, null)));
+                }
+            }
+        });
+    }
+
     private <Q extends Writable, R extends Writable> Runnable send(
-            int node, Method<Q, R> method, Priority priority, Q request, Consumer<R> heard) {
-        Rpc.Exchange<Q, R> exchange = rpc.open(method, priority, (from, reply) -> heard.accept(reply));
+            int node, Method<Q, R> method, Priority priority, Q request, Rpc.Listener<R> listener) {
+        Rpc.Exchange<Q, R> exchange = rpc.open(method, priority, listener);
         exchange.send(List.of(node), request);
         return exchange::close;
     }

@@ -14,7 +14,7 @@ public enum RepairTask {
     /** This node was offered a seat, or has left the cell, and has heard no more since. */
     FOLLOW_UP(0.4),
     /** The cell may lack a quorum, so most tries fail. */
-    MEND_IN_DOUBT(0.4),
+    MEND_IN_DOUBT(0.1),
     /** A member has lost its seat without changing its incarnation. */
     RENEW(1),
     /** The copies have moved. */

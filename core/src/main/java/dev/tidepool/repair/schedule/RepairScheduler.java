@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RepairScheduler {
     private static final long TICK_NS = 20 * Scheduler.MS;
-    private static final int WAVE_CELLS = 128;
+    private static final int WAVE_CELLS = 64;
 
     /** Many entries turn out to need nothing. */
     private static final int WAVE_LOOKS = 4 * WAVE_CELLS;

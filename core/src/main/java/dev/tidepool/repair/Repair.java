@@ -211,6 +211,10 @@ public final class Repair {
 
         @Override
         public boolean start(RepairTask task, long cell, Runnable done) {
+            return replicas.quarantine().call(cell, () -> startOn(cell, task, done), false);
+        }
+
+        private boolean startOn(long cell, RepairTask task, Runnable done) {
             Replica replica = replicas.get(cell);
             CellState state = replica == null ? null : replica.state();
             if (replica == null || state == null) {

@@ -1,7 +1,5 @@
 package dev.tidepool.repair.batch;
 
-import java.util.Collections;
-
 import dev.tidepool.cell.CellState;
 import dev.tidepool.consensus.Consensus;
 import dev.tidepool.consensus.Install;
@@ -12,6 +10,7 @@ import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.wire.Writable;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -33,7 +32,12 @@ final class BatchRpc {
     /** {@code heard} gets the answers to the first so many steps, perhaps twice. The result stops listening. */
     Runnable send(int node, List<Step> steps, Consumer<List<Step.Answer>> heard) {
         if (carriesConsensus()) {
-            return send(node, StepBatch.METHOD, Priority.BACKGROUND, new StepBatch(steps), (from, reply) -> heard.accept(reply.answers()));
+            return send(
+                    node,
+                    StepBatch.METHOD,
+                    Priority.BACKGROUND,
+                    new StepBatch(steps),
+                    (from, reply) -> heard.accept(reply.answers()));
         }
         return !steps.isEmpty() && steps.get(0) instanceof Step.OfferSeat first
                 ? sendOffers(node, steps, first.hasNoSlack(), heard)
@@ -46,8 +50,14 @@ final class BatchRpc {
                 .map(step -> ((Step.OfferSeat) step).state())
                 .toList();
         Priority priority = hasNoSlack && !rpc.shortages().hasRoom(node) ? Priority.CLIENT : Priority.BACKGROUND;
-        return send(node, Consensus.OFFER, priority, new Offer(List.of(), states), (from, reply) -> heard.accept(
-                reply.seats().stream().map(seat -> new Step.Answer(null, seat.orElse(null), null)).toList()));
+        return send(
+                node,
+                Consensus.OFFER,
+                priority,
+                new Offer(List.of(), states),
+                (from, reply) -> heard.accept(reply.seats().stream()
+                        .map(seat -> new Step.Answer(null, seat.orElse(null), null))
+                        .toList()));
     }
 
     private Runnable sendInstalls(int node, List<Step> steps, Consumer<List<Step.Answer>> heard) {
@@ -58,7 +68,9 @@ final class BatchRpc {
         return send(node, Consensus.INSTALL, Priority.BACKGROUND, new Install(states), new Rpc.Listener<>() {
             @Override
             public void answered(int from, Install.Report report) {
-                heard.accept(report.holdings().stream().map(holding -> new Step.Answer(null, null, holding)).toList());
+                heard.accept(report.holdings().stream()
+                        .map(holding -> new Step.Answer(null, null, holding))
+                        .toList());
             }
 
             /** Taken for silence, a state that a full node has no room for would block all other steps for good. */

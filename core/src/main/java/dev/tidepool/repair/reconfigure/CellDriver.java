@@ -1,6 +1,7 @@
 package dev.tidepool.repair.reconfigure;
 
 import dev.tidepool.cell.Action;
+import dev.tidepool.cell.Batch;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.driver.Driver;
@@ -36,6 +37,12 @@ public final class CellDriver {
             learn(state);
             done.accept(state);
         });
+    }
+
+    /** The state after the slot that decided this value, or null if working it out quarantined the cell. */
+    @Nullable
+    CellState apply(Batch value, CellState before) {
+        return replicas.quarantine().callOrNull(before.cell(), () -> value.applyTo(before));
     }
 
     void learn(@Nullable CellState decided) {

@@ -144,7 +144,7 @@ final class Reconfiguration {
         Ballot ballot = counted.ballot;
         if (counted.value != null) {
             if (state.slot() == counted.slot && tally.votedIn(ballot)) {
-                learn(counted.value.applyTo(state));
+                decide(counted.value);
                 return;
             }
         } else if (tally.promised(ballot) && promisersKnowNoVote(tally, ballot)) {
@@ -159,7 +159,7 @@ final class Reconfiguration {
             // As after a takeover, whose decision nobody has announced yet.
             Vote chosen = tally.chosen();
             if (chosen != null) {
-                if (learn(chosen.value().applyTo(state))) {
+                if (decide(chosen.value())) {
                     tryAgain(Ballot.NONE);
                 }
                 return;
@@ -216,6 +216,15 @@ final class Reconfiguration {
         } else {
             end(null);
         }
+    }
+
+    /** Returns whether the swap goes on. */
+    private boolean decide(Batch value) {
+        CellState decided = driver.apply(value, state);
+        if (decided == null) {
+            end(null);
+        }
+        return decided != null && learn(decided);
     }
 
     /** Returns whether the generation is still open. */

@@ -21,10 +21,13 @@ import org.jspecify.annotations.Nullable;
 public record Compare(List<Known> cells) implements Writable {
     public static final Method<Compare, Newer> METHOD = new Method<>(61, "compare", Compare::read, Newer::read);
 
+    /** Fits one datagram. */
+    private static final int MAX_CELLS = 100;
+
     /** Answers for the first {@code compared} cells. */
     public record Newer(int compared, List<CellState> states) implements Writable {
         static Newer read(WireReader in) {
-            return new Newer(in.upTo(SyncRequest.MAX_CELLS), in.list(CellState::read));
+            return new Newer(in.upTo(MAX_CELLS), in.list(CellState::read));
         }
 
         @Override
@@ -34,7 +37,7 @@ public record Compare(List<Known> cells) implements Writable {
     }
 
     public static void ask(Rpc rpc, int node, List<Known> cells, long patienceNs, Consumer<@Nullable Reply> done) {
-        var first = new Compare(cells.subList(0, Math.min(cells.size(), SyncRequest.MAX_CELLS)));
+        var first = new Compare(cells.subList(0, Math.min(cells.size(), MAX_CELLS)));
         rpc.ask(
                 List.of(node),
                 METHOD,

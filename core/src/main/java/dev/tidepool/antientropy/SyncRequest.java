@@ -21,8 +21,8 @@ public record SyncRequest(List<Known> cells) implements Writable {
     public static final Method<SyncRequest, Reply> METHOD =
             new Method<>(19, "witness.sync", SyncRequest::read, Reply::read);
 
-    /** Fits one datagram. */
-    static final int MAX_CELLS = 100;
+    /** Four datagrams. A partner is asked one request at a time, so a rebooted node's wait follows their number. */
+    static final int MAX_CELLS = 500;
 
     /** The news that passes this is the reply's last. */
     private static final int MAX_REPLY_BYTES = 8 * 1024;

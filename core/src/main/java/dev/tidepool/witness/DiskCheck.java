@@ -155,7 +155,7 @@ public final class DiskCheck {
     }
 
     public void onFinding(Consumer<Finding> listener) {
-        onFinding = listener;
+        onFinding = onFinding.andThen(listener);
     }
 
     /** The listener hears of each cell in which catching up found a slot open that this node had not voted in. */

@@ -25,8 +25,10 @@ import dev.tidepool.transport.KeyRing;
 import dev.tidepool.transport.KeyWatcher;
 import dev.tidepool.transport.Party;
 import dev.tidepool.transport.Transport;
+import dev.tidepool.witness.DiskCheck;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Objects;
@@ -176,6 +178,19 @@ public final class NodeProcess implements AutoCloseable {
     /** Completes with the cause if the node finds that it must not run. Its loop is then closed. */
     public CompletableFuture<String> refused() {
         return refused;
+    }
+
+    /** Waits until the check of the disk has a first finding or the node is refused, but for no longer than this. */
+    public void awaitDiskCheck(Duration most) {
+        var found = new CompletableFuture<Boolean>();
+        loop().runAndWait(() -> {
+            node().diskCheck().onFinding(finding -> found.complete(true));
+            if (node().diskCheck().finding() != DiskCheck.Finding.ASKING) {
+                found.complete(true);
+            }
+        });
+        CompletableFuture.anyOf(found.completeOnTimeout(false, most.toNanos(), TimeUnit.NANOSECONDS), refused())
+                .join();
     }
 
     /** Blocks until the node is {@link #refused} or closed, which SIGTERM and SIGINT now do. */

@@ -15,6 +15,7 @@ import dev.tidepool.workload.format.Node;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -33,6 +34,7 @@ import picocli.CommandLine.Option;
                 "It logs to standard error, and stops on SIGTERM. With an empty folder it joins the cluster of the cluster file; it never founds one.",
         sortOptions = false)
 public final class NodeCommand implements Callable<Integer> {
+    private static final Duration MAX_DISK_CHECK_WAIT = Duration.ofSeconds(10);
     private static final long MAX_REHEARSAL_DELAY_NS = 300 * Scheduler.SECOND;
 
     @Option(
@@ -105,7 +107,8 @@ public final class NodeCommand implements Callable<Integer> {
         try (node;
                 Gateway ignored = serving == null ? null : serve(node, serving)) {
             if (!isNew) {
-                // After a reboot its seats are suspect, and renewing them comes before warming up.
+                // Proving and renewing its seats come before warming up.
+                node.awaitDiskCheck(MAX_DISK_CHECK_WAIT);
                 node.loop()
                         .execute(() -> node.node().repair().whenSettled(MAX_REHEARSAL_DELAY_NS, () -> {
                             var unused = rehearse();
@@ -135,6 +138,9 @@ public final class NodeCommand implements Callable<Integer> {
 
     /** Thousands of cells count on this node's votes, and callers can use any other node's port. */
     private static @Nullable Gateway serve(NodeProcess node, Gateway.Config config) {
+        // Loading and compiling the gateway's code would make a rebooted node's proof take 10 s on two cores, and not
+        // 4.
+        node.awaitDiskCheck(MAX_DISK_CHECK_WAIT);
         try {
             return new Gateway(node, config);
         } catch (IOException e) {

@@ -71,8 +71,13 @@ about how long it has left to wait. 1,000 writes a second, p99 in ms for two see
 | 60 to 90%, at most 4 s, and up to 4 phases | 57, 61 | 338, 346 | 3,109, 3,263 | 7 |
 | 60 to 90%, at most 4 s, and up to 1 phase | 47, 46 | 333, 342 | 5,095, 6,023 | 11 |
 
-The last was chosen, with a limit of 1 s, which takes 600 writers to 4,030 and 4,903. The wait is now the number of writers times one slot, so it grows with the network:
-at one-way delays of 0.6 to 3 ms it is 136 and 1,047 ms (327c4ec: 2,039 and 4,519).
+The first run on real processes met a machine at a load of 100, where slots all but stopped for 5 s, and the backlog never cleared.
+After a stall all work is old, so writers slept while the cell was idle. The sleep is now at most 64 phases, and the random part doubles
+for as long as no slot closes. In 6 s of ten writers with a stall of 2 s, the median went from 479 to 82 ms. The table's
+figures became 44 and 45, 335 and 349, 5,151 and 5,175, and 6.
+
+The wait is now the number of writers times one slot, so it grows with the network:
+at one-way delays of 0.6 to 3 ms it is 135 and 1,021 ms (327c4ec: 2,210 and 6,249).
 
 To do better, writers must share slots. Forwarding them to one member would, but a write whose member dies would then be in doubt.
 Members could hand each winner the losers' commands, but a loser would have to find its receipt within 64 writes. Neither was built.

@@ -26,6 +26,9 @@ final class DuelBackoff {
     private static final long MAX_PHASE_NS = 100 * Scheduler.MS;
     private static final long MAX_TURN_NS = Scheduler.SECOND;
 
+    /** After a stall all work is old, and the line moves much faster than its ages say. */
+    private static final int MAX_TURN_PHASES = 64;
+
     /** A writer sleeps for this share of the time until its turn, since the line may move faster than it has. */
     private static final double LEAST_SHARE = 0.6;
 
@@ -68,8 +71,8 @@ final class DuelBackoff {
     long outbidBy(Ballot rival, Ballot own, boolean promote, long phaseNs, boolean proposed) {
         long unitNs = Math.min(Math.max(Scheduler.MS, phaseNs), MAX_PHASE_NS);
         boolean needsDurable = own.isLight() && !Ballot.TOP_LIGHT.outranks(rival);
-        // A rival that has not moved since the last try has gone, and left only its promise.
-        boolean leftOver = rival.equals(lastRival);
+        // A rival that has not moved for some tries has gone, and left only its promise.
+        boolean leftOver = rival.equals(lastRival) && (rival.isUrgent() || collisions > 2);
         lastRival = rival;
         if (needsDurable) {
             leastRound = Ballot.FIRST_DURABLE_ROUND;
@@ -83,9 +86,12 @@ final class DuelBackoff {
         if (own.isUrgent() || leftOver || needsDurable) {
             return backOffNs(unitNs, proposed);
         }
-        long behindNs = proposed ? 0 : Math.min(rival.round() - own.round(), MAX_TURN_NS / NS_PER_ROUND) * NS_PER_ROUND;
+        long mostNs = proposed ? 0 : Math.min(MAX_TURN_NS, MAX_TURN_PHASES * unitNs);
+        long behindNs = Math.min(rival.round() - own.round(), mostNs / NS_PER_ROUND) * NS_PER_ROUND;
+        // Writers of one age would outbid each other for ever, so they spread out for as long as the slot stays open.
+        long spreadNs = unitNs << Math.min(collisions++, proposed ? 2 : 4);
         return (long) (behindNs * (LEAST_SHARE + (MOST_SHARE - LEAST_SHARE) * random.nextDouble()))
-                + random.nextLong(unitNs);
+                + random.nextLong(spreadNs);
     }
 
     /** The first is none. A proposer with a command in play must look again before the cell has dropped its receipt. */

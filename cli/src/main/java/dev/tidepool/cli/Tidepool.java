@@ -25,6 +25,7 @@ import dev.tidepool.cli.command.upkeep.HoldCommand;
 import dev.tidepool.cli.command.upkeep.KeysCommand;
 import dev.tidepool.cli.command.upkeep.RemoveCommand;
 import dev.tidepool.cli.command.upkeep.RepairCommand;
+import dev.tidepool.cli.command.upkeep.RolloutCommand;
 import dev.tidepool.cli.command.upkeep.SeedsCommand;
 import dev.tidepool.cli.command.upkeep.ServerCommand;
 import dev.tidepool.cli.command.upkeep.ServersCommand;
@@ -93,6 +94,7 @@ public final class Tidepool {
             RemoveCommand.class,
             RepairCommand.class,
             HoldCommand.class,
+            RolloutCommand.class,
             UpgradeCommand.class,
             KeysCommand.class,
             SeedsCommand.class,

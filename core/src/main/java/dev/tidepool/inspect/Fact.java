@@ -26,6 +26,8 @@ public enum Fact {
     QUARANTINED_EXAMPLE(71),
     /** How many bugs the node has contained since it started. */
     FAULTS(72),
+    /** When the process started by its own clock, in milliseconds since 1970. */
+    STARTED_MS(73),
     /** The size of the void data that starts have kept, if any. */
     SET_ASIDE_BYTES(30);
 

@@ -67,6 +67,7 @@ public record StatusReport(
      * @param twin the address of a process that was lately refused this node's name
      * @param narrowPathTo a node that it reaches with small datagrams, and not with full ones
      * @param quarantined the replicas that refuse all work, since the code threw on them
+     * @param startedMs when its process started, since 1970 by its own clock. A node of 0.3.0 does not say
      * @param faults the bugs that the node has contained since it started
      */
     public record NodeStatus(
@@ -87,6 +88,7 @@ public record StatusReport(
             @Nullable String narrowPathTo,
             long quarantined,
             @Nullable String quarantinedExample,
+            @Nullable Long startedMs,
             long faults) {
         public boolean answers() {
             return seats != null;
@@ -291,6 +293,9 @@ public record StatusReport(
                     vitals == null ? null : narrowPathTo(roll, vitals),
                     vitals == null ? 0 : vitals.facts().number(Fact.QUARANTINED, 0),
                     vitals == null ? null : vitals.facts().text(Fact.QUARANTINED_EXAMPLE),
+                    vitals == null || vitals.facts().text(Fact.STARTED_MS) == null
+                            ? null
+                            : vitals.facts().number(Fact.STARTED_MS, 0),
                     vitals == null ? 0 : vitals.facts().number(Fact.FAULTS, 0)));
         }
         nodes.sort(Comparator.comparing(NodeStatus::zone)

@@ -254,6 +254,8 @@ public final class NodeProcess implements AutoCloseable {
                 disk.store(),
                 new KernelRandom(),
                 faultLog);
+        long startedMs = wallClockUs() / 1_000;
+        assembled.inspection().report(Fact.STARTED_MS, () -> startedMs);
         assembled.inspection().report(Fact.FAULTS, faultLog::countIfAny);
         assembled.roster().view().followNodes(peer -> socket.addresses().put(peer.id(), peer.address()));
         assembled.tellTime(NodeProcess::wallClockUs);

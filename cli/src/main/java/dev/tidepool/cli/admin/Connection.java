@@ -10,6 +10,7 @@ import dev.tidepool.transport.AddressBook;
 import dev.tidepool.transport.ClusterFile;
 import dev.tidepool.transport.EventLoop;
 import dev.tidepool.transport.KernelRandom;
+import dev.tidepool.transport.LinkFilter;
 import dev.tidepool.transport.Obstacles;
 import dev.tidepool.transport.Party;
 import dev.tidepool.transport.Transport;
@@ -46,6 +47,12 @@ final class Connection implements AutoCloseable {
         Party party = transport.client(null);
         rpc = loop.call(() -> new Rpc(party, loop, new KernelRandom()));
         editor = loop.call(() -> new RosterEditor(rpc, cluster.seedIds(), this::meet));
+    }
+
+    /** A further party on this socket and loop. */
+    Rpc rpcBehind(LinkFilter filter) {
+        Party party = transport.client(filter);
+        return call(() -> new Rpc(party, loop, rpc.random()));
     }
 
     <T> T call(Supplier<T> task) {

@@ -1,0 +1,131 @@
+package dev.tidepool.cli.admin;
+
+import dev.tidepool.cell.Action;
+import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Seat;
+import dev.tidepool.cell.Transaction;
+import dev.tidepool.cell.Verdict;
+import dev.tidepool.cell.VolumeRecord;
+import dev.tidepool.consensus.Consensus;
+import dev.tidepool.consensus.Install;
+import dev.tidepool.consensus.Offer;
+import dev.tidepool.driver.Driver;
+import dev.tidepool.driver.Outcome;
+import dev.tidepool.driver.Request;
+import dev.tidepool.driver.Route;
+import dev.tidepool.env.Scheduler;
+import dev.tidepool.rpc.Method;
+import dev.tidepool.rpc.Priority;
+import dev.tidepool.rpc.Rpc;
+import dev.tidepool.transport.LinkFilter;
+import dev.tidepool.wire.Bytes;
+import dev.tidepool.wire.Writable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tests one node with real operations. A healthy majority would hide its faults, so they run on a cell of their own, of
+ * which only that node and three others are asked. The catalog never lists the cell, and the nodes drop it as they do an
+ * abandoned creation's.
+ */
+public final class Canary {
+    private static final String NAME = "tidepool-canary";
+    private static final long TIMEOUT_NS = 3 * Scheduler.SECOND;
+    private static final Bytes KEY = Bytes.utf8("key");
+
+    private static final List<Trial> TRIALS = List.of(
+            new Trial("the secondary's promote", new Action.Promote("b", 1), Verdict.OK),
+            new Trial("a deposed primary's promote", new Action.Promote("a", 1), Verdict.REFUSED),
+            new Trial("an attach", new Action.Attach("b", 2, "a"), Verdict.OK),
+            new Trial("the primary's promote", new Action.Promote("b", 3), Verdict.OK),
+            new Trial("a put", Transaction.put("b", 4, KEY, KEY), Verdict.OK),
+            new Trial("a compare-and-set", Transaction.cas(KEY, KEY, Bytes.utf8("new")), Verdict.OK),
+            new Trial("a check", Transaction.check("b", 4), Verdict.OK));
+
+    private final Connection connection;
+    private final Driver toAll;
+    private final Driver toQuorum;
+    private volatile List<Integer> quorum = List.of();
+
+    private record Trial(String name, Action action, Verdict expected) {}
+
+    public Canary(Operator operator) {
+        connection = operator.connection;
+        Rpc narrow = connection.rpcBehind((node, way) -> quorum.contains(node) ? LinkFilter.PASS : LinkFilter.DROP);
+        toQuorum = connection.call(() -> new Driver(narrow, (route, priority) -> {}));
+        toAll = connection.call(() -> new Driver(connection.rpc, (route, priority) -> {}));
+    }
+
+    /**
+     * What went wrong, if anything. It may be a partner's fault.
+     *
+     * @param others at least six, of which the first three that grant a seat are the partners
+     */
+    public Optional<String> test(int node, List<Integer> others) {
+        var members = new ArrayList<>(others.subList(0, Seat.PER_CELL - 1));
+        members.add(0, node);
+        long cell = connection.call(connection.rpc.random()::nextLong);
+        List<Optional<Offer.Granted>> grants = askEach(members, Consensus.OFFER, new Offer(List.of(cell), List.of()));
+        var seats = new ArrayList<Seat>();
+        var seated = new ArrayList<Integer>();
+        for (int i = 0; i < members.size(); i++) {
+            Optional<Seat> seat =
+                    grants.get(i).flatMap(granted -> granted.seats().get(0));
+            seats.add(seat.orElse(new Seat(members.get(i), 0, 0)));
+            seat.ifPresent(granted -> seated.add(granted.node()));
+        }
+        if (!seated.contains(node) || seated.size() < Seat.MAJORITY) {
+            return Optional.of(seated.contains(node) ? "too few others grant a seat" : "it grants no seat");
+        }
+        CellState first = CellState.first(cell, seats, NAME, new VolumeRecord(1, "a", "b"));
+        askEach(seated, Consensus.INSTALL, new Install(List.of(first)));
+        quorum = List.copyOf(seated.subList(0, Seat.MAJORITY));
+        String failure = runTrials(node, first);
+        run(toAll, new Route(first), new Action.Delete());
+        return Optional.ofNullable(failure);
+    }
+
+    private @Nullable String runTrials(int node, CellState first) {
+        var route = new Route(first);
+        CellState last = first;
+        for (Trial trial : TRIALS) {
+            if (!(run(toQuorum, route, trial.action()) instanceof Outcome.Answered answer)) {
+                return trial.name() + " that needs its vote gets no answer";
+            }
+            if (answer.result().verdict() != trial.expected()) {
+                return trial.name() + " that needs its vote ends as "
+                        + answer.result().verdict();
+            }
+            last = answer.state();
+        }
+        // The driver works out results itself, so only this shows that the node applies decisions rightly.
+        Optional<Install.Holding> held = askEach(List.of(node), Consensus.INSTALL, new Install(List.of(last)))
+                .get(0)
+                .map(report -> report.holdings().get(0));
+        return held.equals(Optional.of(Install.Holding.SEATED))
+                ? null
+                : "it does not hold the state that was decided ("
+                        + held.map(Enum::name).orElse("no answer") + ")";
+    }
+
+    private Outcome run(Driver driver, Route route, Action action) {
+        return connection.await(done -> driver.submit(route, Request.of(action, TIMEOUT_NS), done));
+    }
+
+    private <Q extends Writable, R extends Writable> List<Optional<R>> askEach(
+            List<Integer> nodes, Method<Q, R> method, Q request) {
+        List<CompletableFuture<Optional<R>>> answers = nodes.stream()
+                .map(node -> connection.<Optional<R>>start(done -> connection.rpc.ask(
+                        List.of(node),
+                        method,
+                        Priority.CLIENT,
+                        request,
+                        TIMEOUT_NS,
+                        answer -> done.accept(Optional.ofNullable(answer)))))
+                .toList();
+        return answers.stream().map(CompletableFuture::join).toList();
+    }
+}

@@ -1,0 +1,53 @@
+package dev.tidepool.cli.rollout;
+
+import dev.tidepool.inspect.Scope;
+import dev.tidepool.inspect.StatusReport.NodeStatus;
+import dev.tidepool.topology.NodeInfo;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/** A node or a machine: what the operator's command is given the name of. */
+public record Unit(Scope scope, List<NodeStatus> nodes) {
+    /** What a unit is. */
+    public enum Kind {
+        NODE(Scope.Level.NODE, NodeStatus::node),
+        MACHINE(Scope.Level.MACHINE, NodeStatus::machine);
+
+        private final Scope.Level level;
+
+        @SuppressWarnings("ImmutableEnumChecker")
+        private final Function<NodeStatus, String> name;
+
+        Kind(Scope.Level level, Function<NodeStatus, String> name) {
+            this.level = level;
+            this.name = name;
+        }
+
+        List<Unit> among(List<NodeStatus> nodes) {
+            return nodes.stream()
+                    .collect(Collectors.groupingBy(name, LinkedHashMap::new, Collectors.toList()))
+                    .entrySet()
+                    .stream()
+                    .map(unit -> new Unit(new Scope(level, unit.getKey()), unit.getValue()))
+                    .toList();
+        }
+    }
+
+    String name() {
+        return scope.name();
+    }
+
+    List<Integer> ids() {
+        return nodes.stream().map(node -> NodeInfo.idOf(node.node())).toList();
+    }
+
+    boolean isSilent() {
+        return nodes.stream().noneMatch(NodeStatus::answers);
+    }
+
+    static List<String> names(List<Unit> units) {
+        return units.stream().map(Unit::name).toList();
+    }
+}

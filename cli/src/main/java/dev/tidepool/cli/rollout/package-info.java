@@ -1,0 +1,5 @@
+/** Takes a change through a cluster in steps that leave every cell slack. See docs/rollout.md. */
+@NullMarked
+package dev.tidepool.cli.rollout;
+
+import org.jspecify.annotations.NullMarked;

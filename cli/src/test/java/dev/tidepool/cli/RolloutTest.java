@@ -1,0 +1,124 @@
+package dev.tidepool.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidepool.cli.admin.Canary;
+import dev.tidepool.cli.admin.Operator;
+import dev.tidepool.cli.console.Exit;
+import dev.tidepool.topology.NodeInfo;
+import dev.tidepool.transport.ClusterFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Seven real nodes under load, so that every cell is on all of them. */
+@SuppressWarnings("NullAway.Init")
+class RolloutTest {
+    /** Its arguments: java, a class path, the cluster file, a file for notes, a verb, and then the step's machines. */
+    private static final String STEP = """
+            java=$1 classes=$2 cluster=$3 notes=$4 verb=$5; shift 5
+            tidepool() { "$java" -XX:TieredStopAtLevel=1 -cp "$classes" dev.tidepool.cli.Tidepool "$@" --cluster "$cluster"; }
+            echo "$TIDEPOOL_ROLLOUT $*" >>"$notes"
+            [ "$verb" = restart-first ] && [ "$1" != m4 ] && exit 3
+            for machine; do
+              tidepool down --node "n${machine#m}"
+              [ "$verb" = stop ] && exit 4
+              tidepool up --replicas 1000 --no-rehearsal --no-api --machine "$machine" || exit
+            done
+            """;
+
+    @TempDir
+    static Path folder;
+
+    private static Yard yard;
+    private static Load load;
+
+    @TempDir
+    Path own;
+
+    @BeforeAll
+    static void up() throws IOException {
+        yard = new Yard(folder);
+        yard.createVolumes(Load.VOLUMES);
+        load = new Load(yard.file);
+    }
+
+    @AfterEach
+    void noRequestHasFailed() throws InterruptedException {
+        load.awaitRound();
+    }
+
+    @AfterAll
+    static void down() {
+        try {
+            load.close();
+        } finally {
+            yard.close();
+        }
+    }
+
+    @Test
+    void aPlanBeginsWithOneNodeAndThenTakesAsManyAsTheSlackAllows() {
+        assertThat(yard.ok("rollout --plan")).isEqualTo("4 steps:\n1: n4\n2: n1, n5\n3: n2, n6\n4: n3, n7");
+        assertThat(yard.ok("rollout --plan --slack 0")).startsWith("3 steps");
+        assertThat(yard.ok("rollout --plan --slack 2")).startsWith("7 steps");
+    }
+
+    @Test
+    void aFailedStepStopsItAndItResumesAndGoesBack() throws IOException {
+        assertThat(roll("--by machine", "stop").exitsWith(Exit.UNHEALTHY)).contains("exited with 4");
+        assertThat(roll("--by machine", "restart").exitCode()).isEqualTo(Exit.BAD_INPUT);
+        assertThat(roll("--resume", "restart-first").exitsWith(Exit.UNHEALTHY)).contains("exited with 3");
+        assertThat(roll("--back", "restart").exitsWith(Exit.OK)).isEqualTo("went back in 2 steps");
+
+        assertThat(Files.readAllLines(own.resolve("notes")))
+                .containsExactly("forward m4", "forward m4", "forward m1 m5", "back m1 m5", "back m4");
+    }
+
+    @Test
+    void aCommandThatRestartsNothingIsNotTakenForDone() throws InterruptedException {
+        yard.awaitOk("status");
+        assertThat(rollWith("--timeout 3", "true").exitsWith(Exit.UNHEALTHY)).contains("n4 has not restarted");
+    }
+
+    @Test
+    void theCanaryFailsANodeThatSixOthersWouldCoverFor() throws IOException {
+        List<Integer> others =
+                Stream.of(2, 3, 4, 5, 6, 7).map(n -> NodeInfo.idOf("n" + n)).toList();
+        try (var operator = new Operator(ClusterFile.read(yard.file))) {
+            operator.members();
+            var canary = new Canary(operator);
+            assertThat(canary.test(NodeInfo.idOf("n1"), others)).isEmpty();
+            assertThat(canary.test(NodeInfo.idOf("absent"), others)).contains("it grants no seat");
+        }
+    }
+
+    private Run roll(String options, String verb) {
+        return rollWith(
+                options,
+                "sh",
+                "-c",
+                STEP,
+                "step",
+                Path.of(System.getProperty("java.home"), "bin", "java"),
+                System.getProperty("java.class.path"),
+                yard.file,
+                own.resolve("notes"),
+                verb);
+    }
+
+    private Run rollWith(String options, Object... command) {
+        var line = new ArrayList<Object>(List.of("rollout", "--cluster", yard.file, "--record", own.resolve("record")));
+        line.addAll(List.of(("--soak 0 " + options + " --").split(" ", -1)));
+        line.addAll(List.of(command));
+        return Run.of(line.toArray());
+    }
+}

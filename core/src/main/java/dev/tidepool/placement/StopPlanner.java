@@ -1,0 +1,64 @@
+package dev.tidepool.placement;
+
+import dev.tidepool.cell.Seat;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+
+/** Finds large sets of nodes that can stop together, from where the cells are. It takes about 50 bytes for a cell. */
+public final class StopPlanner {
+    private final Map<Integer, Cells> byNode = new HashMap<>();
+    private final int mostStopped;
+    private int cells;
+
+    private static final class Cells {
+        int[] numbers = new int[16];
+        int size;
+    }
+
+    /** @param slack how many more members each cell must be able to lose during a step */
+    public StopPlanner(int slack) {
+        mostStopped = Seat.PER_CELL - Seat.MAJORITY - slack;
+    }
+
+    public void addCell(List<Integer> members) {
+        for (int node : members) {
+            Cells held = byNode.computeIfAbsent(node, first -> new Cells());
+            if (held.size == held.numbers.length) {
+                held.numbers = Arrays.copyOf(held.numbers, held.size + held.size / 2);
+            }
+            held.numbers[held.size++] = cells;
+        }
+        cells++;
+    }
+
+    /** Takes each unit that still fits, in the order given. The step is empty only if no unit can stop even alone. */
+    public <U> List<U> nextStep(List<U> units, Function<U, List<Integer>> nodesOf, int mostUnits) {
+        var stopped = new byte[cells];
+        var step = new ArrayList<U>();
+        for (int i = 0; i < units.size() && step.size() < mostUnits; i++) {
+            if (tryToStop(nodesOf.apply(units.get(i)), stopped)) {
+                step.add(units.get(i));
+            }
+        }
+        return step;
+    }
+
+    /** Changes the counts only if all the nodes fit. */
+    private boolean tryToStop(List<Integer> nodes, byte[] stopped) {
+        Cells held = nodes.isEmpty() ? null : byNode.get(nodes.get(0));
+        int counted = 0;
+        for (; held != null && counted < held.size && stopped[held.numbers[counted]] < mostStopped; counted++) {
+            stopped[held.numbers[counted]]++;
+        }
+        boolean fits = (held == null || counted == held.size)
+                && (nodes.size() <= 1 || tryToStop(nodes.subList(1, nodes.size()), stopped));
+        while (!fits && held != null && counted > 0) {
+            stopped[held.numbers[--counted]]--;
+        }
+        return fits;
+    }
+}

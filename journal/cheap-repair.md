@@ -78,7 +78,7 @@ With 12 nodes on 16 cores and 102,000 seats, 0.3.0 took 21.3 s at 1.54 ms a swap
 on 8 cores of the busy host, it took 21.3 s. At full size, 126 nodes on 32 cores replaced 116,000 seats in 17.8 s, at 1.7 ms each and a p99 of 37 ms against 3.4.
 
 **The aims of 0.2 ms a swap and of twice the calm p99 are missed.** At 2.3 ms a swap, 3,900 seats in 2 s take 4.5 of the 8 cores, beside 2.2 for clients. No pacer can hide that.
-The constants are a compromise between the two aims, and a slower pace does buy a lower p99.
+The constants are a compromise between the two aims, and a slower pace does buy a lower p99. Waves have 64 cells, between the two sizes that were measured.
 
 ## Wrong guesses
 
@@ -92,6 +92,7 @@ The constants are a compromise between the two aims, and a slower pace does buy 
 
 | Option | Why not yet |
 | --- | --- |
+| Have the drill make 1,200 swaps, so that their code is compiled | The last three rows of the table above had it, and so did the other runs at 0.5 ms. It adds seconds of CPU to every start, and its one control run met a busy host (7.4 s, 441 ms), so its gain is not shown |
 | Ask only a bare quorum | It saves a fifth of the steps, but few messages, as a wave touches the same nodes. It needs a fallback for each cell |
 | Send members the decision and not the state | It halves the bytes of the last step. A member that is behind needs the state all the same |
 | Let fewer members drive, so that batches are fuller | The busiest driver would have six times the work. It is the next thing to try for small repairs |

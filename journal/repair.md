@@ -161,3 +161,42 @@ start. Eight cells, one of them like it, all took the right shape, so the check 
 - In one rolling power cut 24 cells were not yet counted whole when the workload ended. A longer run did not show it again, so we
   do not know whether they were waiting for a stand-in or miscounted.
 - Divergence is reported, not mended: nothing says which of two states is the true one.
+
+## Figures with the throttles
+
+Each row is one run of a [workload](../docs/workloads.md) at commit `820cf0e`, with 12 nodes and the load generator on 8 cores of a
+32-core AMD EPYC machine, which other work kept at a load of 30 to 100. Times are from the replay's `health.csv`, sampled twice a
+second. Every history verified. The aim for a dead node is 10 s for 5,000 seats, and 1 s more for each further 10,000.
+
+| Workload | Cells whole again | Unanswered |
+| --- | --- | --- |
+| `node-death --volumes 8600`: 4,900 seats | 3.8 s after the kill | 0 |
+| `node-death --volumes 172000`: 103,000 seats | **21.8 s, against an aim of 19.8** | 0 |
+| `second-death --volumes 8600`, 2.9 s apart | 5.8 s after the first kill; the aim is 15 | 0 |
+| `paused-node --volumes 8600` | 2.8 s | 0 |
+| `slow-disk --volumes 8600 --spread-ms 20000` | 12.3 s, as the disk is given up after about 10 | 0 |
+| `machine-death --volumes 8600`, 24 nodes, two a machine | 3.8 s | 0 |
+| `storm`: the rack's one node has 11,600 seats | 9.8 s, during the storm | 0 |
+| `silent-zone`; `silent-rack`, on 27 nodes | under 2 s after the return, with no swap | 0 |
+| `rack-death` of three nodes, on 2 cores | 610 s, of which 600 are the hold | 0 |
+| `one-sided-cut` | 5.3 s | 0 |
+| `partial-cut`, `split-zone`, `lossy-cut`, `flapping-cut`, `members-apart`, `racing-copies` | no swap | 0 |
+| `lost-replies`, `drain` | by the end | 0 |
+| `old-disks`; `empty-disks` | 5.3 s; 12.8 s after the last cut healed | 913; 923 of 11,700, sent while six nodes were away |
+| `kill-all` | 4.8 s after the restart | 0 |
+| `power-loss` | 5.8 s after the storm's rack returned | **490 of 9,030, with 138 of 600 promotes** |
+| `rolling-power-loss` | **all but 24 when it ended**, 7.7 s after that. Run on for longer, all in 4.8 s | **245, and 507, of 9,070** |
+
+The large repair is bound by CPU: the cluster made 5,000 to 8,000 swaps a second, and has made 16,000 on a quieter host. In the
+power cuts the rack dies 5 s after the restart. Twelve JVMs on 8 cores need most of that to start, so the cells that have a member
+in it [wait for its return](../docs/repair.md#after-a-power-cut).
+
+`experiments/repair/operate.py` does what a workload cannot, under load, with 8,600 volumes. One verified run, at `21aefc3`:
+
+| Step | Time |
+| --- | --- |
+| `repair stop` holds 4,700 cells short, and makes no swap. From `repair start` until they are whole | 2.8 s |
+| A node with a damaged log rejoins | 4.0 s |
+| Three added nodes hold 3,000 seats each, of the 3,900 that they end with | 21 s |
+| `drain` moves 4,200 seats; after `undrain` nine tenths are back | 2.9 s; 9.2 s |
+| A cell follows an `attach` to another zone | 9.5 s |

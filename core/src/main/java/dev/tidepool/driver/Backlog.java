@@ -1,5 +1,7 @@
 package dev.tidepool.driver;
 
+import dev.tidepool.cell.Condition;
+import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Batch;
 import dev.tidepool.cell.CellState;
@@ -215,15 +217,21 @@ final class Backlog {
             return false;
         }
         Effect effect = operation.action.applyTo(state);
-        // No other try of a keyed write can take effect either, once its epoch is over.
-        boolean over =
-                state.deleted() || operation.action.lastEpoch() < state.record().epoch();
-        if (effect.unchangedFrom(state) && (over || !operation.inPlay())) {
+        if (effect.unchangedFrom(state) && (!operation.inPlay() || canNeverApply(operation.action, state))) {
             answer(operation, effect.result(), state);
         } else {
             giveUp(operation, Outcome.Reason.FORBIDDEN);
         }
         return true;
+    }
+
+    /** Of an action that this state refuses: whether that binds the other tries of its key, as an epoch has one record. */
+    private static boolean canNeverApply(Action action, CellState state) {
+        boolean byRecord = !(action instanceof Transaction transaction)
+                || transaction.conditions().stream()
+                        .anyMatch(each -> each instanceof Condition.PrimaryIs && !each.holdsIn(state));
+        long epoch = state.record().epoch();
+        return state.deleted() || action.lastEpoch() < epoch || (action.lastEpoch() == epoch && byRecord);
     }
 
     /** Ends the writes that members under this pressure have no room for. Returns whether any write is left. */

@@ -1,5 +1,7 @@
 package dev.tidepool.access;
 
+import dev.tidepool.cell.Condition;
+import java.util.function.Function;
 import static dev.tidepool.access.Guarded.batchOf;
 import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -61,6 +63,18 @@ class SoundCallersTest {
         var keyed = new Request(Transaction.put("s0", 1, KEY, KEY), Priority.CLIENT, SECOND, new Request.Key(9, 9));
         assertThat(((Outcome.Answered) s0.run("v0", keyed)).result())
                 .isEqualTo(new Result(Verdict.REFUSED, new VolumeRecord(4, "s3", null), List.of()));
+    }
+
+    @Test
+    void outsidersKeyedWriteIsRefusedOnlyWhereNoOtherTryCouldApply() {
+        Function<Action, Outcome> keyed = action -> cluster.server("s3").run("v0", new Request(action, Priority.CLIENT, SECOND, new Request.Key(9, 9)));
+        for (Action hopeless : List.of(Transaction.put("s3", 1, KEY, KEY), new Action.Promote("s3", 1))) {
+            assertThat(((Outcome.Answered) keyed.apply(hopeless)).result().verdict()).isEqualTo(Verdict.REFUSED);
+        }
+        var byKey = new Transaction(List.of(new Condition.EpochIs(1), new Condition.Holds(KEY, KEY)), List.of(), List.of(new Transaction.Write(KEY, KEY)));
+        for (Action open : List.of(Transaction.put("s3", 2, KEY, KEY), byKey)) {
+            assertThat(((Outcome.Unknown) keyed.apply(open)).reason()).isEqualTo(Outcome.Reason.FORBIDDEN);
+        }
     }
 
     @Test

@@ -1,13 +1,13 @@
 package dev.tidepool.driver;
 
-import dev.tidepool.cell.Condition;
-import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Batch;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Command;
+import dev.tidepool.cell.Condition;
 import dev.tidepool.cell.Effect;
 import dev.tidepool.cell.Result;
+import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.Verdict;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.env.Invariant;

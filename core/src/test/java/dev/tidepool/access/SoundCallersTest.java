@@ -1,7 +1,5 @@
 package dev.tidepool.access;
 
-import dev.tidepool.cell.Condition;
-import java.util.function.Function;
 import static dev.tidepool.access.Guarded.batchOf;
 import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Batch;
 import dev.tidepool.cell.Command;
+import dev.tidepool.cell.Condition;
 import dev.tidepool.cell.Membership;
 import dev.tidepool.cell.Result;
 import dev.tidepool.cell.Transaction;
@@ -30,6 +29,7 @@ import dev.tidepool.rpc.Priority;
 import dev.tidepool.volumes.Volumes;
 import dev.tidepool.wire.Bytes;
 import java.util.List;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 /** A credential costs a sound server no failover, and a sound reader no answer, that the cluster key would have had. */
@@ -67,11 +67,16 @@ class SoundCallersTest {
 
     @Test
     void outsidersKeyedWriteIsRefusedOnlyWhereNoOtherTryCouldApply() {
-        Function<Action, Outcome> keyed = action -> cluster.server("s3").run("v0", new Request(action, Priority.CLIENT, SECOND, new Request.Key(9, 9)));
+        Function<Action, Outcome> keyed = action ->
+                cluster.server("s3").run("v0", new Request(action, Priority.CLIENT, SECOND, new Request.Key(9, 9)));
         for (Action hopeless : List.of(Transaction.put("s3", 1, KEY, KEY), new Action.Promote("s3", 1))) {
-            assertThat(((Outcome.Answered) keyed.apply(hopeless)).result().verdict()).isEqualTo(Verdict.REFUSED);
+            assertThat(((Outcome.Answered) keyed.apply(hopeless)).result().verdict())
+                    .isEqualTo(Verdict.REFUSED);
         }
-        var byKey = new Transaction(List.of(new Condition.EpochIs(1), new Condition.Holds(KEY, KEY)), List.of(), List.of(new Transaction.Write(KEY, KEY)));
+        var byKey = new Transaction(
+                List.of(new Condition.EpochIs(1), new Condition.Holds(KEY, KEY)),
+                List.of(),
+                List.of(new Transaction.Write(KEY, KEY)));
         for (Action open : List.of(Transaction.put("s3", 2, KEY, KEY), byKey)) {
             assertThat(((Outcome.Unknown) keyed.apply(open)).reason()).isEqualTo(Outcome.Reason.FORBIDDEN);
         }

@@ -37,4 +37,7 @@ a claim that was prepared before the fence loses. Three details came from asking
 A tombstone has one horizon for what was applied and for what was fenced. So the retry of a write that got a 404 for a deleted name can be
 unknown. A second number would tell them apart, but 0.3.0 clients read these entries.
 
-The Java client sets no fences. A request that is given a key there ends as unknown wherever a node would have set one.
+On 9 real nodes a keyed delete got its 404, the 0.3.0 command then created the volume, and the same delete was `forgotten`. `interop/faults 30`, which now takes `exists` and a 404 as
+final for all tries, passed with 5,173 operations. 36 of its 220 creates and deletes ended as unknown.
+
+The Java client sets no fences, and an agent with a credential may not. A keyed request there ends as unknown wherever a node would have set one.

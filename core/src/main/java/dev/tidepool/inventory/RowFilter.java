@@ -30,7 +30,7 @@ final class RowFilter {
         silent = search.silent().stream().mapToInt(node -> node).sorted().toArray();
     }
 
-    /** Follows the layout of {@link Replica}. A {@link WireReader} took several times as long: see journal/listing.md. */
+    /** Follows the layout of {@link Replica}. A {@link WireReader} took twice as long: see journal/listing.md. */
     void visit(byte[] row) {
         int grants = number(row, 0);
         int at = afterNumber(row, 0);

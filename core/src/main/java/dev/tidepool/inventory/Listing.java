@@ -172,7 +172,9 @@ final class Listing {
                 if (query.matches(answered.result().record())) {
                     found.add(new VolumePage.Volume(name, answered.result().record()));
                 }
-            } else if (outcome instanceof Outcome.NotApplied busy && busy.retryAfterNs() > 0 && busy.retryAfterNs() < leftNs(deadlineNs)) {
+            } else if (outcome instanceof Outcome.NotApplied busy
+                    && busy.retryAfterNs() > 0
+                    && busy.retryAfterNs() < leftNs(deadlineNs)) {
                 rpc.scheduler().after(busy.retryAfterNs(), () -> read(name, then));
                 return;
             } else if (!(outcome instanceof Outcome.NotApplied failed && failed.reason() == Outcome.Reason.GONE)) {

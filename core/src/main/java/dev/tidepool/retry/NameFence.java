@@ -32,6 +32,9 @@ final class NameFence {
     /** The name's last cell, once it is known not to have applied the key. */
     private long clearedCell;
 
+    /** Then a fence that fails, as a credential's always does, still leaves the caller knowing why. */
+    private boolean seenFree;
+
     NameFence(
             KeyedRequests.Means means,
             String name,
@@ -55,7 +58,8 @@ final class NameFence {
     private void found(CatalogReply<Entries> reply) {
         Entries entries = reply.answer();
         if (entries == null) {
-            done.accept(new Outcome.Unknown(Outcome.Reason.NO_MAJORITY, reply.effort()));
+            done.accept(
+                    new Outcome.Unknown(seenFree ? Outcome.Reason.GONE : Outcome.Reason.NO_MAJORITY, reply.effort()));
             return;
         }
         CatalogEntry entry = entries.first();
@@ -72,6 +76,7 @@ final class NameFence {
             done.accept(new Outcome.Unknown(Outcome.Reason.GONE, reply.effort()));
         } else {
             clearedCell = entry.cell();
+            seenFree = true;
             raise(entry);
         }
     }

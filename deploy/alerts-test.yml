@@ -18,6 +18,23 @@ tests:
               summary: 7 cells have fewer than 4 healthy members
               action: "`tidepool status` names the nodes that they wait for, and says what else they need."
 
+  - name: a node that Prometheus does not know of is noticed, and one that it cannot scrape is not taken for that
+    interval: 1m
+    input_series:
+      - {series: 'tidepool_nodes{instance="a", state="up"}', values: 1x20 2x20}
+      - {series: 'tidepool_nodes{instance="a", state="down"}', values: 1x41}
+      - {series: 'up{job="tidepool", instance="a"}', values: 1x41}
+      - {series: 'up{job="tidepool", instance="b"}', values: 0x41}
+    alert_rule_test:
+      - {eval_time: 19m, alertname: TidepoolNodesUnknownToPrometheus}
+      - eval_time: 40m
+        alertname: TidepoolNodesUnknownToPrometheus
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations:
+              summary: "Prometheus lacks 1 of the nodes, so their cells are in no count"
+              action: Have it find them through /v1/targets, as in docs/monitoring.md.
+
   - name: lost cells page, summed over nodes
     interval: 1m
     input_series:

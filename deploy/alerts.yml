@@ -78,6 +78,13 @@ groups:
         annotations:
           summary: No node can be scraped, so every other rule is blind
           action: Check the nodes, the token and the certificate.
+      - alert: TidepoolNodesUnknownToPrometheus
+        expr: max(sum without (state) (tidepool_nodes)) - count(up{job="tidepool"}) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Prometheus lacks {{ $value }} of the nodes, so their cells are in no count"
+          action: Have it find them through /v1/targets, as in docs/monitoring.md.
       - alert: TidepoolNodeNotReady
         expr: up{job="tidepool"} == 0 or tidepool_ready == 0
         for: 15m

@@ -35,7 +35,17 @@
       <outputDirectory/>
       <includes>
         <include>README.md</include>
+        <include>CHANGELOG.md</include>
         <include>docs/**</include>
+        <!-- The rest is what those pages link to. -->
+        <include>journal/**</include>
+        <include>model/README.md</include>
+        <include>bench/src/main/c/floor.c</include>
+        <include>cli/src/main/resources/node-jvm.*</include>
+        <include>experiments/**</include>
+        <include>server/src/main/protobuf/tidepool.proto</include>
+        <include>server/src/main/resources/openapi.json</include>
+        <include>simulator/src/test/resources/planted-bugs.txt</include>
       </includes>
     </fileSet>
     <fileSet>

@@ -1,5 +1,8 @@
 package dev.tidepool.cli.local;
 
+import java.util.stream.IntStream;
+import java.nio.file.Path;
+import java.nio.file.Files;
 import dev.tidepool.transport.AddressBook;
 import dev.tidepool.workload.format.Node;
 import java.io.IOException;
@@ -11,9 +14,9 @@ import java.util.concurrent.ThreadLocalRandom;
 
 /** Gives nodes addresses on this machine. */
 public final class Loopback {
-    // Below the ports that the kernel hands out, so that no client's socket takes a killed node's port.
     private static final int FIRST_PORT = 10_000;
-    private static final int PORTS = 22_000;
+    private static final int LAST_PORT = 65_535;
+    private static final Path EPHEMERAL_RANGE = Path.of("/proc/sys/net/ipv4/ip_local_port_range");
     private static final String HOST = "127.0.0.1";
 
     /** A free port this close after a taken one is likely to belong to another cluster's killed node. */
@@ -21,26 +24,46 @@ public final class Loopback {
 
     private Loopback() {}
 
-    /** The nodes, each with a port that is free now. The search starts at random, to keep two clusters apart. */
+    /** The nodes, each with a port that is free now. */
     public static List<Node> place(List<Node> nodes) throws IOException {
-        int start = ThreadLocalRandom.current().nextInt(PORTS);
-        var ports = new ArrayList<Integer>();
-        for (int i = 0, freeInARow = 0; i < PORTS && ports.size() < nodes.size(); i++) {
-            int port = FIRST_PORT + (start + i) % PORTS;
-            freeInARow = isFree(port) ? freeInARow + 1 : 0;
-            if (freeInARow > MARGIN) {
-                ports.add(port);
-            }
-        }
-        if (ports.size() < nodes.size()) {
-            throw new IOException("only " + ports.size() + " ports are free on " + HOST);
-        }
+        List<Integer> ports = freePorts(nodes.size());
         var placed = new ArrayList<Node>();
         for (Node node : nodes) {
             String address = HOST + ":" + ports.get(placed.size());
             placed.add(new Node(node.name(), node.zone(), node.rack(), node.machine(), address));
         }
         return placed;
+    }
+
+    /** The search starts at random, to keep two clusters apart. */
+    static List<Integer> freePorts(int count) throws IOException {
+        int[] candidates = candidates(Files.readAllLines(EPHEMERAL_RANGE).get(0), count);
+        int start = ThreadLocalRandom.current().nextInt(candidates.length);
+        var ports = new ArrayList<Integer>();
+        for (int i = 0, freeInARow = 0; i < candidates.length && ports.size() < count; i++) {
+            int port = candidates[(start + i) % candidates.length];
+            freeInARow = isFree(port) ? freeInARow + 1 : 0;
+            if (freeInARow > MARGIN) {
+                ports.add(port);
+            }
+        }
+        if (ports.size() < count) {
+            throw new IOException("only " + ports.size() + " ports are free on " + HOST);
+        }
+        return ports;
+    }
+
+    /** Any socket may be handed a port of the kernel's range before its node starts, so those are the last resort. */
+    static int[] candidates(String ephemeralRange, int count) {
+        String[] ends = ephemeralRange.strip().split("\\s+", -1);
+        int low = Integer.parseInt(ends[0]);
+        int high = Integer.parseInt(ends[1]);
+        int[] outside = IntStream.rangeClosed(FIRST_PORT, LAST_PORT)
+                .filter(port -> port < low || port > high)
+                .toArray();
+        return outside.length >= count + MARGIN
+                ? outside
+                : IntStream.rangeClosed(FIRST_PORT, LAST_PORT).toArray();
     }
 
     private static boolean isFree(int port) {

@@ -1,5 +1,7 @@
 package dev.tidepool.server.monitor;
 
+import dev.tidepool.topology.NodeInfo;
+import dev.tidepool.roster.Roster;
 import dev.tidepool.inspect.Explanation;
 import dev.tidepool.inspect.Roll;
 import dev.tidepool.inspect.Sighting;
@@ -63,6 +65,18 @@ public final class MonitorApi {
 
     private record Seen(String by, Roll roll, Sighting sighting, List<String> obstacles) {}
 
+    private record Target(List<String> targets, Map<String, String> labels) {
+        static Target of(NodeInfo node) {
+            return new Target(
+                    List.of(node.address()),
+                    Map.of(
+                            "__meta_tidepool_node", node.name(),
+                            "__meta_tidepool_machine", node.machine(),
+                            "__meta_tidepool_rack", node.site().rack(),
+                            "__meta_tidepool_zone", node.site().zone()));
+        }
+    }
+
     public MonitorApi(NodeProcess process) {
         this.process = process;
     }
@@ -73,6 +87,7 @@ public final class MonitorApi {
         routes.post(GrpcHealth.PATH, Caller.Role.NONE, this::checkHealth);
         routes.get("/metrics", Caller.Role.MONITOR, this::metrics);
         routes.get("/v1/status", Caller.Role.MONITOR, exchange -> reply(exchange, Json.TYPE, status()));
+        routes.get("/v1/targets", Caller.Role.MONITOR, this::targets);
         routes.get("/v1/explain", Caller.Role.MONITOR, this::explain);
         StatusPage.addTo(routes);
     }
@@ -101,6 +116,20 @@ public final class MonitorApi {
                 Exposition.CONTENT_TYPE,
                 done -> Reading.take(process, done),
                 reading -> Metrics.text(reading, process.transport().traffic()));
+    }
+
+    /** For Prometheus's HTTP discovery. It keeps its last list after an error, but would believe an empty one. */
+    private void targets(Exchange exchange) {
+        CompletableFuture<List<NodeInfo>> nodes = onLoop(PROBE_PATIENCE, done -> {
+            Roster roster = process.node().roster();
+            done.accept(roster.ready() ? roster.view().nodes() : List.of());
+        });
+        whenDone(exchange, nodes, all -> {
+            if (all.isEmpty()) {
+                throw new Problem(Code.UNAVAILABLE, "this node has no roster yet");
+            }
+            reply(exchange, Json.TYPE, CompletableFuture.supplyAsync(() -> Json.write(all.stream().map(Target::of).toList()), writer));
+        });
     }
 
     private void explain(Exchange exchange) {

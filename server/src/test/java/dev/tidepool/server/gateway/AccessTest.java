@@ -69,10 +69,11 @@ class AccessTest extends ServedCluster {
     void serverSeesNothingOfTheFleet() {
         Http server = first.token(mint(Caller.Role.SERVER, "west"));
         Http monitor = first.token(mint(Caller.Role.MONITOR, "west"));
-        for (String path : List.of("/v1/status", "/v1/explain?volume=v", "/metrics")) {
+        for (String path : List.of("/v1/status", "/v1/explain?volume=v", "/v1/targets", "/metrics")) {
             assertThat(server.get(path).summary()).as(path).isEqualTo(FORBIDDEN);
         }
         assertThat(monitor.get("/v1/explain?volume=v").status()).isEqualTo(200);
+        assertThat(monitor.get("/v1/targets").at("/6/targets/0")).startsWith("127.");
         assertThat(monitor.get("/v1/whoami").at("/role")).isEqualTo("monitor");
         assertThat(server.get("/v1/whoami").at("/role")).isEqualTo("server");
     }

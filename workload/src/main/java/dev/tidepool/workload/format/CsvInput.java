@@ -24,6 +24,11 @@ final class CsvInput {
             CSVFormat.DEFAULT.builder().setIgnoreSurroundingSpaces(true).get();
     private static final char BYTE_ORDER_MARK = '\uFEFF';
 
+    private static final int HEADER_LOOKAHEAD = 8_192;
+
+    /** No-break and zero-width spaces, which come with text from a web page. Two names would look the same. */
+    private static final String INVISIBLE = "\u00A0\u2007\u202F\u200B\u2060\uFEFF";
+
     private final List<String> required;
     private final Map<String, Integer> positions = new HashMap<>();
     private String[] fields = {};
@@ -42,7 +47,7 @@ final class CsvInput {
             if (reader.read() != BYTE_ORDER_MARK) {
                 reader.reset();
             }
-            input.readRows(FORMAT.parse(reader), handler);
+            input.readRows(FORMAT.builder().setDelimiter(delimiterOf(reader)).get().parse(reader), handler);
         } catch (BadInputException e) {
             throw new BadInputException(file + ":" + input.line + ": " + e.getMessage(), e);
         } catch (UncheckedIOException e) {
@@ -53,6 +58,18 @@ final class CsvInput {
         if (input.headerWidth == 0) {
             throw new BadInputException(file + ": is empty; it needs the header " + String.join(",", required));
         }
+    }
+
+    /** A comma if the header has one outside quotes, or else a semicolon, or else a tab. */
+    private static char delimiterOf(BufferedReader reader) throws IOException {
+        reader.mark(HEADER_LOOKAHEAD);
+        var start = new StringBuilder();
+        for (int next; start.length() < HEADER_LOOKAHEAD && (next = reader.read()) >= 0; ) {
+            start.append((char) next);
+        }
+        reader.reset();
+        String header = start.toString().lines().filter(line -> !line.isBlank()).findFirst().orElse("").replaceAll("\"[^\"]*\"", "");
+        return (char) ",;\t".chars().filter(mark -> header.indexOf(mark) >= 0).findFirst().orElse(',');
     }
 
     private static BadInputException unreadable(Path file, IOException cause) {
@@ -93,7 +110,7 @@ final class CsvInput {
 
     private void readHeader() {
         for (int i = 0; i < fields.length; i++) {
-            String name = fields[i].strip().toLowerCase(Locale.ROOT);
+            String name = fields[i].replaceAll("[" + INVISIBLE + "]", "").strip().toLowerCase(Locale.ROOT);
             if (name.isEmpty()) {
                 continue;
             }
@@ -105,7 +122,7 @@ final class CsvInput {
         for (String name : required) {
             if (!positions.containsKey(name)) {
                 throw new BadInputException("the header has no column '" + name
-                        + "'; the first row must name these, separated by commas: " + String.join(",", required));
+                        + "'; the first row must name these, separated by commas, semicolons or tabs: " + String.join(",", required));
             }
         }
     }
@@ -127,7 +144,19 @@ final class CsvInput {
 
     String text(String column) {
         Integer position = positions.get(column);
-        return position == null || position >= fields.length ? "" : fields[position];
+        String text = position == null || position >= fields.length ? "" : fields[position];
+        for (int at = 0; at < text.length(); at++) {
+            char each = text.charAt(at);
+            if (each >= '\u00A0' && INVISIBLE.indexOf(each) >= 0) {
+                throw new BadInputException(String.format(
+                        Locale.ROOT,
+                        "%s holds a no-break or invisible space (U+%04X) as its character %d; delete it, or type a plain one",
+                        column,
+                        (int) each,
+                        at + 1));
+            }
+        }
+        return text;
     }
 
     String nonEmpty(String column) {

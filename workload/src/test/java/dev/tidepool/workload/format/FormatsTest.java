@@ -3,6 +3,7 @@ package dev.tidepool.workload.format;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -43,6 +44,23 @@ class FormatsTest {
         assertThat(volumes.size()).isEqualTo(2);
         assertThat(List.of(volumes.name(0), volumes.primary(0), volumes.secondary(0), volumes.secondary(1)))
                 .containsExactly("x, é", "a", "b", "");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {";", "\t"})
+    void readsOtherDelimiters(String delimiter) throws IOException {
+        String text = "\uFEFF\r\nvolume|\"a, note\"|primary\u00A0|secondary\r\nx,1|| a |\r\ny|n|a|b\r\n";
+        Volumes volumes = Volumes.read(write("v.csv", text.replace("|", delimiter)));
+
+        assertThat(List.of(volumes.name(0), volumes.primary(0), volumes.secondary(0), volumes.secondary(1)))
+                .containsExactly("x,1", "a", "", "b");
+    }
+
+    @Test
+    void aNoBreakSpaceNeverBecomesPartOfAName() throws IOException {
+        Path file = write("v.csv", "volume,primary,secondary,note\nx,a,b,\u00A0\ny\u00A0,a,b,\n");
+
+        assertThatThrownBy(() -> Volumes.read(file)).hasMessageContainingAll("v.csv:3: volume holds", "U+00A0");
     }
 
     @Test

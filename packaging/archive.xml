@@ -26,6 +26,7 @@
       <directory>${project.basedir}</directory>
       <outputDirectory/>
       <includes>
+        <include>container/**</include>
         <include>etc/**</include>
         <include>systemd/**</include>
       </includes>

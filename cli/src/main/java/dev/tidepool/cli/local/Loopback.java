@@ -1,16 +1,16 @@
 package dev.tidepool.cli.local;
 
-import java.util.stream.IntStream;
-import java.nio.file.Path;
-import java.nio.file.Files;
 import dev.tidepool.transport.AddressBook;
 import dev.tidepool.workload.format.Node;
 import java.io.IOException;
 import java.net.DatagramSocket;
 import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
 
 /** Gives nodes addresses on this machine. */
 public final class Loopback {

@@ -1,12 +1,11 @@
 package dev.tidepool.server.monitor;
 
-import dev.tidepool.topology.NodeInfo;
-import dev.tidepool.roster.Roster;
 import dev.tidepool.inspect.Explanation;
 import dev.tidepool.inspect.Roll;
 import dev.tidepool.inspect.Sighting;
 import dev.tidepool.inspect.StatusReport;
 import dev.tidepool.node.Node;
+import dev.tidepool.roster.Roster;
 import dev.tidepool.server.NodeProcess;
 import dev.tidepool.server.gateway.access.Caller;
 import dev.tidepool.server.gateway.http.Code;
@@ -16,6 +15,7 @@ import dev.tidepool.server.gateway.http.Json;
 import dev.tidepool.server.gateway.http.Problem;
 import dev.tidepool.server.gateway.http.Routes;
 import dev.tidepool.topology.Names;
+import dev.tidepool.topology.NodeInfo;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.time.Duration;
 import java.util.List;
@@ -128,7 +128,11 @@ public final class MonitorApi {
             if (all.isEmpty()) {
                 throw new Problem(Code.UNAVAILABLE, "this node has no roster yet");
             }
-            reply(exchange, Json.TYPE, CompletableFuture.supplyAsync(() -> Json.write(all.stream().map(Target::of).toList()), writer));
+            reply(
+                    exchange,
+                    Json.TYPE,
+                    CompletableFuture.supplyAsync(
+                            () -> Json.write(all.stream().map(Target::of).toList()), writer));
         });
     }
 

@@ -47,7 +47,8 @@ final class CsvInput {
             if (reader.read() != BYTE_ORDER_MARK) {
                 reader.reset();
             }
-            input.readRows(FORMAT.builder().setDelimiter(delimiterOf(reader)).get().parse(reader), handler);
+            input.readRows(
+                    FORMAT.builder().setDelimiter(delimiterOf(reader)).get().parse(reader), handler);
         } catch (BadInputException e) {
             throw new BadInputException(file + ":" + input.line + ": " + e.getMessage(), e);
         } catch (UncheckedIOException e) {
@@ -68,8 +69,17 @@ final class CsvInput {
             start.append((char) next);
         }
         reader.reset();
-        String header = start.toString().lines().filter(line -> !line.isBlank()).findFirst().orElse("").replaceAll("\"[^\"]*\"", "");
-        return (char) ",;\t".chars().filter(mark -> header.indexOf(mark) >= 0).findFirst().orElse(',');
+        String header = start.toString()
+                .lines()
+                .filter(line -> !line.isBlank())
+                .findFirst()
+                .orElse("")
+                .replaceAll("\"[^\"]*\"", "");
+        return (char) ",;\t"
+                .chars()
+                .filter(mark -> header.indexOf(mark) >= 0)
+                .findFirst()
+                .orElse(',');
     }
 
     private static BadInputException unreadable(Path file, IOException cause) {
@@ -110,7 +120,8 @@ final class CsvInput {
 
     private void readHeader() {
         for (int i = 0; i < fields.length; i++) {
-            String name = fields[i].replaceAll("[" + INVISIBLE + "]", "").strip().toLowerCase(Locale.ROOT);
+            String name =
+                    fields[i].replaceAll("[" + INVISIBLE + "]", "").strip().toLowerCase(Locale.ROOT);
             if (name.isEmpty()) {
                 continue;
             }
@@ -122,7 +133,8 @@ final class CsvInput {
         for (String name : required) {
             if (!positions.containsKey(name)) {
                 throw new BadInputException("the header has no column '" + name
-                        + "'; the first row must name these, separated by commas, semicolons or tabs: " + String.join(",", required));
+                        + "'; the first row must name these, separated by commas, semicolons or tabs: "
+                        + String.join(",", required));
             }
         }
     }

@@ -3,7 +3,6 @@ package dev.tidepool.workload.format;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -15,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FormatsTest {
     private static final String EVENTS_HEADER = "at_ms,action,target,server,epoch,key,expect,value\n";
@@ -151,7 +151,7 @@ class FormatsTest {
 
         assertThatThrownBy(() -> Workload.read(folder)).hasMessageContaining("events.csv:4: at_ms is '1'");
         assertThatThrownBy(() -> Server.read(utf16)).hasMessageContaining("not UTF-8");
-        assertThatThrownBy(() -> Server.read(write("s.csv", "server;zone;rack\n")))
+        assertThatThrownBy(() -> Server.read(write("s.csv", "server|zone|rack\n")))
                 .hasMessageContaining("separated by commas");
         assertThatThrownBy(() -> Server.read(write("s.csv", ""))).hasMessageContaining("is empty");
         assertThatThrownBy(() -> Server.read(folder.resolve("none.csv"))).hasMessageContaining("no such file");

@@ -42,7 +42,7 @@ kept for only 10 s. The price is that a process holds a ballot for seconds, whic
 Spin finds two owners if a proposer that adopted the value may keep the ballot, or one that only saw the takeover's votes. Our
 first run with old disks failed too: the model went on counting a cast from before a restore. That is the known limit for votes,
 and the count is now cleared like theirs. The simulator catches the first of these bugs at seed 1. It had not caught "the ballot
-is kept beside a secondary" when we stopped it after some minutes, so `RoundsTest` has that story.
+is kept beside a secondary" when we stopped it after some minutes, so `RoundsTest` has that story. It takes a split of 3 to 4.
 
 ## Five votes
 
@@ -91,6 +91,21 @@ A cell whose last write is still open therefore does fetch its keys, and so does
 
 The request has one more byte, which 0.3.0 answers with "not understood". Asking again costs a round trip during an upgrade, and
 saves the client from having to know the cluster's level.
+
+## On real processes
+
+Nine nodes, with the workloads of [experiments/rounds](../experiments/rounds), on a 32-core machine at a load of 40 to 100 from
+other work. These are single runs, all verified. They show a direction, and not whether the aims are met.
+
+| waits in ms: p50, p99 | 327c4ec | now |
+| --- | --- | --- |
+| ten writers, side by side at a load of 65 | 32, 1,462, and 34 `unknown` | 177, 471, and none |
+| promotes of full cells at 10% loss, side by side at a load of 70 | 15, 275 | 27, 194 |
+| the same at a load of 43 | | 4, 62 |
+| of empty cells, at a load of 68 | | 5, 67 |
+
+The median of the writers rose, as it does when a line replaces luck. Two runs each of ten and of a hundred writers, when plain puts
+took up to 0.1 to 1.2 s at p99, had p99s of 1.4 to 9.7 s. No run was on a quiet machine.
 
 ## Smaller changes
 

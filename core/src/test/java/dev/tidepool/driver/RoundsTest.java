@@ -67,14 +67,20 @@ class RoundsTest {
     }
 
     @Test
-    void anAttachBesideASecondaryLooksForItsTakeoverFirst() {
+    void aHalfSentAttachBesideASecondaryCannotUndoItsTakeover() {
         OneCell.Client primary = cell.client();
         primary.run(new Action.Promote("east", 1));
         primary.run(new Action.Attach("east", 2, "west"));
         OneCell.Client secondary = cell.client();
         secondary.run(Transaction.READ);
+        primary.reachOnly(5, 6, 7);
+        primary.submit(new Action.Attach("east", 3, "north"), outcome -> {});
+        cell.clock.runFor(ROUND_TRIP_NS);
+        primary.host.kill();
+        secondary.reachOnly(1, 2, 3, 4);
         roundTrips(secondary, new Action.Promote("west", 3));
-        assertThat(verdict(primary.run(new Action.Attach("east", 3, "north")))).isEqualTo(Verdict.REFUSED);
+        cell.kill(1, 2, 3);
+        assertThat(read().record()).isEqualTo(new VolumeRecord(4, "west", null));
     }
 
     @Test

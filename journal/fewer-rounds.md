@@ -94,18 +94,20 @@ saves the client from having to know the cluster's level.
 
 ## On real processes
 
-Nine nodes, with the workloads of [experiments/rounds](../experiments/rounds), on a 32-core machine at a load of 40 to 100 from
+Nine nodes, with the workloads of [experiments/rounds](../experiments/rounds), on a 32-core machine at a load of 35 to 100 from
 other work. These are single runs, all verified. They show a direction, and not whether the aims are met.
 
 | waits in ms: p50, p99 | 327c4ec | now |
 | --- | --- | --- |
 | ten writers, side by side at a load of 65 | 32, 1,462, and 34 `unknown` | 177, 471, and none |
+| ten writers, with the last change to the sleep, at a load of 37 | | 16, 92 |
+| a hundred, likewise; their three attaches took at most 17 | | 183, 489 |
 | promotes of full cells at 10% loss, side by side at a load of 70 | 15, 275 | 27, 194 |
 | the same at a load of 43 | | 4, 62 |
 | of empty cells, at a load of 68 | | 5, 67 |
 
 The median of the writers rose, as it does when a line replaces luck. Two runs each of ten and of a hundred writers, when plain puts
-took up to 0.1 to 1.2 s at p99, had p99s of 1.4 to 9.7 s. No run was on a quiet machine.
+took up to 0.1 to 1.2 s at p99, had p99s of 1.4 to 9.7 s. No run was on a quiet machine, and none met the aim of 50 ms for ten.
 
 ## Smaller changes
 

@@ -60,8 +60,20 @@ CPU time on Java 17, on a 32-core machine at a load of about 36, so take the dif
 | the key of a session that the node has not met | `PacketCost` | 0.39 µs | 0.86 µs |
 | hearing and answering a packet of a known session | `PacketCost` | 6.0 µs | 5.8 µs |
 
-A node spends about 54 µs on a request in a storm, so that is under 2%. The ruling reads the row in place. It decodes the state only for a carried state,
+The ruling reads the row in place. It decodes the state only for a carried state,
 a value that reads keys, or a caller that the record does not name while a vote is open. Half of the warm-up's clients have credentials, so that code is compiled too.
+
+A whole storm showed more than those parts add up to. `bench/run --cases at-once -- --trim --nodes 9 --volumes 60000 --seed 7` ran four times
+each way on one commit, with the load generator's credentials on and off, on a machine that others kept at a load of 25 to 84.
+
+| in the order run | cluster key | credentials |
+| --- | --- | --- |
+| seconds to clear | 0.244, 0.072, 0.077, 0.088 | 0.872, 0.174, 0.097, 0.083 |
+| node µs a request | 35, 39, 35, 37 | 54, 42, 39, 43 |
+| client µs a promote | 444, 322, 372, 383 | 917, 456, 467, 478 |
+
+The first two pairs overlapped other work of ours. The last two cleared about as fast either way, but credentials took some 13% more of the nodes' CPU and
+25% more of the clients'. The storm is small, so compiling may be much of that. The cause was not isolated, and a full-size run on a quiet machine is still owed.
 
 ## What the tests found
 
@@ -75,6 +87,8 @@ Three faults showed only on real processes:
 - The cure then gave up at once on an unknown key, which nodes may be two seconds from reading. That word is not authenticated, and now never shortens a call.
 - A deposed server's keyed `put` in the current epoch ended as unknown. A keyed write is refused through a slot, which an outsider cannot have.
   But an epoch has one record, so a refusal by the record binds every try.
+
+With agents on credentials, the kernel suite then passed under every cut, and so did `harborline/check`.
 
 ## The certificate authority
 

@@ -9,10 +9,10 @@ import java.util.function.IntPredicate;
 
 /** Picks a node's witnesses: enough in its zone to confirm it behind a cut, and enough beyond to expose a restored zone. */
 final class WitnessChoice {
-    /** Three must confirm, with two missing. */
-    private static final int IN_ZONE = 5;
+    /** Three must confirm, with three missing. */
+    private static final int IN_ZONE = 6;
 
-    private static final int IN_ALL = 8;
+    private static final int IN_ALL = 9;
 
     private WitnessChoice() {}
 

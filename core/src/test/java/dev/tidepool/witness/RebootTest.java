@@ -104,6 +104,21 @@ class RebootTest {
     }
 
     @Test
+    void aZoneThatLosesPowerAfterTheOthersIsConfirmedWithThreeNodesMissing() {
+        pool = new Pool(18, 36, 12, 3, 5);
+        List<Integer> zone = zone("z0");
+        all().stream().filter(node -> !zone.contains(node)).forEach(pool::losePower);
+        pool.clock.runFor(2 * SECOND);
+        zone.forEach(pool::losePower);
+        List<Integer> missing = List.of(zone.get(0), zone.get(4), zone.get(8));
+        List<Integer> rest =
+                all().stream().filter(node -> !missing.contains(node)).toList();
+        rest.forEach(pool::start);
+        pool.clock.runFor(2_500 * MS);
+        assertThat(rest).allMatch(node -> finding(node) == Finding.TRUSTED);
+    }
+
+    @Test
     void theLastFourMembersCanBeRebootedInTurns() {
         pool = new Pool(13, 7, 7, 1, 5);
         write(0);

@@ -43,7 +43,9 @@ Nine processes and 200 volumes, with a throw planted in the nodes' `Transaction`
 | Promotes of the 198 other volumes meanwhile | All granted |
 | 33 s later | The volume's promote was granted, and the put was there |
 
-`QuarantineTest` has the stored kind: a cut row on all seven members, across restarts and the repair of a dead member.
+The stored kind was a release that throws when it reads one volume's state, started on all nine nodes. Its seven members quarantined it.
+One of them was then stopped: repair made 205 swaps, none in that cell, and the two other nodes never met the state. The other 199
+volumes' promotes were granted, and this one's too after going back. `QuarantineTest` does the same with a cut row.
 
 The cost is one test of an empty map, and a `try`. A promise, a vote and a decision on a store in memory, with six listeners, took
 1.47 to 1.61 µs before and 1.26 to 1.64 µs after (three runs each, the best of 25 passes of 100,000, on a busy machine). A request costs a node over 50 µs in all.
@@ -52,6 +54,7 @@ The cost is one test of an empty map, and a `try`. A promise, a vote and a decis
 
 - The counts of cells by slack take a quarantined member for a voting one. The headline and `explain` say so, but `what-if` does not.
 - A cell whose state no release at hand can read cannot be deleted or recovered, since its members refuse to say that it is lost.
-- A request over HTTP that ends this way gives `no_majority` as its reason.
+- Callers see `overloaded` from a quarantined cell, and `no_majority` after a fault in their proposer. Neither names the bug.
+- A node with an unreadable row refuses recovery's searches that meet it, and leaves that volume out of its answer to a server's search.
 - A listener that threw may leave its own count of that cell wrong until its next pass.
 - A row that cannot be read is left out when a rebooted node and its partners exchange votes.

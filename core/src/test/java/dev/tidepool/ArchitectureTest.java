@@ -16,7 +16,7 @@ class ArchitectureTest {
     @ArchTest
     static final ArchRule NO_ROW_CAN_END_A_PASS = noClasses()
             .that()
-            .resideInAnyPackage("..repair..", "..inspect", "..index", "..antientropy", "..catalog")
+            .resideOutsideOfPackages("..member", "..store", "..roster", "..witness", "..recovery")
             .should()
             .callMethod(Store.class, "scan", Table.class, long.class, int.class, Store.Visitor.class)
             .because("Replicas.scan quarantines a row that throws");

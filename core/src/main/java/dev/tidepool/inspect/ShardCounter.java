@@ -75,6 +75,10 @@ final class ShardCounter {
     }
 
     private @Nullable Size read(int shard, long cell, int pledgeHash) {
+        return parts.replicas().quarantine().callOrNull(cell, () -> measure(shard, cell, pledgeHash));
+    }
+
+    private @Nullable Size measure(int shard, long cell, int pledgeHash) {
         CellState decided = parts.replicas().state(cell);
         if (decided == null) {
             return null;

@@ -9,8 +9,6 @@ import dev.tidepool.member.Replicas;
 import dev.tidepool.rpc.Denial;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Responder;
-import dev.tidepool.store.Store;
-import dev.tidepool.store.Table;
 import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -24,13 +22,11 @@ public final class SearchService {
 
     private static final int VOTES_PER_SLICE = 32;
 
-    private final Store store;
     private final Replicas replicas;
     private final Scheduler scheduler;
     private final Map<Long, Pass> waiting = new LinkedHashMap<>();
 
-    public SearchService(Store store, Replicas replicas, Scheduler scheduler) {
-        this.store = store;
+    public SearchService(Replicas replicas, Scheduler scheduler) {
         this.replicas = replicas;
         this.scheduler = scheduler;
     }
@@ -72,7 +68,7 @@ public final class SearchService {
         }
 
         void scanVotes(long cursor) {
-            long next = store.scan(Table.PLEDGES, cursor, VOTES_PER_SLICE, (cell, row) -> visitVote(cell));
+            long next = replicas.scanPledges(cursor, VOTES_PER_SLICE, (cell, row) -> visitVote(cell));
             scheduler.after(0, next == 0 ? () -> scanStates(0) : () -> scanVotes(next));
         }
 
@@ -87,7 +83,7 @@ public final class SearchService {
         }
 
         private void scanStates(long cursor) {
-            long next = store.scan(Table.REPLICAS, cursor, ROWS_PER_SLICE, (cell, row) -> filter.visit(row));
+            long next = replicas.scan(cursor, ROWS_PER_SLICE, (cell, row) -> filter.visit(row));
             if (next != 0) {
                 scheduler.after(0, () -> scanStates(next));
                 return;

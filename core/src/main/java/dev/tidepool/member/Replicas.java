@@ -94,8 +94,15 @@ public final class Replicas {
 
     /** As {@link Store#scan}. A row at which the visitor throws is quarantined, and the pass goes on. */
     public long scan(long cursor, int count, Store.Visitor visitor) {
-        return store.scan(
-                Table.REPLICAS, cursor, count, (cell, row) -> quarantine.run(cell, () -> visitor.visit(cell, row)));
+        return scan(Table.REPLICAS, cursor, count, visitor);
+    }
+
+    public long scanPledges(long cursor, int count, Store.Visitor visitor) {
+        return scan(Table.PLEDGES, cursor, count, visitor);
+    }
+
+    private long scan(Table table, long cursor, int count, Store.Visitor visitor) {
+        return store.scan(table, cursor, count, (cell, row) -> quarantine.run(cell, () -> visitor.visit(cell, row)));
     }
 
     private void probe(long cell) {

@@ -174,11 +174,15 @@ public final class WatchService implements Replicas.Listener {
 
         View(long cell) {
             this.cell = cell;
-            Replica replica = replicas.get(cell);
-            state = replica == null ? null : replica.state();
-            Vote vote = state == null ? null : replicas.pledge(state).vote();
-            if (replica != null && state != null && vote != null) {
-                voted = vote.value().applyTo(state);
+            state = replicas.quarantine().callOrNull(cell, this::read);
+        }
+
+        private @Nullable CellState read() {
+            Replica replica = replicas.read(cell);
+            CellState decided = replica == null ? null : replica.state();
+            Vote vote = decided == null ? null : replicas.pledge(decided).vote();
+            if (replica != null && decided != null && vote != null) {
+                voted = vote.value().applyTo(decided);
                 round = new Notices.Round(voted.slot(), vote.ballot());
                 Seat seat = replica.seat(replicas.node());
                 counts = seat != null
@@ -186,6 +190,7 @@ public final class WatchService implements Replicas.Listener {
                                 .standing(seat.incarnation(), seat.serial())
                                 .isProven();
             }
+            return decided;
         }
 
         @Nullable

@@ -107,6 +107,19 @@ class QuarantineTest {
     }
 
     @Test
+    void unreadableVotesOfAVolumeAndOfAShardAreFoundByASurvey() {
+        long shard = Objects.requireNonNull(
+                        pool.at(pool.id(0)).node().roster().view().shard(0))
+                .cell();
+        pool.running.values().forEach(node -> node.store().put(Table.PLEDGES, shard, new byte[] {1}));
+        members.forEach(node -> pool.at(node).store().put(Table.PLEDGES, cell, new byte[] {1}));
+
+        InspectTest.status(pool, pool.id(0));
+        pool.clock.runFor(3 * SECOND); // A node keeps its survey for a while.
+        assertThat(InspectTest.status(pool, pool.id(0)).headline()).isEqualTo("A bug has taken out 14 replicas");
+    }
+
+    @Test
     void withNoHandlerAFaultStillEndsTheRun() {
         pool.faults = FaultHandler.RETHROW;
         poisonListeners();

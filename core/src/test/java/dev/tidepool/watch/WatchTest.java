@@ -14,6 +14,7 @@ import dev.tidepool.repair.Pool;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.rpc.Rpc;
+import dev.tidepool.store.Table;
 import dev.tidepool.testing.SimHost;
 import dev.tidepool.volumes.Volumes;
 import java.util.ArrayList;
@@ -64,6 +65,19 @@ class WatchTest {
         pool.answer(0, new Action.Promote("s1", 1));
         pool.clock.runFor(60 * MS);
         assertThat(heard).containsExactly(FIRST, PROMOTED);
+    }
+
+    @Test
+    void aVoteThatCannotBeReadCostsOnlyItsReplica() {
+        var contained = new ArrayList<String>();
+        pool.faults = (consequence, fault) -> contained.add(consequence);
+        int member = pool.members(1).get(0);
+        long cell = pool.routes.get(1).cell();
+        pool.at(member).store().put(Table.PLEDGES, cell, new byte[] {1});
+
+        pool.ask(member, Subscription.METHOD, new Subscription(9, 1, List.of(new Subscription.Known(cell, 1, 0))));
+
+        assertThat(contained).containsExactly("the replica of v1 is quarantined");
     }
 
     @Test

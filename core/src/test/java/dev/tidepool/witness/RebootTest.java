@@ -107,10 +107,11 @@ class RebootTest {
     void aZoneThatLosesPowerAfterTheOthersIsConfirmedWithThreeNodesMissing() {
         pool = new Pool(18, 36, 12, 3, 5);
         List<Integer> zone = zone("z0");
+        var trust = (DiskTrust) pool.at(zone.get(0)).node().replicas().trust();
+        List<Integer> missing = trust.lineage.witnesses.subList(0, 3);
         all().stream().filter(node -> !zone.contains(node)).forEach(pool::losePower);
         pool.clock.runFor(2 * SECOND);
         zone.forEach(pool::losePower);
-        List<Integer> missing = List.of(zone.get(0), zone.get(4), zone.get(8));
         List<Integer> rest =
                 all().stream().filter(node -> !missing.contains(node)).toList();
         rest.forEach(pool::start);

@@ -46,7 +46,7 @@ load average near 75. Times are in ms.
 | durable | 0.58 to 2.87 | 0.62 to 2.99 | 4.9 to 26 | 6.6 to 30 |
 | written | 0.03 to 0.04 | 0.11 to 0.18 | 0.19 to 0.34 | 3.5 to 5.8 |
 
-So a takeover costs about what it did. A light promise costs 0.1 ms more, and on a machine with no idle core its tail is the wait for
+The write thread was [later removed](node-path.md). So a takeover costs about what it did. A light promise costs 0.1 ms more, and on a machine with no idle core its tail is the wait for
 one. We have not measured a rack's death with it. If that shows, keep unsynced promises in shared memory beside the mark, which outlives the process
 just as the page cache does.
 

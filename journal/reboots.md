@@ -11,7 +11,7 @@ The cause was the design. It proved 4,600,000 seats one by one, where there were
 
 ## What was built
 
-A node syncs a counter twice a second and then tells 8 witnesses. After a start it asks them. A witness that heard a later tick shows the
+A node syncs a counter twice a second and then tells 9 witnesses. After a start it asks them. A witness that heard a later tick shows the
 disk to be old. Three that heard its last ticks confirm it. The node then fetches from its partners what its last second could have held.
 [The manual](../docs/storage.md#after-a-reboot) has the rules, and [reboot-model.md](reboot-model.md) the search that shaped them.
 
@@ -52,6 +52,21 @@ The first version passed its own stories, the model and 200 fleet seeds. A check
 
 For the second, changing the quorum rule was tried on paper: count unwitnessed seats leniently only if there are four. A node whose proof
 then arrives late would take a quorum away, so the evidence was changed instead.
+
+## What real power cuts broke
+
+The same [four cuts](../docs/scale.md#power-cuts) were played three times on 36 machines. No answer was wrong in any run.
+
+| run | from a start to a trusted disk, median | what was wrong |
+| --- | --- | --- |
+| 1 | 7.4 to 9.2 s | The gateway's start and the warm-up took the two cores and the compiler's queue. On an idle cluster a zone took 10.4 s, 9.5 without the warm-up, and 3.9 without both. They now wait for the first finding |
+| 2 | 3.7 to 4.3 s | **4,285 cells stuck.** The zones lost power half a second apart, and one node of the last had only two confirmations. It kept five witnesses in its zone, and three nodes there were lost. It now keeps six |
+| 3 | 3.3 to 4.1 s | None stuck |
+
+Between the first two runs, requests to partners also grew from 100 cells to 500. By itself that made no clear difference. In the first run the dead nodes were never brought back, so 254 cells lost four members, and
+the last cut left some 3,600 more with four members that were not all proven.
+
+The simulator had found neither fault. Its nodes have no gateway, and its power cuts struck all zones at one instant.
 
 ## What cannot be had
 

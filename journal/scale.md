@@ -158,3 +158,17 @@ Left as found:
 
 - `status` lists 40 nodes that are not up, and after a power cut those were 6 dead and 34 rebooted ones. The three silent nodes that mattered were named only further down.
 - An idle cluster reports some 4,800 cells queued for repair, with none short and no swap made. That is about the number of scrubbed cells that wait 10 s for a look at their place.
+
+## A zone's renewal in 0.3.0
+
+That release renewed each of a rebooted zone's 4,600,000 or so seats, in 1,070,000 cells. [Witnesses](reboots.md) have replaced this.
+
+| from the restart | 1,000 machines | 250 machines, beside a drain |
+| --- | --- | --- |
+| under 20,000 cells need all seven | 130 s | 140 s |
+| 96% of the zone's cells are whole | 105 s | 185 s |
+| all are whole | 340 s | 205 s |
+| reads after 65 to 80 s: p99, longest | 1.3 s, 2.4 s | 0.34 s, 0.85 s |
+
+On 1,000 machines, four were about twice as slow as the rest, and repair swamped them. For over three minutes the last one's nodes kept falling silent,
+and `status` showed some 6,000 cells without a quorum.

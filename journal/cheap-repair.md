@@ -29,7 +29,7 @@ machines that we measure on they are dear: 900 client operations a second, of ab
   driver, and so does all consensus below protocol level 2. That is why a mixed cluster costs about 40 lines.
 - **One gauge**, the lateness of the loop's timers. **One pacer**: the pause before a wave is its size, divided by its task's weight, times the square of the lateness.
   It has no state, so nothing has to converge within a repair of 2 s. A short backlog is spread over 1.5 s, as all drivers start before any gauge has moved.
-- **One back-off** for each node, from the time that its last two batches took. The review proposed that the loaded node advertise a span. Its trial failed because a
+- **One back-off** for each node, from the time that its last two batches took. An earlier idea was that the loaded node advertise how long to leave it alone. Its trial failed because a
   swamped node cannot answer, and does not know of the queue in its socket. The asker sees both in the round trip, needs no new field, and can do it with old nodes.
 
 ## What each part gains

@@ -1,6 +1,6 @@
 # Growing on one machine
 
-The current figures and their method are in [docs/growth.md](../docs/growth.md). The machine was overloaded throughout.
+The figures and their method are [below](#the-runs-in-detail), and what follows from them is in [the manual](../docs/growth.md). The machine was overloaded throughout.
 
 ## What woke an idle node
 
@@ -50,3 +50,67 @@ With 2,000,000 volumes on 36 nodes, `stale-discovery` had 65% of 1,045,224 reads
 The reads came at 50,000 a second, during a drain and a repair, and 363,098 failed. Every promote was granted, the slowest
 after 8.5 s. One run cannot say how much of that was the busy machine, the load generator or Tidepool. What was done about
 it is in [overload.md](overload.md), and the run on many machines in [scale.md](scale.md).
+
+## The runs in detail
+
+All runs had Java 17, on a 32-core VM with 125 GiB and one disk.
+
+### More nodes
+
+One run of each size at `b4fa15b` (0.3.0), **confined to 4 cores** while other work had the rest. The times say more about those cores than about Tidepool.
+
+| nodes | 36 | 300 |
+| --- | --- | --- |
+| storage servers, volumes | 600, 25,714 | 4,000, 214,285 |
+| replicas on a node, with catalog shards | 5,796 | 5,096 |
+| idle CPU, of one core: mean, busiest node | 0.32%, 0.37% | 0.27%, 0.37% |
+| packets sent a second, in the first minute: mean, busiest node | 17, 22 | 22, 129 |
+| resident memory; with shared pages divided | 142 MiB; 120 MiB | 146 MiB; 124 MiB |
+| `up`: all JVMs started and the cluster founded | 19 s | 344 s |
+| a roster change, from the first node to the last (4 changes) | 0.10 to 0.11 s | 0.21 to 0.43 s |
+
+```sh
+taskset -c 0-3 experiments/growth/idle.py /var/tmp 300 4000 --no-rehearsal     # needs about 37 GiB
+```
+
+Every node serves HTTP. CPU is the kernel's run time of all threads over 30 s, from 30 s after the last creation.
+Packets are counted over that whole minute. The change is `repair stop` or `start`, and each node's metrics are polled
+for it every 50 ms, so the spread includes the polling.
+
+A second run of each counted packets in steps of 10 s. Among 36, a node sent 54 a second in the first step and then 10 to 13, as
+with 0.2.0. **The 300 did not come to rest** in 90 s: they sent 36 to 114 a second each, and a roster change took 0.3 to 2.9 s. The cause
+was not found; their start had starved the cores for 6 minutes.
+
+| idle work, at 300 nodes | of one core |
+| --- | --- |
+| the node's loop: failure detection, gossip, the scrub and the catalog's audit | 0.20% |
+| the JVM's compilers, in so young a process | 0.03% |
+| rereading the cluster file for new keys, every 2 s | 0.02% |
+| all other threads, with the HTTP and gRPC gateway | 0.02% |
+
+### More volumes
+
+This is one run of 0.1.0 or shortly before, under `nice` on a machine **overloaded with other work** (load average 90 to 410). The stored format is
+still the same, but the audit of the catalog is newer, and has not run at this size.
+
+36 nodes held 20,000,000 volumes, which is 140,000,000 replicas. No node was given up for dead meanwhile.
+
+| measure | all nodes | each node |
+| --- | --- | --- |
+| creation | 964 s; 8,000 to 44,000 a second as other load came and went | |
+| heap, with the catalog and some garbage | 34.8 GiB, or 267 bytes a replica | 963 to 1,019 MiB |
+| resident memory | 38.9 GiB | at most 1,150 MiB |
+| disk | 38.2 GiB, or 293 bytes a replica | |
+| collector pauses | median 17 ms, p99 85 ms, longest 267 ms | |
+
+```sh
+./tidepool workload storm w --full --volumes 20000000
+TIDEPOOL_JAVA_OPTS="-Xms5g -Xmx9g" TIDEPOOL_NODE_JAVA_OPTS="-Xms1400m -XX:MinHeapFreeRatio=15" \
+  ./tidepool replay w --history run.csv
+```
+
+The nodes were given their whole heap at the start, so none needed a full collection to grow it. Without `-Xms` this
+size is untried. Allow 45 GiB of disk or more, since the logs grow during the storm.
+
+**Failovers at this size are not verified.** The storm, thinned to a tenth, was stopped by a disk limit before its history
+was written.

@@ -10,7 +10,7 @@ sent and got back with each promise. It also wrote this page, and the fixes belo
   each see just 4 members, every member moved and every former host dead, and both copies duelling through cuts and reboots.
 - `verify` passed every history. So did a second checker of about 40 lines, a plain search for a linearization, apart from one
   volume on which it ran out of budget. Both rejected a history in which one read had been made stale.
-- The [kernel suite](../docs/promises.md#the-kernel-suite), written for this check: 58 s, and 95 s on two shared cores.
+- The [kernel suite](../docs/testing.md#the-kernel-suite), written for this check: 58 s, and 95 s on two shared cores.
 - An operator's session on 27,096 cells: a full tmpfs, overwritten log bytes, `repair stop`, a power cut with one node
   missing, `vouch`, a new node, `drain` and `undrain`.
 

@@ -219,3 +219,98 @@ to other cores. Promotes that seemed to take 2 s had waited 2.0 s in the starved
 not starved at all, as its empty socket showed, so it is now stopped and continued. With 20,000 volumes, goodput seemed to
 rise by half under a tenfold flood, because operations shared rounds. The floods now use 100,000. In one `hot-client` run the
 generator's thread fell 7 s behind, and the promotes of the 120 clients that share it did too.
+
+## Figures before 0.4.0
+
+Each replayed figure is one run on real processes, whose history passed `verify`. The machine was a shared 32-core AMD EPYC,
+busy with other work on its other cores. The commit is 6cf6886 unless another is named.
+`experiments/overload/confined.py` holds the nodes to a few cores, so that the generator can outrun them. Waits there
+include the wait for a core: with nine nodes on one, a promote takes about 60 ms as soon as that core is full.
+
+### Floods
+
+Nine nodes share one core. The generator and the nodes' compiler threads have five. The flood lasts 10 s, with 600
+promotes, and is 80% reads and 20% writes. The peak that the nodes serve with next to no refusals is about 6,500 a second.
+
+```sh
+./tidepool workload flood /tmp/w --nodes 9 --zones 1 --volumes 100000 --failovers 600 --rate 500 --warmup-ms 12000 \
+  --servers 600 --load-rate 65000
+experiments/overload/confined.py /tmp/w --history /tmp/h.csv --scratch /tmp --node-cores 0 --generator-cores 1-5 \
+  --confine-at 10 --loops 4 --heap 4g
+```
+
+| servers | offered a second | answered a second | promote p50 / p99, ms | others 2 to 3 s afterwards: p50 / p99, ms |
+| --- | --- | --- | --- | --- |
+| 600 | 6,600 (1 times) | 6,400 | 58 / 98 | 3 / 17 |
+| 600 | 8,600 | 6,500 | 61 / 108 | 7 / 47 |
+| 600 | 13,600 (2 times) | 6,400 | 61 / 112 | 5 / 27 |
+| 600 | 16,500 | 6,300 | 60 / 102 | 13 / 57 |
+| 600 | 65,600 (10 times) | 6,600 | 60 / 119 | 6 / 28 |
+| 600 | 80,600 | 7,700 | 60 / 154 | 2 / 11 |
+| 3,000 | 8,100 | 6,000 | 76 / 132 | 11 / 523 |
+| 3,000 | 13,600 (2 times) | 6,200 | 75 / 136 | 5 / 1,838 |
+| 3,000 | 65,600 (10 times) | 6,400 | 74 / 161 | 9 / 3,147 |
+| 3,000 | 80,600 | 7,000 | 75 / 235 | 4 / 35 |
+
+Every promote was granted, and every operation that failed had a hint. Up to 23 writes a run ended `unknown`. No node grew
+past 174 MiB resident. Answers rise at the highest rates because more operations share a round. Before a flood, the p99
+is 7 to 38 ms. With 3,000 servers it took up to 5 s to get back under 50 ms.
+
+### Hot spots
+
+As above, with 20,000 volumes and 600 servers. The hot node is `flood` with the nodes on four cores and `--hot-node 12 10`,
+which lets one node run 2% of the time. Its socket filled, and its seats were moved to the others, which the promotes felt.
+
+| workload | offered a second | answered a second | promote p50 / p99, ms | others 2 to 3 s afterwards: p50 / p99, ms |
+| --- | --- | --- | --- | --- |
+| `hot-volume` | 100,600 | 21,600 | 9 / 22 | 2 / 15 |
+| `hot-client` | 100,600 | 72,200 | 21 / 60 | 5 / 105 |
+| `hot-readers` | 100,600 | 22,200 | 58 / 122 | 4 / 67 |
+| one hot node | 5,600 | all | 5 / 38 | 2 / 9 |
+| the same, with no hot node | 5,600 | all | 4 / 8 | 1 / 2 |
+
+Every promote was answered. In the first three, 123 to 1,099 writes ended `unknown`, all at the end of their 10 s.
+
+### A stale crowd
+
+`stale-crowd --nodes 24 --volumes 50000 --servers 10000 --duration-ms 40000` makes a million pairs of server and volume, and
+1,500 promotes. Discovery is frozen from 40 s before the crowd until 15 s after it, and 16 nodes are drained behind it. The
+`kill` row was widened from three of those to eight. Refusals are retried with `--retry-seconds 600`.
+
+| reads | node cores | answered | read p50 / p99 | promote p50 / p99 / longest, ms |
+| --- | --- | --- | --- | --- |
+| none; promotes over 30 s | 5 | | | 2.0 / 7.5 / 25 |
+| 1,013,654 in 250 s | 5 | all, with no refusal | 4 ms / 220 ms | 3.4 / 19 / 127 |
+| 1,004,423 in 20 s | 2 | all, within 150 s | 73 s / 130 s | 75 / 243 / 1,365 |
+
+Every promote was granted. The last row is over five times what the nodes serve, so most of its retries came after the thaw.
+
+### Without roster, catalog and discovery
+
+`storm` and `storm-headless`, with `--volumes 60000 --failovers 4000 --warmup-ms 10000`, in a plain `replay` on six cores, at
+b67c4fc. Every operation was answered.
+
+| seed | promote p50 / p99 with them, ms | without them |
+| --- | --- | --- |
+| 223 | 1.8 / 5.9 | 1.9 / 5.5 |
+| 224 | 1.8 / 7.3 | 1.7 / 5.2 |
+| 225 | 1.7 / 6.4 | 2.1 / 7.3 |
+
+### Simulated
+
+`OverloadFigures`, in core's tests, runs the real client and member code in virtual time, with one seed. Seven nodes serve
+5,000 reads or 2,170 writes a second when all are asked, and a refusal costs as much as an answer. Asking four takes
+goodput over 100%. The flood lasts 4 s. `OverloadTest` holds cases of up to 3,000 clients.
+
+| clients | load | goodput, of capacity | promote p50 / p99, ms | read p99 2 s afterwards, ms |
+| --- | --- | --- | --- | --- |
+| 300 | reads, 2 times | 165% | 8 / 15 | 1 |
+| 300 | reads, 10 times | 166% | 9 / 25 | 2 |
+| 3,000 | reads, 2 times | 157% | 11 / 17 | 1 |
+| 3,000 | reads, 10 times | 150% | 11 / 123 | 2 |
+| 10,000 | reads, 2 times | 98% | 16 / 35 | 2 |
+| 10,000 | reads, 10 times | 90% | 15 / 428 | 2,068 |
+| 300 | writes, 2 times | 112% | 9 / 14 | 2 |
+| 300 | writes, 10 times | 112% | 8 / 14 | 2 |
+| 3,000 | writes, 2 times | 96% | 11 / 17 | 144 |
+| 3,000 | writes, 10 times | 95% | 10 / 49 | 827 |

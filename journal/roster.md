@@ -76,3 +76,23 @@ So the first guess was a quarter of it, and the second, the slow fetch, was not 
 addresses only after the catalog had failed it, and a surviving member's stale answer was checked one time in four.
 Three reachable members could keep that up for the whole 10 s. A doubt costs one small exchange every 2 s at most, so it
 now waits for no evidence. Only the first exchange of a fetch is hedged: a whole roster is 2 MB, and comes from one node.
+
+## Simulated cost before 0.4.0
+
+Simulated, with one seed, 0.1 to 1 ms a hop, and no CPU or sync time. Bytes are payload, without packet headers. Traffic is
+the mean that each node sends.
+
+| nodes | 36 | 300 | 2,800 |
+| --- | --- | --- | --- |
+| racks, servers, shards | 9, 600, 64 | 30, 4,000, 512 | 66, 40,000, 4,096 |
+| idle: messages, bytes, wake-ups a second | 5.8, 100, 8.7 | 5.8, 100, 8.7 | 5.8, 100, 8.7 |
+| from founding until all are ready | 0.13 s | 0.29 s | 0.76 s |
+| sent meanwhile: mean, busiest node | 39 kB, 143 kB | 0.2 MB, 1.0 MB | 2.4 MB, 10.9 MB |
+| a change reaches all | 0.07 s | 0.11 s | 0.15 s |
+| all know of a killed node: mean, worst of 10 | 2.0 s, 2.2 s | 2.0 s, 2.1 s | 2.0 s, 2.4 s |
+| all know that it is back: mean | 0.9 s | 0.9 s | 1.0 s |
+| all know of a dead rack | 2.4 s, 1.3 kB | 2.9 s, 1.9 kB | 3.0 s, 4.1 kB |
+| all know of a dead zone | 3.0 s, 3.3 kB | 3.4 s, 9.6 kB | 3.8 s, 69 kB |
+
+To repeat a column, run `dev.tidepool.health.GossipAtScale` from core's test classes, with the nodes, racks, servers and
+shards as its arguments. The last one takes several minutes, and was run with `-Xmx20g`.

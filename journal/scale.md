@@ -137,7 +137,7 @@ The nearest to a like pair is the 242 machines against the later 250, with pings
 
 ## A thousand machines
 
-The figures are in [docs/scale.md](../docs/scale.md). Nothing needed changing to start, found or play.
+The figures are in [docs/scale.md](../docs/scale.md) and [below](#the-runs-of-030-in-detail). Nothing needed changing to start, found or play.
 
 - **We expected the network's idle links to decide the tail**, since above 256 machines it sets them up on demand. Each machine pinged all others to keep them
   open, and a ping's p99 was then 2.6 ms. It was not tried without.
@@ -158,6 +158,50 @@ Left as found:
 
 - `status` lists 40 nodes that are not up, and after a power cut those were 6 dead and 34 rebooted ones. The three silent nodes that mattered were named only further down.
 - An idle cluster reports some 4,800 cells queued for repair, with none short and no swap made. That is about the number of scrubbed cells that wait 10 s for a look at their place.
+
+## The runs of 0.3.0 in detail
+
+### On 1,000 machines
+
+The cluster was founded 68 s after the last machine's `up`. Forty machines then created the volumes, each its part in 13 to 43 s.
+Draining 487 nodes moved 2,400,000 seats in about 60 s.
+
+- Replacing a node's 5,000 seats took about 0.5 s, after 2 s to find it dead. In two pairs the second node died with only 4 and 10 cells
+  of that repair left. In the third the two repairs overlapped.
+- The drain was ending as the stale reads began. Their p99 was 29 ms in the first 5 s, and 6 ms later.
+- The zone's power went 17 to 19 s into its case, and so met only the last second of the writes.
+
+### On 250 machines
+
+One run at 8f9191b with seed 71833, with 5.6 nodes to a core, against 2.8 on the thousand. `cuts` was not played.
+Every history verified, with a clock error of 4.4 ms for `power` and 8.7 ms for the others.
+
+| case | outcome | ping p50, p99 |
+| --- | --- | --- |
+| `storm` | All granted. Promotes: p50 5.7 ms, **p99 29 ms, p99.9 65 ms, which both miss**, longest 119 ms. Attaches: p99 20 ms, longest 83 ms | 1.8, 9.4 ms |
+| `at-once` | All granted, the last in 0.78 s | 2.2, 111 ms |
+| `deaths` | Whole in 6.9, 6.9 and 6.4 s, with the second death in mid-repair in the first two. All 30,000 writes committed, the slowest in 0.35 s | 2.0, 11 ms |
+| `stale` | All 1,000,000 answered amid the drain, 34% after a redirect: p99 75 ms, longest 0.57 s. All 6,000 promotes granted, p99 54 ms | 1.8, 42 ms |
+| `power` | All 25,775 acknowledged writes were read back. 4,221 failed and 4 stayed unknown | 1.8, 21 ms |
+
+The drain slowed from 10,000 swaps a second to 1,500 while the reads lasted. It went on through the power cut, and ended after 6 minutes.
+
+### The machines
+
+In the first run 999 machines had one core, and two or three nodes each. In the second 249 had two cores, and 9 to 14 nodes. One more had 4 cores,
+a single node and the census. Each core was an AMD EPYC's, with 4 GiB. The machines were in 66 racks, and also ran the senders of their rack's storage servers.
+The nodes had `--replicas 40000 --no-api`.
+
+The network was a mesh of tunnels with a 1,500-byte MTU, set to 2 ms between zones. At 1,000 machines it sets an idle link up anew, so each pinged every
+other once in 25 s. Each machine's firewall made the cuts, and a power cut dropped unsynced writes. Syncs were not slowed, and are quoted at under 1 ms.
+Such machines differ in speed by a factor of 2, and from day to day.
+
+| limit | the machines' part | Tidepool's part |
+| --- | --- | --- |
+| The storm's p99 | A promote needs one or two round trips. On 250 machines one ping's p99 was already 9.4 ms, and the storm's zone 35 to 55% busy | All nodes hear of the rack in the storm's second to fourth seconds, and recount their cells. The p99 was then 10 to 12 ms on 1,000 machines, against 8 to 9 otherwise. On 250 it was up to 65, against 10 to 20 |
+| `at-once` | Senders, nodes and tunnels share the cores, and the pings' p99 shows their queue. On 250 machines the p99 of senders' lateness was 0.25 s | The work of 60,000 rounds |
+| `stale` on 250 machines | The zone's cores were about 75% busy, and the hosts took 9 to 15% more | The drain yields, but does not stop |
+| A healed rack | | Its deposed primaries' checks were all refused. Their p99 was 20 ms on 1,000 machines, but 0.43 s on 250, where the longest took 1.06 s. That was not traced |
 
 ## A zone's renewal in 0.3.0
 

@@ -52,7 +52,7 @@ Fewer kinds of fault for each run helped the rarest bugs, and seems to have cost
 
 ## Planted bugs
 
-All 27 are caught. Any change to the protocol deals the seeds anew, so read the numbers as orders of magnitude.
+All 27 of 0.3.0 were caught. Those planted since are on the pages of the changes that they guard. Any change to the protocol deals the seeds anew, so read the numbers as orders of magnitude.
 
 | bug | level | first failing seed | caught as |
 | --- | --- | --- | --- |

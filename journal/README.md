@@ -1,0 +1,88 @@
+# The journal
+
+Each page records one decision: the problem, the options with their numbers, and what failed. A page describes the code as it was
+when the page was written, under the class names of that time. The [manual](../README.md#documentation) describes it as it is.
+Start with [consensus](consensus.md), [fast-path](fast-path.md) and [reboots](reboots.md).
+
+## The protocol
+
+| page | decision | status |
+| --- | --- | --- |
+| [consensus](consensus.md) | A cell has no leader and no log, and whoever asks drives it | Current. Its rule for rebooted seats is now the fallback of [reboots](reboots.md) |
+| [fast-path](fast-path.md) | Either copy's promote takes one sync | Current |
+| [fewer-rounds](fewer-rounds.md) | An attach takes one round, a promote fetches no keys, and writers take turns | Current |
+| [who-drives](who-drives.md) | The client drives a round, and not a member | Current |
+| [reused-names](reused-names.md) | A deletion takes effect in the catalog, and a reused name skips an epoch | Current |
+| [keyed-refusals](keyed-refusals.md) | A refusal binds every try of a request key | Current |
+| [clocks](clocks.md) | Keys and tokens are judged by the median of the nodes' clocks | Current |
+| [memory-snapshots](memory-snapshots.md) | Ids, ballots and nonces come from the kernel at each use | Current |
+| [protocol-level](protocol-level.md) | New messages and stored forms go on for the whole cluster at once | Current |
+
+## A node
+
+| page | decision | status |
+| --- | --- | --- |
+| [storage](storage.md) | All cells share one log, and a mark in shared memory tells an old disk | Current. After a reboot, [reboots](reboots.md) takes over |
+| [reboots](reboots.md) | Witnesses prove a rebooted disk, so that its seats need no renewal | Current |
+| [transport](transport.md) | Messages are sealed datagrams on plain NIO | Current, but for the packet size ([node-path](node-path.md)) and the nonces ([memory-snapshots](memory-snapshots.md)) |
+| [datagrams-or-tls](datagrams-or-tls.md) | Datagrams stay, after a trial of TCP with TLS | Current |
+| [node-path](node-path.md) | Rows are read in place, promises need no write, and a second thread sends replies | Current |
+| [overload](overload.md) | Nodes report their queues, and clients do most of the refusing | Current. The back-off among one volume's writers is replaced by [fewer-rounds](fewer-rounds.md) |
+| [limits](limits.md) | A node refuses growth before memory, disk or descriptors run out | Current |
+| [blocking-and-refusals](blocking-and-refusals.md) | No loop waits for its host, and a node that must not run exits | Current |
+| [poison](poison.md) | An exception costs one cell, and not its nodes | Current |
+
+## The cluster
+
+| page | decision | status |
+| --- | --- | --- |
+| [roster](roster.md) | The roster is gossiped, and not agreed | Current |
+| [failure-detection](failure-detection.md) | A dead node is repaired at once, and a silent rack is waited for | Current |
+| [news-of-a-rack](news-of-a-rack.md) | Nodes take in the news of a silent rack slowly | Current |
+| [placement](placement.md) | One cost function and a hash place a cell near its copies | Current |
+| [catalog](catalog.md) | The catalog's shards are ordinary cells | Current. Deletion and reuse are replaced by [reused-names](reused-names.md) |
+| [repair](repair.md) | Members repair their own cells, under throttles | Members still do. The throttles are replaced by [cheap-repair](cheap-repair.md), and mass renewal by [reboots](reboots.md) |
+| [many-drivers](many-drivers.md) | Drivers pause by the load that they meet, and moves reach the catalog in batches | The pauses are replaced by [cheap-repair](cheap-repair.md). The batches are current |
+| [swamped-machine](swamped-machine.md) | Drivers give a slow machine rests | Replaced by [cheap-repair](cheap-repair.md) |
+| [cheap-repair](cheap-repair.md) | Swaps go in batches, under one pacer | Current |
+| [drained-too-soon](drained-too-soon.md) | A drain ends only when the catalog has its moves | Current |
+
+## Storage servers
+
+| page | decision | status |
+| --- | --- | --- |
+| [gateway](gateway.md) | One port serves HTTP and gRPC, and any node can take a retry | Current. How keys are timed is replaced by [clocks](clocks.md) |
+| [crowded-gateway](crowded-gateway.md) | At a limit, whoever holds the most gives way | Current |
+| [agent](agent.md) | The Java client, as a local process, serves other languages | Current |
+| [server-credentials](server-credentials.md) | Each server has a credential that members enforce, with no handshake | Current |
+| [switchover-and-bars](switchover-and-bars.md) | Both are made of promotes and attaches, which old clients can read | Current |
+| [watch](watch.md) | Members tell watchers of their votes | Current |
+| [listing](listing.md) | A list is a search of the nodes' rows, confirmed by reads | Current |
+| [harborline](harborline.md) | The sample block store copies first and attaches last | Current |
+
+## Operators
+
+| page | decision | status |
+| --- | --- | --- |
+| [status](status.md) | A survey has the nodes count their cells against one picture of who is up | Current. The metrics now count by its rule too ([status-advice](status-advice.md)) |
+| [status-advice](status-advice.md) | One list of advice serves the terminal and the page | Current |
+| [recovery](recovery.md) | A lost cell is replaced, in an epoch from the clock | Current, with the corrections in [operator-mistakes](operator-mistakes.md) and [clocks](clocks.md) |
+| [operator-mistakes](operator-mistakes.md) | A recovery may be suspended, `explain` reads the cell, and `attach` checks its server | Current |
+| [rollout](rollout.md) | A rollout plans its steps from the real cells, and cells have no colours | Current |
+
+## Checks and measurements
+
+| page | decision or subject | status |
+| --- | --- | --- |
+| [model-check](model-check.md) | Spin searches the protocol's departures from Paxos | Current |
+| [reboot-model](reboot-model.md) | Spin searches the return from a reboot | Current |
+| [simulator](simulator.md) | Planted bugs measure whether the random faults bite | Current |
+| [verifier](verifier.md) | A history is split by epoch, and then searched by key | Current |
+| [replay](replay.md) | A wait counts from when its operation was due | Current |
+| [senders](senders.md) | Late senders, and not the nodes, caused three misses | Current |
+| [speed](speed.md) | Compiler settings, warm-up and deferred work make a storm fast | Current, but repair's hold during a storm is replaced by [cheap-repair](cheap-repair.md) |
+| [baseline](baseline.md) | The version that later ones are measured against | A record |
+| [scale](scale.md) | Runs on up to 1,000 machines | A record. Its renewals are replaced by [reboots](reboots.md) |
+| [growth](growth.md) | Runs with 300 nodes and with 20,000,000 volumes on one machine | A record |
+| [review](review.md) | Readings of the code before 0.2.0, and what they found | A record |
+| [independent-check](independent-check.md) | Each release's promises, tried on real processes | A record |

@@ -79,7 +79,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [reboots](re
 | [simulator](simulator.md) | Planted bugs measure whether the random faults bite | Current |
 | [verifier](verifier.md) | A history is split by epoch, and then searched by key | Current |
 | [replay](replay.md) | A wait counts from when its operation was due | Current |
-| [senders](senders.md) | Late senders, and not the nodes, caused three misses | Current |
+| [senders](senders.md) | The load generator gets its share of the CPU, and compiles without guesses | Current |
 | [speed](speed.md) | Compiler settings, warm-up and deferred work make a storm fast | Current, but repair's hold during a storm is replaced by [cheap-repair](cheap-repair.md) |
 | [baseline](baseline.md) | The version that later ones are measured against | A record |
 | [scale](scale.md) | Runs on up to 1,000 machines | A record. Its renewals are replaced by [reboots](reboots.md) |

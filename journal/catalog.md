@@ -81,3 +81,14 @@ reuse of an existing state. The tests also found a real gap in the discovery fre
 just after the freeze began did not freeze that entry.
 
 An idle `Volumes` takes 289 bytes besides its `Rpc`, so 40,000 in one process take 12 MB.
+
+## A look-up's waits
+
+The waits of a promote's look-up are simulated, by `CatalogFigures` in core's tests: 36 nodes in 6 racks, 0.1 to 1 ms
+each way, 5,000 look-ups a row.
+
+| The client's zone | p50 | p99 |
+| --- | --- | --- |
+| is whole, or is cut off with the client in it | 2.0 ms | 3.4 ms |
+| has lost half of its nodes | 6.6 ms | 8.8 ms |
+| has lost all of its nodes | 7.0 ms | 8.9 ms |

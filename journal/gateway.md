@@ -78,7 +78,7 @@ not have, and each node issues its certificate as it starts.
 
 ## What a call costs
 
-The current figures are in [the manual](../docs/api.md#checks-and-cost). `TCP_NODELAY` is on and each answer is flushed
+The figures are [below](#each-interface-timed-before-040). `TCP_NODELAY` is on and each answer is flushed
 once, and no median shows Nagle's 40 ms step. The first timing warmed with only 600 calls of each kind, at a load of 35
 to 59 on 32 cores: HTTP added 0.7 to 2.1 ms and gRPC 1.1 to 3.7, and both fell from case to case as the run went on. With
 40 s of warming, at about the same load, they added 0.2 to 0.8 and 0.4 to 1.3. A call through a gateway wakes at least four
@@ -88,3 +88,20 @@ HTTP on the node's own loop would save two wake-ups, but would put TLS handshake
 A third run, at a load of 22 to 28, is the one in the manual. Most reads got cheaper and writes did not: over either
 interface a write adds about 0.5 ms more than a read. So load is not the whole story. Two suspects, neither checked: clock
 stamps make a cell's 64 receipts larger, and the driver shares its loop with one of the voters.
+
+## Each interface timed, before 0.4.0
+
+`interop/time` times each interface against the Java client: seven node processes on loopback, one call at a time on a
+warm connection, the interfaces in turns, 500 calls each after 40 s of warming. The callers are the JDK's
+`HttpURLConnection` and grpc-java, and their own work is included. Medians in ms, on 32 AMD EPYC cores that other work
+kept at a load of about 20:
+
+| call | Java client | HTTP | HTTPS | gRPC | gRPC with TLS |
+| --- | --- | --- | --- | --- | --- |
+| put, 16 bytes | 1.65 | +0.95 | +1.07 | +1.46 | +1.62 |
+| get, 16 bytes | 0.40 | +0.36 | +0.36 | +0.60 | +0.69 |
+| put, 8,000 bytes | 2.42 | +1.20 | +1.19 | +1.47 | +1.65 |
+| get, 8,000 bytes | 0.41 | +0.46 | +0.43 | +0.68 | +0.65 |
+
+The aim is at most 1 ms more. Under that load reads meet it, and writes other than small ones over plain HTTP miss it.
+No idle machine has been timed.

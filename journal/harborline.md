@@ -59,3 +59,18 @@ Bugs were planted in the Python server, one run each.
 | a promote is taken as granted whatever the answer | caught | not run again |
 | a write is acknowledged before it is mirrored | not run | caught |
 | a write is acknowledged after its mirror has timed out | missed | missed. The likely reason is that the host's timeout is the same, so that it never hears that answer |
+
+## The stalls in `FailoverTest`
+
+| fault | longest time without an acknowledged write |
+| --- | --- |
+| primary killed | 1.09 s |
+| secondary killed | 1.11 s |
+| the primary's packets to the secondary are lost | 1.14 s |
+| the secondary's packets to the primary are lost | 1.63 s |
+| the primary is heard only by hosts | 1.07 s |
+| an `attach` goes unanswered, and then the pair is cut | 2.16 s |
+| every Tidepool node killed | 0.02 s |
+
+The sample waits for 1 s of silence before it promotes, and for up to 0.5 s in a call to its peer. Those waits are most of
+each stall. The unanswered `attach` has two failovers. The figures are from one run of 43 s, on 2 cores of a busy AMD EPYC machine.

@@ -76,3 +76,11 @@ roster, membership and the disk.
   waits. A node now does that soon after it starts.
 - The demo was over within six screenshots, too soon for a person to open the page. Hence `demo --slow`.
 - At 2 million cells the largest count wrapped in its column, which no assertion caught.
+
+## What a survey costs
+
+| at 3,000 nodes | figure | method |
+| --- | --- | --- |
+| a survey, all up | 1.1 s, 159 kB of findings | simulated time and network, whole nodes, 5,000 volumes: `SurveyAtScale 3000 5000` in core's tests |
+| with a rack of 50 dead | 3.1 s | the same; 2 s of it is the wait for the silent |
+| a whole redraw of the fleet | 32 to 57 ms | five runs of `browser-test/run`, on a shared 32-core machine |

@@ -84,3 +84,22 @@ files. 6,000 seeds found no wrong state. To learn whether that meant anything, w
 The first version of the random test never ended. It killed every start within 16 operations, while each killed start
 left one more frame for the next to rewrite. Looking into it showed a real flaw: a start that failed on a bad disk left
 its new segment behind, so a restart loop would have filled the disk. It now deletes it.
+
+## Figures before 0.4.0
+
+From `experiments/storage/StoreLoad.java`: rows of 150 bytes, 500 to a sync. Java 17 on a 32-core VM with one ext4 virtio
+disk, shared with other work (load average 19 to 26). Restarts are in a new JVM, with the files in the page cache.
+
+| case | result |
+| --- | --- |
+| heap for each row, with its value | 193 to 198 bytes |
+| restart with 100,000 rows, each put twice | 0.29 to 0.51 s (3 runs) |
+| restart with 4,000,000 rows | 1.7 s (1 run) |
+| 36 stores in one process put 400,000 rows twice each | 7.6 s (1 run) |
+
+```sh
+mvn -q -pl server -am compile
+java -Xmx8g -cp core/target/classes:server/target/classes experiments/storage/StoreLoad.java /var/tmp/load 36 400000 2
+```
+
+The same command with 0 passes times a restart.

@@ -84,3 +84,16 @@ The final version agreed on 5,000,000 histories (`-Dhistories=5000000`). The bui
 - The rule for an empty epoch is strict to the microsecond, with ties allowed either way. A replay must therefore stamp
   an answer and publish its epoch in one step, and likewise read the epoch and stamp the start.
 - A `due_us` may round either way when `at_ms` falls on half a microsecond.
+
+## What the commands cost, before 0.4.0
+
+Single runs, including JVM start for the commands, on a 32-core AMD EPYC that was overloaded with other work, with Java
+17 limited to 4 processors (2 for reading). The histories came from an in-memory model.
+
+| work | time | heap |
+| --- | --- | --- |
+| `workload storm --full` | 8 s | |
+| reading that workload | 5 s | 120 MiB kept |
+| reading it with `--volumes 20000000` | 38 s | 803 MiB kept |
+| `verify` of `storm --full`, 145,767 operations | 8 s | |
+| `verify` of `flood --full`, 1,219,980 operations | 22 s | ran in 2 GiB |

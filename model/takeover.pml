@@ -1,7 +1,7 @@
 /*
- * When may a promote that sent a takeover Query be refused?
+ * When may a promote that sent a takeover Prepare be refused?
  *
- * That Query names an epoch and a secondary but no slot and no id. A late copy casts its vote in
+ * That Prepare names an epoch and a secondary but no slot and no id. A late copy casts its vote in
  * whichever slot follows a matching state, and its effect leaves no receipt. A refusal must mean that
  * it has had no effect and never will.
  */
@@ -10,7 +10,7 @@
 
 byte epoch = 1, primary = 1, secondary = 2;
 byte takenOver;                    /* in the state: bit e says that a takeover ended epoch e */
-byte askedEpoch;                   /* 0 until the Query is sent */
+byte askedEpoch;                   /* 0 until the Prepare is sent */
 bool applied, toldRefused;
 
 #define MATCHES (epoch == askedEpoch && secondary == ASKER)

@@ -4,7 +4,7 @@ groups:
   - name: tidepool-volumes
     rules:
       - alert: TidepoolCellsWithoutQuorum
-        # Members whose disks are not proven may be renewing their seats, which takes less than this.
+        # After a reboot, members prove their disks or renew their seats, which mostly takes less than this.
         expr: sum(tidepool_cells{healthy_members=~"[0-3]"}) > 0
         for: 2m
         labels: {severity: page}

@@ -81,9 +81,10 @@ class CredentialsTest {
                 yard.ok("keys add");
                 yard.ok("keys activate --wait 60");
                 assertThat(volumes.put("v0", "s2", 3, KEY, KEY)).isInstanceOf(Reply.Ok.class);
-                Yard.await(
-                        "the nodes to read the file",
-                        () -> yard.run("keys status").out().contains("its credentials"));
+                Yard.await("the nodes to read the file", () -> {
+                    String status = yard.run("keys status").out();
+                    return status.contains("its credentials") && !status.contains("without this cluster file");
+                });
                 assertThat(yard.run("keys retire").err()).contains("token under an old key by monitor watcher");
                 yard.ok("credential issue server s2 --days 30 --out", folder);
                 metrics(cluster, yard.ok("token monitor watcher"));

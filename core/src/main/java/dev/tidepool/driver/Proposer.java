@@ -33,17 +33,12 @@ final class Proposer {
 
     private static final long LOCATE_INTERVAL_NS = Scheduler.SECOND / 2;
 
-    /** Far above the wall clock's grain. A false alarm costs one round trip. */
-    private static final long CLOCK_JUMP_NS = 50 * Scheduler.MS;
-
-    /** Covers the attach that follows a failover at once. Later, repair may well have taken the slot. */
-    private static final long KEEP_BALLOT_NS = 10 * Scheduler.SECOND;
-
     private final Driver driver;
     private final Rpc rpc;
     private final Route route;
     private final Backlog backlog;
     private final DuelBackoff duels;
+    private final BallotCustody custody;
 
     private Priority priority = Priority.BACKGROUND;
 
@@ -61,7 +56,6 @@ final class Proposer {
     /** An outline has turned out not to be enough. */
     private boolean needsWholeState;
 
-    private long wallOffsetAtBallotNs;
     private int failedHelps;
     private long nextLocateNs;
 
@@ -82,6 +76,7 @@ final class Proposer {
         this.route = route;
         this.backlog = new Backlog(rpc.scheduler(), route, this);
         this.duels = new DuelBackoff(rpc.random(), driver.mode);
+        this.custody = new BallotCustody(rpc.scheduler());
         this.nextLocateNs = rpc.scheduler().nowNs();
     }
 
@@ -128,16 +123,12 @@ final class Proposer {
     /** The attach that follows this party's own promote needs no first phase. Returns whether it is under way. */
     private boolean acceptInKeptBallot() {
         CellState state = route.stateOrOutline();
-        if (state == null || !backlog.startsWithAttachTo(state) || pressure().atLeast(Pressure.FULL)) {
+        if (state == null
+                || !backlog.startsWithAttachTo(state)
+                || pressure().atLeast(Pressure.FULL)
+                || !custody.takeKept(route)) {
             return false;
         }
-        Route.KeptBallot kept = route.takeKeptBallot();
-        if (kept == null
-                || rpc.scheduler().nowNs() - kept.sinceNs() > KEEP_BALLOT_NS
-                || clockJumpedSince(kept.wallOffsetNs())) {
-            return false;
-        }
-        wallOffsetAtBallotNs = kept.wallOffsetNs();
         driver.decisions.release(route.cell(), priority);
         acceptUnlessResumed(state, new Vote(Ballot.KEPT, backlog.propose(state)), priority, true);
         return true;
@@ -146,7 +137,7 @@ final class Proposer {
     /** Only one driver can have made a slot's value, and with no secondary the next slot has no takeover. */
     private void keepBallotAfterPromote(CellState before, CellState own) {
         if (driver.mode == ProtocolMode.TAKEOVERS && DecisionBroadcaster.promotes(before, own)) {
-            route.keep(new Route.KeptBallot(own.slot() + 1, rpc.scheduler().nowNs(), wallOffsetAtBallotNs));
+            custody.keepFor(route, own.slot() + 1);
         }
     }
 
@@ -174,7 +165,7 @@ final class Proposer {
     }
 
     private Ballot nextBallot() {
-        wallOffsetAtBallotNs = rpc.scheduler().wallOffsetNs();
+        custody.ballotDrawn();
         return urgent ? duels.urgentBallot(priority == Priority.FAILOVER) : duels.ordinaryBallot(backlog.ageNs());
     }
 
@@ -258,17 +249,12 @@ final class Proposer {
         }
     }
 
-    /** After a jump of the clock this may be a resumed copy of a process that gave the ballot another value. */
     private void acceptUnlessResumed(CellState before, Vote vote, Priority urgency, boolean original) {
-        if (clockJumpedSince(wallOffsetAtBallotNs)) {
+        if (!custody.isUnbroken()) {
             nextRound();
         } else {
             accept(before, vote, urgency, original);
         }
-    }
-
-    private boolean clockJumpedSince(long wallOffsetNs) {
-        return Math.abs(rpc.scheduler().wallOffsetNs() - wallOffsetNs) > CLOCK_JUMP_NS;
     }
 
     /** Asks for votes in the slot after a state. Urgent work that has met queues asks only the five quickest members. */

@@ -52,7 +52,7 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
     private final Proposer proposer;
     private final Question<Q> question;
     private final Rpc.Exchange<Q, AcceptorState> exchange;
-    private final Member[] members = new Member[Seat.PER_CELL];
+    private final AskedMember[] members = new AskedMember[Seat.PER_CELL];
     private final long startNs;
     private Scheduler.Timer timer = () -> {};
     private long sentNs;
@@ -66,36 +66,6 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
 
     private @Nullable QuorumCall<?> successor;
     private @Nullable AttestationRelay relay;
-
-    /** What the call knows of one node of the route's location. */
-    private static final class Member {
-        final int node;
-
-        @Nullable
-        AcceptorState reply;
-
-        long heardNs;
-
-        /** Not asked so far. */
-        boolean spared = true;
-
-        long carriedSlot = -1;
-
-        /** It runs a release that knows only the plain form of the request. */
-        boolean refusedForm;
-
-        boolean hinted;
-        boolean refusesCredential;
-        long quietUntilNs;
-
-        Member(int node) {
-            this.node = node;
-        }
-
-        boolean isAwaited() {
-            return !spared && reply == null;
-        }
-    }
 
     QuorumCall(
             Rpc rpc,
@@ -113,7 +83,7 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
         this.startNs = rpc.scheduler().nowNs();
         List<Integer> nodes = route.location().nodes();
         for (int i = 0; i < members.length; i++) {
-            members[i] = new Member(nodes.get(i));
+            members[i] = new AskedMember(nodes.get(i));
         }
         if (priority == Priority.BACKGROUND) {
             exchange.spareSilentNodes();
@@ -123,7 +93,7 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
     /** The spared nodes are asked only if the others' replies are not enough. */
     void start(List<Integer> spared) {
         byte[] request = exchange.encode(question.with(null, false));
-        for (Member member : members) {
+        for (AskedMember member : members) {
             if (spared.isEmpty() || !spared.contains(member.node)) {
                 send(member, request);
             }
@@ -145,7 +115,7 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
     }
 
     private boolean askIfSpared(int node) {
-        Member member = member(node);
+        AskedMember member = member(node);
         if (member == null || !member.spared) {
             return false;
         }
@@ -155,7 +125,7 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
 
     /** Whether a member that has replied has a queue. */
     boolean metQueue() {
-        for (Member member : members) {
+        for (AskedMember member : members) {
             if (member.reply != null && rpc.congestion().delayNs(member.node, priority) > 0) {
                 return true;
             }
@@ -166,7 +136,7 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
     /** Whether so many members are behind, or have been for so long, that a quorum may need one of them. */
     boolean needsThoseBehind() {
         int behind = 0;
-        for (Member member : members) {
+        for (AskedMember member : members) {
             behind += isBehind(member) ? 1 : 0;
         }
         return behind > 0 && behind + sends > Seat.PER_CELL - Seat.MAJORITY;
@@ -195,13 +165,13 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
 
     @Nullable
     AcceptorState replyOf(int node) {
-        Member member = member(node);
+        AskedMember member = member(node);
         return member == null ? null : member.reply;
     }
 
     int silentAmong(List<Integer> nodes) {
         int silent = 0;
-        for (Member member : members) {
+        for (AskedMember member : members) {
             silent += member.isAwaited() && nodes.contains(member.node) ? 1 : 0;
         }
         return silent;
@@ -209,12 +179,12 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
 
     /** Takes the route's new location, and asks the members that it has brought in. */
     void followRoute() {
-        Member[] moved = route.location().nodes().stream()
+        AskedMember[] moved = route.location().nodes().stream()
                 .map(node -> {
-                    Member known = member(node);
-                    return known == null ? new Member(node) : known;
+                    AskedMember known = member(node);
+                    return known == null ? new AskedMember(node) : known;
                 })
-                .toArray(Member[]::new);
+                .toArray(AskedMember[]::new);
         System.arraycopy(moved, 0, members, 0, members.length);
         askSpared();
     }
@@ -224,7 +194,7 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
         if (route.hasOutline()) {
             return;
         }
-        for (Member member : members) {
+        for (AskedMember member : members) {
             if (isBehind(member) && member.carriedSlot < route.slot()) {
                 member.carriedSlot = route.slot();
                 ask(member);
@@ -248,7 +218,7 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
             return;
         }
         // A former member's reply is not counted, but its state may be news.
-        Member member = member(node);
+        AskedMember member = member(node);
         if (member != null) {
             keep(member, reply);
         }
@@ -265,7 +235,7 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
         }
     }
 
-    private void keep(Member member, AcceptorState reply) {
+    private void keep(AskedMember member, AcceptorState reply) {
         AcceptorState earlier = member.reply;
         boolean weakerCopy =
                 earlier != null && earlier.unwitnessed() && earlier.asSuspect().equals(reply);
@@ -281,7 +251,7 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
     private void dropOldReplies() {
         long oldestNs = rpc.scheduler().nowNs() - replyLifeNs;
         boolean dropped = false;
-        for (Member member : members) {
+        for (AskedMember member : members) {
             if (member.reply != null && member.heardNs - oldestNs < 0) {
                 member.reply = null;
                 dropped = true;
@@ -293,7 +263,7 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
 
     @Override
     public void notUnderstood(int node) {
-        Member member = member(node);
+        AskedMember member = member(node);
         if (successor == null && member != null && !member.refusedForm) {
             member.refusedForm = true;
             proposer.guard(() -> ask(member));
@@ -305,7 +275,7 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
         if (successor != null) {
             return;
         }
-        Member member = member(node);
+        AskedMember member = member(node);
         if (member != null) {
             member.hinted = true;
             member.quietUntilNs = rpc.scheduler().nowNs() + retryAfterNs;
@@ -316,7 +286,7 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
 
     @Override
     public void denied(int node, Denial why) {
-        Member member = member(node);
+        AskedMember member = member(node);
         if (member == null) {
             return;
         }
@@ -334,7 +304,7 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
     }
 
     private void askIfMember(int node) {
-        Member member = member(node);
+        AskedMember member = member(node);
         if (member != null) {
             ask(member);
         }
@@ -356,7 +326,7 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
         boolean impatient = sends >= PATIENCE;
         boolean anySpared = false;
         boolean anyHint = false;
-        for (Member member : members) {
+        for (AskedMember member : members) {
             anySpared |= member.spared;
             anyHint |= member.hinted;
         }
@@ -377,7 +347,7 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
     }
 
     private void askSpared() {
-        for (Member member : members) {
+        for (AskedMember member : members) {
             if (member.spared) {
                 ask(member);
             }
@@ -385,24 +355,24 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
     }
 
     private void repeatToAll(boolean evenIfHeard) {
-        for (Member member : members) {
+        for (AskedMember member : members) {
             if (evenIfHeard || member.reply == null || isBehind(member)) {
                 repeatTo(member);
             }
         }
     }
 
-    private void repeatTo(Member member) {
+    private void repeatTo(AskedMember member) {
         if (!member.hinted || member.quietUntilNs - rpc.scheduler().nowNs() <= 0) {
             ask(member);
         }
     }
 
-    private void ask(Member member) {
+    private void ask(AskedMember member) {
         send(member, exchange.encode(question.with(isBehind(member) ? route.state() : null, member.refusedForm)));
     }
 
-    private void send(Member member, byte[] request) {
+    private void send(AskedMember member, byte[] request) {
         member.spared = false;
         exchange.send(member.node, request);
     }
@@ -415,7 +385,7 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
     /** The longest queue among the members that have yet to reply. A shorter one may be that of a dead node. */
     private long likelyDelayNs() {
         long longestNs = 0;
-        for (Member member : members) {
+        for (AskedMember member : members) {
             if (member.isAwaited()) {
                 longestNs = Math.max(longestNs, delayNs(member.node));
             }
@@ -430,13 +400,13 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
     }
 
     /** A new cell's member that missed the install has no state at all, and may still hold its seat. */
-    private boolean isBehind(Member member) {
+    private boolean isBehind(AskedMember member) {
         return member.reply != null && member.reply.slot() < route.slot();
     }
 
     private int heard() {
         int heard = 0;
-        for (Member member : members) {
+        for (AskedMember member : members) {
             heard += member.reply == null ? 0 : 1;
         }
         return heard;
@@ -445,14 +415,14 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
     /** How many have said that they know nothing of the cell. */
     private int strangers() {
         int strangers = 0;
-        for (Member member : members) {
+        for (AskedMember member : members) {
             strangers += member.reply != null && member.reply.slot() < 0 ? 1 : 0;
         }
         return strangers;
     }
 
-    private @Nullable Member member(int node) {
-        for (Member member : members) {
+    private @Nullable AskedMember member(int node) {
+        for (AskedMember member : members) {
             if (member.node == node) {
                 return member;
             }

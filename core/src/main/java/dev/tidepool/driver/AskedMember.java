@@ -1,0 +1,34 @@
+package dev.tidepool.driver;
+
+import dev.tidepool.consensus.AcceptorState;
+import org.jspecify.annotations.Nullable;
+
+/** What a {@link QuorumCall} knows of one node of the route's location. */
+final class AskedMember {
+    final int node;
+
+    @Nullable
+    AcceptorState reply;
+
+    long heardNs;
+
+    /** Not asked so far. */
+    boolean spared = true;
+
+    long carriedSlot = -1;
+
+    /** It runs a release that knows only the plain form of the request. */
+    boolean refusedForm;
+
+    boolean hinted;
+    boolean refusesCredential;
+    long quietUntilNs;
+
+    AskedMember(int node) {
+        this.node = node;
+    }
+
+    boolean isAwaited() {
+        return !spared && reply == null;
+    }
+}

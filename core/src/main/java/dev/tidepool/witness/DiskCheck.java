@@ -51,7 +51,7 @@ public final class DiskCheck {
     /** Where the check of this start stands. The sentences are for logs and status. */
     public enum Finding {
         ASKING("it is asking its witnesses about its disk"),
-        TRUSTED("its disk is its own and latest, so its seats count"),
+        TRUSTED("nothing speaks against the seats that its disk now holds, so they count"),
         UNWITNESSED("its witnesses lost touch with it before it went down, so its cells need 5 answers until renewed"),
         SUSPECT("its disk has moved, or too few witnesses can speak for it, so until they are renewed its seats count"
                 + " only where all 7 members answer"),

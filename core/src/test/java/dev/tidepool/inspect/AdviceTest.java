@@ -97,6 +97,9 @@ class AdviceTest {
         pool.clock.runFor(20 * SECOND);
 
         assertThat(pool.run(0, Transaction.READ) instanceof Outcome.Answered).isNotEqualTo(stuck);
+        if (!stuck) {
+            assertThat(titles()).anyMatch(title -> title.startsWith("Went down out of touch with the witnesses"));
+        }
         assertThat(pool.census().cellsWithAtMost(3))
                 .isEqualTo(status().cells().withoutQuorum())
                 .isEqualTo(stuck ? pool.cells() : 0);

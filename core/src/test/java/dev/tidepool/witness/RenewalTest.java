@@ -57,8 +57,8 @@ class RenewalTest {
     @Test
     void anUnwitnessedSeatIsWholeOnlyOnceItIsRenewed() {
         var pool = new Pool(5, 7, 7, 1, 20);
-        pool.losePowerOutOfTouch(List.of(pool.id(4)));
-        pool.start(pool.id(4));
+        pool.losePowerOutOfTouch(all(pool));
+        all(pool).forEach(pool::start);
         pool.becomesWholeWithin(5 * SECOND);
         assertThat(pool.census().swapped()).isEqualTo(pool.cells());
     }

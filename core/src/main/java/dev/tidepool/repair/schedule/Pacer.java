@@ -11,6 +11,9 @@ public final class Pacer {
     /** No load stops repair for good. */
     private static final double MOST_SLOWDOWN = 1_000;
 
+    /** For cells that lack two members or more. The load may be a neighbour's, and a lost cell is worse than a queue. */
+    private static final double MOST_SLOWDOWN_IF_AT_RISK = 100;
+
     /** The pause for each cell, at a weight of 1 on a calm node. */
     private static final double CELL_NS = 2.0 * Scheduler.MS;
 
@@ -51,7 +54,8 @@ public final class Pacer {
 
     /** The pause that pays for a wave. It comes before the wave, so that a node's first wave is paced too. */
     long pauseNs(RepairTask task, int cells) {
-        return (long) (cells * CELL_NS / task.weight() * slowdown());
+        double most = task.weight() > RepairTask.MEND_ONE.weight() ? MOST_SLOWDOWN_IF_AT_RISK : MOST_SLOWDOWN;
+        return (long) (cells * CELL_NS / task.weight() * Math.min(slowdown(), most));
     }
 
     static long spreadNs(RepairTask task) {

@@ -104,3 +104,9 @@ The constants are a compromise between the two aims, and a slower pace does buy 
 - The table is passed over by three cursors, not one: the scanner and catching up obey the pacer, and the scrub has its period.
 - Until an upgrade is finished, a swap costs what it did, and clients feel it as they did.
 - A promote that meets a cell in mid-swap loses its shortcut, and so does the first after a swap that was abandoned.
+
+## A floor for cells at risk
+
+The independent check ran `chaos-names` on 3 cores that other work also used. Timers ran late for reasons that were not repair's, every node sat at the greatest slowdown, and 12 nodes made 48 swaps a second.
+Three disks were lost in 35 s, and 301 cells ended with no quorum. On 4 cores the same files ended whole. The guess that a late loop means "repair less" is wrong when the loss of a cell is the other choice. Cells
+that lack two members or more are now slowed by at most 100 times, and not 1,000.

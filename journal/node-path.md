@@ -58,3 +58,18 @@ My wrong guess was that decoding rows into objects was most of the gap. A volume
 | GCM composed from AES and a hand-written GHASH | It would save about a tenth, and would be our own cryptography |
 | A third thread that receives and opens | It would take a further quarter off the loop. It is the next step where cores are idle, and adds CPU where they are not |
 | The optimizing compiler for the whole path | It gave 8 to 20%, for seconds of compiling in the first storm |
+
+## On separate machines
+
+To take the generator's shared cores out of the comparison, `waves` (seed 6620, 60,000 failovers within 3 s) was played on 36 virtual machines of 2 cores. Each ran one node, its share of the senders
+and a network tunnel. With 4 racks to a zone, nine machines took nearly all of the storm. The dead rack's three nodes were paused. The runs alternated, and no answer was wrong.
+
+| | 327c4ec | 14ce9a0 |
+| --- | --- | --- |
+| promotes: p50, s | 0.77, 0.88 | 0.40, 0.52 |
+| promotes: p99, s | 6.4, 4.6 | 5.7, 3.4 |
+| promotes unanswered | 0, 0 | 0, 0 |
+| attaches unanswered, of 60,000 | 5,577, 3,178 | 1,133, 0 |
+| checks unanswered, of 76,692 | 4,384, 1,862 | 7,109, 2,738 |
+
+Those nine machines were far too small for the storm, so this shows only the direction: promotes and attaches gained, and the deposed primaries' checks lost. It does not confirm the benchmark's figure.

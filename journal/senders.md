@@ -1,7 +1,7 @@
 # Senders that fall behind
 
 Three misses had one mark: operations that were sent seconds after they were due. At [full size](scale.md), 11% of the stale
-reads went unanswered, and a storm at once took 2.0 s. On one machine, a [dead zone](../docs/benchmark.md#a-dead-zone) once left
+reads went unanswered, and a storm at once took 2.0 s. On one machine, a [dead zone](benchmark-history.md#a-dead-zone) once left
 7,323 promotes unanswered. We suspected retries, look-ups and key derivation. It was none of those.
 
 ## A share on two cores
@@ -59,7 +59,7 @@ promotes and other operations, of 100,000 and 58,430.
 | with both changes | 0 and 0; 0 and 0; **6,431** and 17,688 | **6,699** and 21,733 |
 
 Earlier runs of 0.2.0 had 0 and 3,919 on five cores, and 9,492 and 53,709 on four. The machine's other load moved these figures more than the changes did, so they
-show the cause and do not prove a cure. The [benchmark](../docs/benchmark.md#a-dead-zone) has the full size.
+show the cause and do not prove a cure. The [benchmark](benchmark-history.md#a-dead-zone) has the full size.
 
 ## Host names
 

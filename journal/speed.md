@@ -207,7 +207,7 @@ upgrade with the nodes.
 ## 0.3.0 against 0.2.0
 
 0.3.0's changes were for thousands of nodes, so we expected none in the storm on 36. Four full-size rounds (series E of the
-[benchmark](../docs/benchmark.md#the-storm)) then gave it a p99 of 16 and 19 ms twice, which looked like a regression. But the host's wait had
+[benchmark](benchmark-history.md#the-storm)) then gave it a p99 of 16 and 19 ms twice, which looked like a regression. But the host's wait had
 been summed over a whole turn, most of which is creation, so it could not say whether the storm itself had been disturbed.
 
 Six more rounds, on another machine, counted it for the storm's 10 s. The same two seeds gave 6.0 and 6.5. In all twelve runs, of either

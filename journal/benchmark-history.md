@@ -1,0 +1,217 @@
+# Benchmark runs up to 0.3.0
+
+These runs are replaced by those in [the benchmark](../docs/benchmark.md). Their storms arrive evenly, which
+[flattered us](waves.md). The commands at the end work at commit `327c4ec`.
+
+2,000,000 volumes on 36 nodes, on virtual machines with 32 AMD EPYC cores, one disk and Java 17 (ZooKeeper on 25). Each
+cell lists every run in order, and waits are in ms. The verifier found no wrong answer in any run. Every operation was
+answered, except in [`zone`](#a-dead-zone) and in one storm of 0.2.0.
+
+Hosts differ, so compare only within a series. Each had one machine, on which the systems took turns.
+
+| series | commit | compares it with |
+| --- | --- | --- |
+| A | `d6a940d`, before 0.2.0 | the peers, the floor and `baseline` |
+| B | `214ab0d`, likewise | the peers and the floor |
+| C | `52a535f`, likewise | the peers, the floor and `baseline` |
+| E, F | `b4fa15b`, of 0.3.0 | 0.2.0 (`9dbcb4c`) and the floor |
+
+The hosts had other tenants. A \* marks a noisy run: the cores waited over 30 s in all for the host during that turn. That is
+the steal time in `/proc/stat`.
+
+## The storm
+
+60,000 promotes over 10 s, with a rack lost. **0.3.0 shows no change from 0.2.0 that the host's noise does not cover.** It had the higher
+p99 in five of ten rounds, and the higher median of the ten: 8.0 against 6.5.
+
+| series E | p50 | p99 | p99.9 | longest | the floor's p99 | cores waited, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| **0.3.0** | 2.5, 2.8, 3.2, 3.7 | **5.9\*, 7.8\*, 16.2\*, 18.5\*** | 13, 14, 30, 33 | 24, 29, 45, 45 | 2.9, 2.2, 2.9, 3.8 | 39, 74, 63, 119 |
+| 0.2.0 | 2.9, 2.4, 80, 2.3 | 7.3\*, 5.9, 556\*, 5.7 | 14, 19, 649, 17 | 29, 36, 710, 30 | 3.2, 3.0, 2.3, 3.5 | 112, 14, 692, 24 |
+
+In 0.2.0's third run, 386 other operations went unanswered. Series F begins with the two seeds on which 0.3.0 was slow, and counts
+the cores' wait during the 10 s of the storm alone:
+
+| series F | p50 | p99 | p99.9 | longest | the floor's p99 | cores waited in the storm, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| **0.3.0** | 2.5, 2.5, 4.3, 3.2, 2.3, 3.1 | **6.0\*, 6.5, 11.7\*, 8.5\*, 5.9, 8.1\*** | 8.8, 14, 20, 14, 11, 14 | 14, 23, 59, 38, 18, 31 | 3.1, 2.7, 2.9, 2.8, 2.3, 2.8 | 0.6, 3.0, 31, 11, 0.5, 7.8 |
+| 0.2.0 | 3.2, 2.3, 2.6, 2.9, 2.4, 3.6 | 9.4\*, 6.4, 6.2\*, 6.5\*, 6.2, 8.9\* | 17, 32, 9.6, 8.7, 20, 14 | 34, 51, 77, 15, 44, 30 | 3.1, 2.7, 2.5, 2.4, 2.4, 2.8 | 9.0, 0.3, 2.4, 4.1, 0.3, 17 |
+
+Where that wait was under 5 s, the p99 was 5.9 to 6.5 for 0.3.0, and 6.2 to 6.5 for 0.2.0.
+
+## The storm on the peers
+
+Tidepool and `baseline` (commit `11e3ee0`) have lost a rack; the peers are healthy.
+
+| series C | p50 | p99 | p99.9 | longest | creation, s |
+| --- | --- | --- | --- | --- | --- |
+| **Tidepool** | 11.8, 2.2, 2.5 | **52.0\*, 5.6, 6.1\*** | 87, 8.8, 11 | 105, 15, 24 | 43, 24, 29 |
+| `baseline` | 17.5, 6.0, 6.0 | 51.4\*, 11.7, 14.8 | 76, 23, 29 | 103, 40, 50 | 32, 23, 22 |
+| `etcd-pinned` | 3.3, 3.2, 3.2 | 21.1\*, 22.4, 24.7 | 31, 47, 38 | 38, 56, 45 | 14, 10, 10 |
+| `zookeeper` | 2.1, 2.0, 1.8 | 36.9\*, 24.6, 17.9 | 58, 52, 53 | 84, 82, 76 | 17, 13, 13 |
+| the floor | 1.7, 1.2, 1.4 | 25.2\*, 2.3, 2.5\* | 34, 3.9, 3.3 | 44, 10, 9.1 | |
+
+In the first round the host was overloaded: the cores waited 1,051 s during the turn of Tidepool and the floor, and 339 s
+during that of the rest. The plot shows each system's middle run, and so not Tidepool's worst.
+
+![The wait through the storm in series C](storm.svg)
+
+| series A | p50 | p99 | p99.9 | longest | creation, s |
+| --- | --- | --- | --- | --- | --- |
+| **Tidepool** | 3.0, 2.8, 2.3 | **7.8\*, 6.6\*, 5.9** | 12, 13, 14 | 18, 21, 52 | 25, 28, 22 |
+| `baseline` | 6.0, 5.8, 7.4 | 15.7, 11.8, 16.2 | 36, 24, 29 | 55, 45, 55 | 23, 20, 22 |
+| `etcd-pinned` | 3.3, 2.9, 3.1 | 25.2, 25.3, 23.2 | 40, 46, 33 | 47, 55, 45 | 10, 10, 10 |
+| `etcd` | 3.1, 3.2, 3.0 | 36.6, 31.5, 44.0 | 70, 49, 66 | 96, 61, 96 | 11, 12, 12 |
+| `zookeeper` | 2.3, 2.0, 1.9 | 24.1, 22.8, 25.0 | 58, 58, 54 | 86, 89, 69 | 14, 13, 13 |
+| the floor | 1.4, 1.6, 1.5 | 2.6\*, 2.8\*, 3.1 | 3.8, 3.4, 5.3 | 8.1, 6.6, 9.2 | |
+
+With its leader `frozen`, etcd's p99 was 1,021 and ZooKeeper's 3,983 (series B, one run each).
+
+## Bursts, and all at once
+
+| series A | `bursts` p50 | p99 | p99.9 | `at-once`, s |
+| --- | --- | --- | --- | --- |
+| **Tidepool** | 5.6, 5.9, 5.7 | **13.5\*, 13.8\*, 13.3** | 28, 19, 20 | 1.65\*, 1.76\*, 1.64 |
+| `etcd-pinned` | 8.6, 8.0, 7.7 | 26.6, 34.4, 31.8 | 34, 41, 48 | 2.48, 1.97, 2.15 |
+| `etcd` | 9.0, 9.1, 8.2 | 57.9, 46.2, 30.3 | 84, 73, 69 | 3.14, 3.11, 2.87 |
+| `zookeeper` | 4.4, 4.7, 4.1 | 40.3, 44.8, 43.4 | 71, 63, 60 | **1.29, 1.24, 1.19** |
+| the floor | 2.6, 2.9, 2.9 | 8.4\*, 7.5\*, 6.9 | 21, 14, 18 | 0.37\*, 0.41\*, 0.44 |
+
+In series C, one `at-once` took 1.76\* s and its floor 0.41\*.
+
+## Writes a second
+
+Series B: the p99 at each rate. The third round was noisy.
+
+| writes a second | Tidepool | `etcd-pinned` | `zookeeper` |
+| --- | --- | --- | --- |
+| 6,000 | 7.2, 9.2, 14 | 29, 29, 18 | 30, 21, 38 |
+| 10,000 | 13, 22, 44 | 42, 28, 38 | 39, 37, 47 |
+| 12,000 | 15, 19, 39 | 35, 31, 36 | 42, 44, 53 |
+| 14,000 | 13, 25, 34 | 74, 51, 198 | 72, 51, 95 |
+| 16,000 | 43, 41, 1,499 | 66, 155, 286 | 92, 66, not tried |
+| 18,000 | 66, 67, 86 | | |
+| 20,000 | 99, 64, 225 | | |
+| 25,000 | 848, 258, 1,810 | | |
+| **held under 50 ms** | **16,000, 16,000, 14,000** | 12,000 each time | 12,000, 12,000, 10,000 |
+
+## Tidepool's other storms
+
+| case | series | p50 | p99 | p99.9 | longest |
+| --- | --- | --- | --- | --- | --- |
+| `storm`, for reference | B | 2.6, 2.3 | 6.5\*, 5.7\* | 12, 12 | 23, 29 |
+| its floor | B | 1.5, 1.6 | 2.7\*, 3.0\* | 3.7, 4.1 | 6.7, 8.3 |
+| `storm` on 132 nodes | B | 5.8, 7.5 | 14.8, 17.5\* | 20, 25 | 30, 40 |
+| its floor | B | 4.7, 3.9 | 9.9, 6.9\* | 12, 8.2 | 16, 14 |
+| `attach` | B | 6.1 | 15.9\* | 30 | 55 |
+| | C | 23.4, 5.1, 5.7 | 79.1\*, 20.9, 20.1\* | 111, 48, 43 | 164, 68, 68 |
+| `paused` | B | 2.5, 3.2 | 6.4\*, 10.0\* | 33, 15 | 82, 25 |
+| | C | 2.4 | 6.1\* | 10 | 15 |
+| `cold` | B | 2.7, 3.5 | 8.0\*, 11.1\* | 17, 21 | 25, 36 |
+| | C | 2.8 | 7.4\* | 17 | 32 |
+| `hot` | B | 5.3 | 12.9\* | 28 | 44 |
+
+The readers in `hot` had a p99 of 61. The load generator shares the cores, and its delay counts as wait. It sent about
+a tenth of a plain storm's promotes over 1 ms late, a quarter in `attach` (over half of both on the overloaded host), and 70% or more in `zone`.
+
+## A dead zone
+
+400,000 promotes over 10 s, and then some 200,000 checks by deposed primaries as the zone returns. That is all this machine
+can do: **operations other than promotes wait up to 8.3 s, and some can go unanswered**.
+
+| series E | seed | cores waited, s | promotes' p50 | p99 | longest | other operations unanswered | their latest start, s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| **0.3.0** | 8501 | 21 | 16 | 593 | 721 | 0 | 6.5 |
+| | 8502 | 79 | 52 | 346 | 444 | 74 | 2.8 |
+| | 8503 | 63 | 22 | 324 | 417 | 0 | 6.5 |
+| | 8504 | 63 | 35 | 452 | 504 | 0 | 6.8 |
+| 0.2.0 | 8501 | 99 | 41 | 6,250 | 6,968 | 119,510 | 10.6 |
+| | 8502 | 10 | 18 | 187 | 376 | 28 | 8.3 |
+| | 8503 | 56 | 22 | 225 | 302 | 5 | 4.1 |
+| | 8504 | 486 | 545 | 3,829 | 4,696 | 22,426 | 13.3 |
+
+Every promote was granted. 0.3.0's 74 had been given an overload hint, and had no effect. Nearly all of 0.2.0's ran out of time
+unsent, in the load generator's queue.
+
+These runs do not show that 0.3.0 copes with a noisy host: 0.2.0's two bad runs were the two noisiest, and its other two had quicker
+promotes than any of 0.3.0. On noisy hosts, earlier versions have left [7,323](speed.md#030-against-020) and
+[58,864](senders.md#the-dead-zone) promotes unanswered.
+
+## Targets
+
+Ratios are to the same round's peer, floor or storm, or else the nearest earlier one, and list the series in order. Only the rows
+marked E or F are of 0.3.0.
+
+| measure | target | measured | verdict |
+| --- | --- | --- | --- |
+| storm p99 | half the best healthy peer's | 0.32, 0.29, 0.26; 2.5, 0.25, 0.34 times | met in 5 rounds of 6; **missed** on the overloaded host |
+| | 2 times the floor | E: 2.03, 3.6, 5.6, 4.8; F: 1.9, 2.4, 4.1, 3.0, 2.6, 2.9 | **missed** in 9 of 10 ([why][disk]) |
+| | the same on 132 nodes | 1.5, 2.5 | **missed** in 1 of 2 ([why][stalls]) |
+| storm p99.9 | 3 times p99 | E, F: 1.5 to 2.2 | met; 0.2.0 missed it in 4 of 10 |
+| `attach` p99 | 1.5 times the storm's | 2.5; 1.52, 3.8, 3.3 | **missed** ([why][attach]) |
+| `paused` p99 | 1.5 times the storm's | 1.0, 1.8; 1.0 | **missed** in 1 of 3 |
+| `cold` p99 | 2 times the storm's | 1.2, 1.96; 1.2 | met |
+| `at-once` | half the best peer's time | 1.3, 1.4, 1.4 | **missed** ([why][datagrams]) |
+| `rate` | 5 times the best peer's | 1.3, 1.3, 1.2 | **missed** ([why][datagrams]) |
+| `zone` | all granted, none over 1 s | E: the longest took 0.42 to 0.72 s | met in 4 of 4; 0.2.0 **missed** it in its 2 noisiest ([CPU profile][datagrams]) |
+| memory for a further replica | 256 bytes | B: 230 of heap, 250 resident; C: 230, 247 | met |
+| an idle node with 400,000 replicas | 1% of a core | just after creation, B: 2.8%, C: 2.3%; settled, C: 0.78% | met once settled; **missed** before |
+| restart with 100,000 replicas | 3 s | B: 1.16 s; C: 0.98 s | met |
+| creating the volumes | 45 s | E, F: 24 to 37 s | met |
+
+Two misses have no profile. The slow `paused` run was noisy. The early idle figure probably includes the first audit of the catalog.
+
+**Not measured:** 0.3.0 in any case but `storm` and `zone`, or beside the peers; `baseline` in any case but the storm; and in series C,
+`bursts`, `hot`, `rate` and 132 nodes.
+
+[attach]: speed.md#the-attaches-double-the-datagrams
+[disk]: speed.md#the-floor-of-the-wait-is-the-disk
+[stalls]: speed.md#stalls-that-hit-all-members-at-once
+[datagrams]: speed.md#why-all-at-once-and-the-write-rate-stay-missed
+
+## Repeating these runs
+
+```sh
+git worktree add ../baseline 11e3ee0
+etcd=$(bench/get-etcd /tmp/etcd)
+run() {    # SEED SYSTEMS CASES [OPTION...]; $JDK_25 is the home of a Java 25
+  bench/run --runs 1 --etcd "$etcd" --zookeeper-java "$JDK_25/bin/java" --out "bench-results/$1-$2-$3" \
+    --systems "$2" --cases "$3" "${@:4}" -- --seed "$1" --nodes "${nodes:-36}"
+}
+
+for seed in 8101 8102 8103; do    # series A
+  run $seed floor,tidepool,etcd-pinned,zookeeper storm,bursts,at-once
+  run $seed baseline storm --baseline ../baseline
+  run $seed etcd storm,bursts,at-once
+done
+
+rates=--rates=6000,10000,12000,14000,16000,18000,20000,25000    # series B
+run 8201 floor,tidepool storm,attach,paused
+run 8202 floor,tidepool cold,hot,zone
+run 8203 tidepool,etcd-pinned,zookeeper rate,frozen $rates
+for seed in 8204 8208; do nodes=132 run $seed floor,tidepool storm; done
+for seed in 8206 8207; do run $seed tidepool,etcd-pinned,zookeeper rate $rates; done
+run 8205 tidepool footprint
+run 8209 floor,tidepool storm,cold
+run 8210 floor,tidepool paused,zone
+
+for seed in 8301 8302 8303; do    # series C
+  run $seed floor,tidepool storm,attach
+  run $seed baseline,etcd-pinned,zookeeper storm --baseline ../baseline
+done
+run 8304 floor,tidepool footprint,paused,cold,at-once
+
+git worktree add ../0.2.0 9dbcb4c
+for seed in 8501 8502 8503 8504; do    # series E; F is 8503 to 8508, without the zone
+  for checkout in ../0.2.0 .; do (
+    cd $checkout
+    run $seed floor,tidepool storm
+    zone=$(mktemp -d)    # by hand, to keep the history
+    ./tidepool workload zone-death $zone/w --full --seed $seed
+    ./tidepool replay $zone/w --history $zone/history.csv
+    ./tidepool verify $zone/w $zone/history.csv
+  ) done
+done
+
+bench/run --plot journal/storm.csv >journal/storm.svg    # storm.csv holds rows of the runs' timeline.csv
+```

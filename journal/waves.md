@@ -1,0 +1,62 @@
+# Measuring the storm in waves
+
+Our headline was a p99 of 6 ms, for promotes spread evenly over 10 s. A fleet shares its timeouts, so they come in waves,
+and there 0.3.0 took 600 to 800 ms. `waves` is now the headline. [The benchmark](../docs/benchmark.md) has the current
+figures, which miss every target. This page has what was tried on the load generator, the compilers and the start.
+
+## The load generator
+
+We guessed that its own bookkeeping mattered. A profile gave the player and its look-ups 3 to 4% of the loops' time, so they stayed.
+The kernel had 40%. Two other costs were the generator's alone:
+
+- **Recompiling.** In a burst of 15,000 promotes on 9 nodes, C2 took 473 µs a promote and the loops 313. Without speculation they
+  took 55 and 194 (one run each, on a busy machine).
+- **AES key schedules**, 10% of the loops' time, because thousands of sessions took turns with one cipher. A small table of ciphers
+  took them out of the profile. A node pays the same 10% and keeps it, as nearly every request is from another session.
+
+**Neither showed at full size.** A client's CPU for a promote is 228 to 285 µs, against 257 to 263 for 0.3.0. Credentials and
+more loops came in between, and we did not separate them. On a quiet 32-core host, with trimmed waves packed into 3 s:
+
+| generator and nodes, two runs each | p50, ms | p99, ms |
+| --- | --- | --- |
+| 10 loops, speculating | 124, 128 | 510, 555 |
+| 10 loops | 109, 115 | 576, 539 |
+| **16 loops** | 95, 97 | 580, 774 |
+| 24 loops | 77, 103 | 636, 570 |
+| 16 loops, the parallel collector and huge pages | 94, 89 | 605, 632 |
+| 16 loops, and C2 for the nodes' request path | 89, 73 | 606, 583 |
+
+Only the median moves. The largest wave needs some 24,000 times 0.75 ms of CPU, which is 0.56 s on 32 cores however it is shared
+out. On a noisy host 16 loops had 1,141 and 1,709 ms where 10 had 2,084 and 3,028, and most of the wait was in the generator's queue.
+There the threads' CPU in the largest wave was about 45% nodes' loops, 25% generator, 12% reply threads, 12% the nodes' C1 and 5% syncs.
+
+## The nodes' compilers
+
+Seven nodes with different flags served one burst side by side, before replies had a thread of their own.
+
+| flags | the loop's µs for a promote | CPU before the burst, s |
+| --- | --- | --- |
+| as shipped, rehearsing 320 volumes; 96 volumes | 56; 55 | 12.5; 10.1 |
+| no speculation | 54 | 11.5 |
+| that, with C2 for the request path and little inlining | 49 | 12.9 |
+| that, with C2 for everything | 48 | 16.6 |
+| C2 for everything, full inlining, 1,280 volumes | 45 | 38.0 |
+
+The first three nodes also served HTTP, which costs over a second. C2 saves an eighth of the loop's time, did not move the p99, and
+costs CPU that a rebooted zone lacks. It stays off. Young generations of 4 and 128 MiB made the collector dearer, and the loop no cheaper.
+
+## The start
+
+Of 8.2 s of CPU on a busy machine, the bare node took 1.9, the gateway 1.3, and the warm-up with its compiling 5. The rehearsal is now
+half as long and runs beside the drill. That took about 0.8 s off the wait. The CPU is unchanged from 0.3.0, as the node has grown.
+A class-data archive saved 0.5 to 1.3 s of CPU. It must be made for each JDK by a training run, and would not have reached
+3 s, so it was not built.
+
+A client's rehearsal ran seven real members in its user's JVM. It now talks to stubs. It keeps the loopback sockets, as they and the
+cipher are half of the code that must be warm.
+
+## Idle
+
+A node with 400,000 replicas used 2.1% of a core on a busy machine, against a target of 1%. An empty one used no less: its loop wakes
+45 to 50 times a second, and about half of its 23 datagrams are ticks to witnesses. The JVM's own five wake-ups a second are now off.
+Ticking less while no vote is cast would help, but needs the model check first.

@@ -80,7 +80,9 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [reboots](re
 | [verifier](verifier.md) | A history is split by epoch, and then searched by key | Current |
 | [replay](replay.md) | A wait counts from when its operation was due | Current |
 | [senders](senders.md) | The load generator gets its share of the CPU, and compiles without guesses | Current |
-| [speed](speed.md) | Compiler settings, warm-up and deferred work make a storm fast | Current, but repair's hold during a storm is replaced by [cheap-repair](cheap-repair.md) |
+| [speed](speed.md) | Compiler settings, warm-up and deferred work make a storm fast | Current, but its even storm is replaced by [waves](waves.md), and repair's hold during a storm by [cheap-repair](cheap-repair.md) |
+| [waves](waves.md) | The headline storm arrives in waves, and not evenly | Current |
+| [benchmark-history](benchmark-history.md) | Benchmark runs up to 0.3.0 | Replaced by [the benchmark](../docs/benchmark.md) |
 | [baseline](baseline.md) | The version that later ones are measured against | A record |
 | [scale](scale.md) | Runs on up to 1,000 machines | A record. Its renewals are replaced by [reboots](reboots.md) |
 | [growth](growth.md) | Runs with 300 nodes and with 20,000,000 volumes on one machine | A record |

@@ -452,3 +452,77 @@ a suspect one, 1,390 old and 882 unwitnessed, and 10 needed an operator. The sim
 | `KernelFaults` | Stricter about puts, but a refused promote passed. Every volume must now get a new epoch |
 | `CreationTest`, `RetriesTest` | Yes. Both require an exact answer, and the earlier answers are still tested elsewhere |
 | `Audit.awaitsLostRival` | No: it excused a rival that only might be lost. The rival must now lack a seat |
+
+# The sixth check, after the last fixes for 0.4.0
+
+Another model that had written none of the code tested `861b9d0`, and repeated two runs on `3e57f97`. It changed nothing in the product.
+The 32-core machine was shared, at a load of 7 to 85. Each cluster had 2 to 4 of those cores, and each figure is one run.
+
+**No answer was wrong, and no write was lost, outside the [stated limit for old disks](../docs/promises.md#old-disks). On starved cores,
+repair lost a race and left 301 cells without a quorum. The census can count a cell as having no quorum while `status` finds all whole.**
+
+## The fifth check's findings, tried again
+
+| Story | Now |
+| --- | --- |
+| A copy of a hung node votes, and the first machine wakes | Fixed, on real processes. The first machine finds that it is old |
+| Two old disks, with the three laggards cut off 3 s before the images | Fixed, on real processes. Simulated, one to three such disks are suspect, and gave no stale read in 18 runs |
+| Three old disks of 7 nodes, with the laggards cut off at the moment of the image | **596 answers named a second primary.** It is inside the limit. Simulated, one disk is enough at 7 nodes, and three are not at 9, 12 or 24 |
+| A restored zone boots cut off | Not shown either way: its 12 JVMs had not all started before the cut ended |
+| Real disks return after copies; a restart before the fourth member; dead witnesses | Fixed, in simulation |
+| Power fails again 1.3 s after the boot | Fixed for two cuts. **Three in a row, 1.4 s apart, leave all nodes unwitnessed**, and cells with 3 dead members stuck, in 4 of 6 seeds |
+| A staggered shutdown with 3 missing; only a cell's 4 members have booted; a zone loses its last 0.3 s | As before, and now stated in the promises |
+
+## New runs
+
+`verify` passed every history of these. The duels were written by script: both copies of 60 volumes promote and attach against each other
+about once a second, at 10% loss, while 3, 7, 3 and 4 of the 7 nodes are killed and restarted. A second judge agreed on those.
+
+| Run | Operations | Unanswered |
+| --- | --- | --- |
+| Duels under `kill -9`; under power cuts | 16,229; 16,090 | 16, and no promote; 32, with 1 promote |
+| The same with 120 volumes, on 2 busy cores | 26,407; 26,297 | **13,150; 16,825.** A restarted JVM took up to 21 s to answer |
+| `chaos`, seed 61001; `racing-copies`, 61002 | 17,952; 17,198 | None. 0.3.0 answered all of that `chaos` too |
+| `chaos-names`, seed 61001, on 3 cores | 37,958 | **5,260, with 16 promotes, and 301 cells ended without a quorum** |
+| The same on 4 cores; seed 61004 on 3 | 37,958; 37,669 | 330; 750. No promote, and 97% were on the 40 reused names |
+| `old-disks`, seed 61003 | 10,075 | 1,247, nearly all sent while six nodes were away. No promote |
+| `power-loss-dead`, seed 61005 | 5,437 | 1,501, with 40 promotes, while 9 JVMs took up to 15 s to start on 3 cores |
+| `interop/faults 90 61010` | 1,554 | 30, of which 24 were creates and deletes |
+
+- **Agents with credentials.** Ten callers sent 7,707 switchovers, promotes, attaches, reads and compare-and-sets through four agents, abandoned tries and repeated
+  1,923 answered writes. Meanwhile an agent and three to seven nodes were killed, and two were paused. All were answered. Each epoch had one record, no watcher
+  went back or saw the epoch that a switchover skips, and six counters equalled their granted increments. A server with no copy changed nothing.
+  A revoked credential was refused within 2 s, and worked once it was issued again.
+- Twelve scripts on real nodes passed: twins, restored folders, `chmod`, a fast clock, a stalled log, a full heap, an unmounted disk, new addresses and a small MTU among them.
+- 6,000 `cell` seeds from 6,100,001 and 1,000 `fleet` seeds from 6,200,001 were clean. The three planted bugs of batched repair were caught by seed 191.
+
+Quarantine, clients that break the protocol, upgrades and the kernel suite were not tried, and no limit of time was measured.
+
+## Faults found
+
+**Repair fell to its slowest pace on starved cores.** It made 844 swaps in the first 27 s, where the run on 4 cores made over 3,000. Three disks of one zone were
+lost within 35 s, and a fourth node there was suspect after a power cut. By reading, the pacer takes a neighbour's load for its own. `ac36da7` bounds the
+slowdown for cells that lack two members. On `3e57f97` the same files and cores then left no volume stuck, but the machine's load was 16 and not 25 to 70, so that proves little.
+
+**The census disagreed with `status`.** In all three runs of `chaos-names` with seed 61004, it counted one cell as having 3 members or fewer until the run ended. The last,
+on `3e57f97`, did so for 150 s. In the two runs in which it was asked, `status` found every cell whole. `TidepoolCellsWithoutQuorum` pages on such a count after 2 minutes.
+The cause was not isolated. Probably the member that counts the cell has missed its swaps, and waits for the scrub.
+
+A node whose mark had shown its disk to be old went on to log that the disk was its own and latest. `ac36da7` changed the sentence.
+
+## Tests that had been changed
+
+| Test | As strict as before? |
+| --- | --- |
+| `CrashTest`, `CrashRun`, `VerdictTest` | Looser by design: a killed process may now lose light promises, and says so. They still require every synced change, every exposed one if the seats stay current, and a whole log once the exposed ones were synced |
+| `FileDiskTest` | Yes. Only the lines about `flush` went, with that method |
+| `RebootTest`, `InspectTest` | Yes. Suspect is the safer finding, and six stories are new. A moved folder may now take 30 s and swaps to be whole, where it had 1 s and none |
+| `RenewalTest`, `AdviceTest` | No: one node out of touch is now suspect, so they no longer covered the renewal of an unwitnessed seat, or its advice. `ac36da7` restored both |
+| `StoredDataTest` | No, though for a good reason: it writes a new note of origin into each sample, as copies make no quorum. Only `interop/upgrade` now starts a cluster on an earlier release's own notes |
+| `AddressBookTest` | Yes. It waits for the resolver, and asserts the same |
+| `DiscoveryTest`, `RetriesTest` | Yes. The answers are exact. One keyed write is now `unknown`, and the case that must be refused was added beside it |
+| The judge of `interop/faults` | Stricter: `verify` now sees reused names, and "no such volume" must hold for every try |
+| `CrowdingTest` | Mixed. It now measures clients' waits, and has more cases. But a drain may take p99 to 10 ms, which is 3.6 times the calm 2.8 ms and was set above the measured 8.0. The rebooted zone lost its limit on queueing |
+| `StarvationTest` | No: 10 to 100 swaps in 20 s became at least one, and not all, in 10 s. It does require both gauges to have risen |
+| The simulator's second death | Yes. The same 15 pairs of role and step must be reached, now within batches |
+| The withdrawn planted bug, a ballot kept beside a secondary | Covered: with the rule removed in a copy, `RoundsTest` fails with the wrong primary. No random seed is known to catch it |

@@ -80,6 +80,8 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [reboots](re
 | [verifier](verifier.md) | A history is split by epoch, and then searched by key | Current |
 | [replay](replay.md) | A wait counts from when its operation was due | Current |
 | [senders](senders.md) | The load generator gets its share of the CPU, and compiles without guesses | Current |
+| [waves](waves.md) | The storm is measured in waves; what the generator, the compilers and the start cost | Current |
+| [benchmark-history](benchmark-history.md) | Benchmark runs up to 0.3.0 | Replaced by [the benchmark](../docs/benchmark.md) |
 | [speed](speed.md) | Compiler settings, warm-up and deferred work make a storm fast | Current, but its even storm is replaced by [waves](waves.md), and repair's hold during a storm by [cheap-repair](cheap-repair.md) |
 | [waves](waves.md) | The headline storm arrives in waves, and not evenly | Current |
 | [benchmark-history](benchmark-history.md) | Benchmark runs up to 0.3.0 | Replaced by [the benchmark](../docs/benchmark.md) |

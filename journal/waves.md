@@ -45,6 +45,18 @@ Seven nodes with different flags served one burst side by side, before replies h
 The first three nodes also served HTTP, which costs over a second. C2 saves an eighth of the loop's time, did not move the p99, and
 costs CPU that a rebooted zone lacks. It stays off. Young generations of 4 and 128 MiB made the collector dearer, and the loop no cheaper.
 
+## The even storm got slower
+
+The final runs gave it a p99 of 41 ms, on a noisy host. So we played the first 6 s of a trimmed storm on a quiet one, in turns with 0.3.0.
+
+| two runs each, ms | p99 | p50 in the first 2 s | p50 in the next second | p50 after that |
+| --- | --- | --- | --- | --- |
+| 0.3.0 | 7.3, 7.2 | 2.2 to 3.1 | 2.4 to 3.5 | 2.0 to 2.5 |
+| `fd81a16` | 30, 34 | 2.0 to 2.5 | 9.5 to 16 | 5.0 to 8.0 |
+
+The step comes when the rack's node is declared dead. 0.3.0 then held repair back until the storm had passed, and now
+[repair runs at once](cheap-repair.md). We infer that this is the cause, but made no run with repair paused.
+
 ## The start
 
 Of 8.2 s of CPU on a busy machine, the bare node took 1.9, the gateway 1.3, and the warm-up with its compiling 5. The rehearsal is now
@@ -58,5 +70,5 @@ cipher are half of the code that must be warm.
 ## Idle
 
 A node with 400,000 replicas used 2.1% of a core on a busy machine, against a target of 1%. An empty one used no less: its loop wakes
-45 to 50 times a second, and about half of its 23 datagrams are ticks to witnesses. The JVM's own five wake-ups a second are now off.
+45 to 50 times a second, and about half of its 23 datagrams are ticks to witnesses. The JVM's own five wake-ups a second are now off, and an empty node on a calmer machine then used 1.6%.
 Ticking less while no vote is cast would help, but needs the model check first.

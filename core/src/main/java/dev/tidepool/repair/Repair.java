@@ -79,7 +79,7 @@ public final class Repair {
         roster = parts.roster().view();
         cluster = new ClusterViewTracker(parts.roster(), parts.health(), replicas.trust(), scheduler);
         queue = new RepairQueue(scheduler, settings);
-        pacer = new Pacer(scheduler, parts.health().load());
+        pacer = new Pacer(scheduler, parts.health().load(), parts.dispatcher()::failoversHeard);
         links = new Links(rpc, roster, parts.health(), replicas);
         var planner = new Planner(roster);
         var driver = new CellDriver(parts.driver(), replicas);

@@ -64,6 +64,7 @@ public final class Dispatcher {
     private FaultHandler faults = FaultHandler.RETHROW;
     private boolean draining;
     private int heardSinceTurn;
+    private long failoversHeard;
     private int backgroundBytesLeft;
 
     public Dispatcher(Network network, Scheduler scheduler, RandomGenerator random) {
@@ -106,6 +107,11 @@ public final class Dispatcher {
         }
     }
 
+    /** How many failover requests have come since the start. */
+    public long failoversHeard() {
+        return failoversHeard;
+    }
+
     /** For work that no request starts, and that should make way all the same. */
     public boolean hasFailoversWaiting() {
         return !failovers.isEmpty();
@@ -137,6 +143,7 @@ public final class Dispatcher {
             RequestCount.Counter counter = (service == null ? unknownMethods : service.counters())
                     .computeIfAbsent(priority, first -> new RequestCount.Counter());
             counter.received++;
+            failoversHeard += priority == Priority.FAILOVER && denial == null ? 1 : 0;
             if (denial != null) {
                 new Responder<Nothing>(this, caller, priority, exchange, counter).deny(denial);
             } else if (service == null) {

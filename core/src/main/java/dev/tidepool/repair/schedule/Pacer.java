@@ -1,5 +1,6 @@
 package dev.tidepool.repair.schedule;
 
+import java.util.function.LongSupplier;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.health.LoadGauge;
 
@@ -14,6 +15,11 @@ public final class Pacer {
     /** For cells that lack two members or more. The load may be a neighbour's, and a lost cell is worse than a queue. */
     private static final double MOST_SLOWDOWN_IF_AT_RISK = 100;
 
+    /** Requests. A storm brings ten times as many to the nodes nearest the dead rack. */
+    private static final double CALM_FAILOVERS_PER_SECOND = 500;
+
+    private static final long SAMPLE_NS = 200 * Scheduler.MS;
+
     /** The pause for each cell, at a weight of 1 on a calm node. */
     private static final double CELL_NS = 2.0 * Scheduler.MS;
 
@@ -26,8 +32,13 @@ public final class Pacer {
 
     private final Scheduler scheduler;
     private final LoadGauge load;
+    private final LongSupplier failoversHeard;
+    private long sampledAtNs;
+    private long heardAtSample;
+    private double failoversPerSecond;
 
-    public Pacer(Scheduler scheduler, LoadGauge load) {
+    public Pacer(Scheduler scheduler, LoadGauge load, LongSupplier failoversHeard) {
+        this.failoversHeard = failoversHeard;
         this.scheduler = scheduler;
         this.load = load;
     }
@@ -54,8 +65,23 @@ public final class Pacer {
 
     /** The pause that pays for a wave. It comes before the wave, so that a node's first wave is paced too. */
     long pauseNs(RepairTask task, int cells) {
-        double most = task.weight() > RepairTask.MEND_ONE.weight() ? MOST_SLOWDOWN_IF_AT_RISK : MOST_SLOWDOWN;
-        return (long) (cells * CELL_NS / task.weight() * Math.min(slowdown(), most));
+        double slowdown = task.weight() > RepairTask.MEND_ONE.weight()
+                ? Math.min(slowdown(), MOST_SLOWDOWN_IF_AT_RISK)
+                : Math.max(slowdown(), slowdownForFailovers());
+        return (long) (cells * CELL_NS / task.weight() * slowdown);
+    }
+
+    /** A failover is delayed by each wave that it meets, on the disk too, long before any timer runs late. */
+    private double slowdownForFailovers() {
+        long ageNs = scheduler.nowNs() - sampledAtNs;
+        if (ageNs >= SAMPLE_NS) {
+            long heard = failoversHeard.getAsLong();
+            failoversPerSecond = (double) (heard - heardAtSample) * Scheduler.SECOND / ageNs;
+            heardAtSample = heard;
+            sampledAtNs += ageNs;
+        }
+        double excess = failoversPerSecond / CALM_FAILOVERS_PER_SECOND;
+        return Math.min(excess * excess, MOST_SLOWDOWN);
     }
 
     static long spreadNs(RepairTask task) {

@@ -110,3 +110,4 @@ The constants are a compromise between the two aims, and a slower pace does buy 
 The independent check ran `chaos-names` on 3 cores that other work also used. Timers ran late for reasons that were not repair's, every node sat at the greatest slowdown, and 12 nodes made 48 swaps a second.
 Three disks were lost in 35 s, and 301 cells ended with no quorum. On 4 cores the same files ended whole. The guess that a late loop means "repair less" is wrong when the loss of a cell is the other choice. Cells
 that lack two members or more are now slowed by at most 100 times, and not 1,000.
+With six busy loops on those 3 cores, two runs each way ended with 896 and 1,161 cells without a quorum before, and 896 and 341 after. So it is no cure.

@@ -72,3 +72,15 @@ cipher are half of the code that must be warm.
 A node with 400,000 replicas used 2.1% of a core on a busy machine, against a target of 1%. An empty one used no less: its loop wakes
 45 to 50 times a second, and about half of its 23 datagrams are ticks to witnesses. The JVM's own five wake-ups a second are now off, and an empty node on a calmer machine then used 1.6%.
 Ticking less while no vote is cast would help, but needs the model check first.
+
+## Repair gives way to failovers
+
+The gauge of late timers does not see what repair costs a failover. So the pacer now also slows the cells that lack one member by the square of the node's rate of failover
+requests, over a threshold. Trimmed storms of 42,000 promotes in 7 s were played in turns with the commit before, on a new seed for each row.
+
+| threshold, requests a second | p99 before, ms | p99 after, ms | p50 before and after, ms | 5,000 seats whole in 4 s during a simulated storm |
+| --- | --- | --- | --- | --- |
+| 100 | 130 (noisy host), 29, 44 | 15, 10, 11 | 5.2 to 26; 2.6 to 4.7 | no: 256 swaps by then |
+| **500** | 32, 32, 31 | 26, 21, 20 | 4.6 to 5.4; 2.5 to 3.3 | yes |
+
+That confirms the cause. The lower threshold nearly restores 0.3.0's tail, but it is waiting out the storm again, so 500 was kept. Only a cheaper swap can give both.

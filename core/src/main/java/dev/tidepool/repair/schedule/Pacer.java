@@ -1,8 +1,8 @@
 package dev.tidepool.repair.schedule;
 
-import java.util.function.LongSupplier;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.health.LoadGauge;
+import java.util.function.LongSupplier;
 
 /** Sets the pace of all of a node's background work from its load. See journal/cheap-repair.md. */
 public final class Pacer {

@@ -78,3 +78,17 @@ for `vouch`. Judging such a node by its last vote would let them commit. It woul
 
 Ticking less often while no vote is cast would make an idle node cheaper. It would widen the second in which an image goes unseen to the length of the pause, and a
 node in service is never that idle, so it was not done either.
+
+## The soak
+
+Each run had 20,000 volumes and about 590,000 operations on 8 cores, at a load of 20 or more. Every history verified. The last column is the last `status` of the run, in which no cell waited for an operator:
+each one without a quorum had fewer than 4 seats left. Whether each had really lost four disks was not traced.
+
+| commit | seed | nodes | unanswered | cells lost |
+| --- | --- | --- | --- | --- |
+| a481f69 | 73019 | 15 | 45 | 4 |
+| a481f69 | 90417 | 15 | 70 | 7 |
+| a481f69 | 46411 | 15 | 2,223 | 236 |
+| a481f69 | 31877 | 33 | 25 | 0 |
+| ac36da7, with a higher floor for cells at risk | 73019 | 15 | 562 | 0 |
+| ac36da7 | 46411 | 15 | 223 | 12 |

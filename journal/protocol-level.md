@@ -67,3 +67,9 @@ It had 4 or 5 cores of a machine whose load average was about 75, so its waits s
 
 In both, 0.3.0 then refused a node's folder, which 0.4.0 opened again with its seats. Started on an empty folder, 0.3.0 was shown as
 outdated with no cell short of members within 22 and 29 s of the node's stop. All idle volumes were read back.
+
+## A failure that is not explained
+
+At 920828e, `interop/upgrade rolling` upgraded 9 nodes, took four back, and switched the new forms on. Its last step starts 0.3.0 on an empty folder, and waits until that node is
+outdated, has no seat, and no cell is short. That never came, so the run's history was not verified. The logs were erased with the cluster, and the cause is not known. An earlier run on the same
+day had passed with 104,650 operations.

@@ -92,3 +92,5 @@ each one without a quorum had fewer than 4 seats left. Whether each had really l
 | a481f69 | 31877 | 33 | 25 | 0 |
 | ac36da7, with a higher floor for cells at risk | 73019 | 15 | 562 | 0 |
 | ac36da7 | 46411 | 15 | 223 | 12 |
+
+Four earlier soaks at 5f5ba12, before batched repair, verified too. Seeds 73019, 90417, 58213 and 31877 left 7, 51, 223 and 43 operations unanswered, and the census counted 0, 88, 6 and 0 cells without a quorum.

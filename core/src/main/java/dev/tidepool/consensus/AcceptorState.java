@@ -48,7 +48,7 @@ public record AcceptorState(
         this(slot, state, seat, suspect, promised, vote, false, null, false);
     }
 
-    /** An unwitnessed seat's answer as a client of 0.3.0 can read it, which members send as well. */
+    /** The weaker copy of an unwitnessed seat's answer, which a member of 0.4.0 sends as well. */
     public AcceptorState asSuspect() {
         return new AcceptorState(slot, state, seat, true, promised, vote);
     }
@@ -58,7 +58,7 @@ public record AcceptorState(
         return Vote.higher(vote, hearsay);
     }
 
-    /** The last three fields are sent only if they say something, since a client of 0.3.0 drops a reply that has them. */
+    /** The last three fields are sent only if they say something. */
     public static AcceptorState read(WireReader in) {
         return new Reader().apply(in);
     }

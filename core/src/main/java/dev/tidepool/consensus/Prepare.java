@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param claimant a server that asks to take over, as the secondary of {@code lastEpoch}
  * @param carried a decided state, for a member that is behind
  * @param recordOnly it is for a promote or an attach. The reply may then hold an {@linkplain CellState#outline outline},
- *     promise the {@linkplain Ballot#lifted lifted} ballot, and say who cast the takeover. 0.3.0 does not understand it
+ *     promise the {@linkplain Ballot#lifted lifted} ballot, and say who cast the takeover
  */
 public record Prepare(
         long cell,

@@ -103,15 +103,7 @@ final class AcceptorService {
     }
 
     private void send(long cell, Answer answer, Responder<AcceptorState> responder) {
-        replicas.quarantine().run(cell, () -> send(answer, responder));
-    }
-
-    /** A client of 0.3.0 cannot read that a seat is unwitnessed, so it is first told that the seat is suspect. */
-    private static void send(Answer answer, Responder<AcceptorState> responder) {
-        if (answer.fields().unwitnessed() && answer.fields().hearsay() == null) {
-            responder.answer(answer.decode().asSuspect());
-        }
-        responder.answerEncoded(answer);
+        replicas.quarantine().run(cell, () -> responder.answerEncoded(answer));
     }
 
     private static boolean isFailover(Responder<AcceptorState> responder) {

@@ -1,7 +1,7 @@
 package dev.tidepool.health;
 
 import dev.tidepool.cell.Seat;
-import dev.tidepool.store.Standing;
+import dev.tidepool.consensus.Standing;
 import java.util.Map;
 
 /** What one member is worth to its cell just now. */

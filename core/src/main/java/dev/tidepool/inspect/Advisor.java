@@ -6,6 +6,8 @@ import dev.tidepool.inspect.StatusReport.NodeStatus;
 import dev.tidepool.inspect.StatusReport.RepairProgress;
 import dev.tidepool.inspect.StatusReport.RepairState;
 import dev.tidepool.inspect.StatusReport.Stuck;
+import dev.tidepool.rpc.PathProbe;
+import dev.tidepool.topology.Words;
 import dev.tidepool.witness.DiskCheck.Finding;
 import java.util.ArrayList;
 import java.util.Comparator;

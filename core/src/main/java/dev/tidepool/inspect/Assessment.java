@@ -2,13 +2,13 @@ package dev.tidepool.inspect;
 
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
+import dev.tidepool.consensus.Standing;
 import dev.tidepool.health.CellHealth;
 import dev.tidepool.health.Presence;
 import dev.tidepool.health.Prognosis;
 import dev.tidepool.inspect.Impact.Count;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterView;
-import dev.tidepool.store.Standing;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.topology.Site;
 import java.util.ArrayList;

@@ -22,6 +22,7 @@ import dev.tidepool.rpc.Nothing;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.topology.NodeInfo;
+import dev.tidepool.topology.Words;
 import dev.tidepool.volumes.Volumes;
 import dev.tidepool.witness.DiskCheck;
 import java.util.Comparator;

@@ -3,6 +3,7 @@ package dev.tidepool.inspect;
 import dev.tidepool.inspect.Impact.Count;
 import dev.tidepool.roster.Protocol;
 import dev.tidepool.topology.NodeInfo;
+import dev.tidepool.topology.Words;
 import dev.tidepool.witness.DiskCheck.Finding;
 import java.util.ArrayList;
 import java.util.List;

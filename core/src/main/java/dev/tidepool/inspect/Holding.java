@@ -1,9 +1,9 @@
 package dev.tidepool.inspect;
 
 import dev.tidepool.cell.Seat;
+import dev.tidepool.consensus.Standing;
 import dev.tidepool.health.Presence;
 import dev.tidepool.member.Replica;
-import dev.tidepool.store.Standing;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;

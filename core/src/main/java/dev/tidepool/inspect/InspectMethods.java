@@ -1,6 +1,5 @@
 package dev.tidepool.inspect;
 
-import dev.tidepool.env.Role;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.Nothing;
 import dev.tidepool.wire.WireWriter;
@@ -22,10 +21,6 @@ final class InspectMethods {
     static final Method<Vouch, Inspector.Vouched> VOUCH =
             new Method<>(85, "inspect.vouch", in -> new Vouch(in.int32(), in.bool()), Inspector.Vouched::read);
 
-    static final Method<WaitReport, Nothing> WAITS = new Method<>(
-                    86, "inspect.waits", in -> new WaitReport(in.int64(), Waits.read(in)), Nothing::read)
-            .openTo(Role.SERVER);
-
     private InspectMethods() {}
 
     record CellId(long cell) implements Writable {
@@ -40,14 +35,6 @@ final class InspectMethods {
         @Override
         public void write(WireWriter out) {
             out.int32(incarnation).bool(evenIfCopied);
-        }
-    }
-
-    /** The id is random, and the same in every copy of one report. */
-    record WaitReport(long id, Waits waits) implements Writable {
-        @Override
-        public void write(WireWriter out) {
-            out.int64(id).value(waits);
         }
     }
 }

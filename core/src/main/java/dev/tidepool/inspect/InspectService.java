@@ -1,5 +1,6 @@
 package dev.tidepool.inspect;
 
+import dev.tidepool.consensus.Standing;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.inspect.InspectMethods.Vouch;
 import dev.tidepool.member.Replica;
@@ -8,10 +9,12 @@ import dev.tidepool.repair.Repair;
 import dev.tidepool.roster.NodeVersion;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Nothing;
+import dev.tidepool.rpc.PathProbe;
 import dev.tidepool.rpc.Responder;
-import dev.tidepool.store.Standing;
 import dev.tidepool.store.Store;
 import dev.tidepool.volumes.Volumes;
+import dev.tidepool.volumes.WaitReporter;
+import dev.tidepool.volumes.Waits;
 import dev.tidepool.witness.DiskCheck;
 import java.util.ArrayDeque;
 import java.util.EnumMap;
@@ -74,7 +77,7 @@ public final class InspectService {
         PathProbe.serve(dispatcher);
         V1Inspection.serve(this, dispatcher);
         dispatcher.serve(InspectMethods.VOUCH, this::vouch);
-        dispatcher.serve(InspectMethods.WAITS, (report, responder) -> {
+        dispatcher.serve(WaitReporter.WAITS, (report, responder) -> {
             waits.heard(report);
             responder.answer(Nothing.NOTHING);
         });

@@ -1,6 +1,6 @@
 package dev.tidepool.inspect;
 
-import dev.tidepool.store.Standing;
+import dev.tidepool.consensus.Standing;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;

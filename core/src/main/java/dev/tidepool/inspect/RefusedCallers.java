@@ -1,6 +1,7 @@
 package dev.tidepool.inspect;
 
 import dev.tidepool.access.RefusalLog;
+import dev.tidepool.topology.Words;
 import java.util.List;
 import java.util.Objects;
 

@@ -5,6 +5,7 @@ import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.NodeVersion;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.topology.NodeInfo;
+import dev.tidepool.topology.Words;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;

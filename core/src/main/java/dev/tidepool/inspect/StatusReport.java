@@ -6,6 +6,8 @@ import dev.tidepool.metrics.Histogram;
 import dev.tidepool.repair.Census;
 import dev.tidepool.roster.NodeVersion;
 import dev.tidepool.topology.NodeInfo;
+import dev.tidepool.topology.Words;
+import dev.tidepool.volumes.Waits;
 import dev.tidepool.witness.DiskCheck.Finding;
 import java.util.ArrayList;
 import java.util.Comparator;

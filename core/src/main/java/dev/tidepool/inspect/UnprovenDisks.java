@@ -1,5 +1,6 @@
 package dev.tidepool.inspect;
 
+import dev.tidepool.topology.Words;
 import dev.tidepool.witness.DiskCheck.Finding;
 import java.util.ArrayList;
 import java.util.List;

@@ -3,6 +3,7 @@ package dev.tidepool.inspect;
 import dev.tidepool.roster.NodeVersion;
 import dev.tidepool.roster.Protocol;
 import dev.tidepool.topology.NodeInfo;
+import dev.tidepool.topology.Words;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -1,8 +1,9 @@
 package dev.tidepool.inspect;
 
+import dev.tidepool.consensus.Standing;
 import dev.tidepool.health.Presence;
 import dev.tidepool.repair.Census;
-import dev.tidepool.store.Standing;
+import dev.tidepool.volumes.Waits;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;

@@ -1,6 +1,8 @@
 package dev.tidepool.inspect;
 
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.volumes.WaitReporter;
+import dev.tidepool.volumes.Waits;
 import java.util.ArrayDeque;
 import java.util.TreeMap;
 
@@ -26,7 +28,7 @@ final class WaitLog {
         thisMinute().record(waitNs, answered);
     }
 
-    void heard(InspectMethods.WaitReport report) {
+    void heard(WaitReporter.Report report) {
         if (reportIds.contains(report.id())) {
             return;
         }

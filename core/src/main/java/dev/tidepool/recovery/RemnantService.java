@@ -2,6 +2,7 @@ package dev.tidepool.recovery;
 
 import dev.tidepool.catalog.Shards;
 import dev.tidepool.cell.CellState;
+import dev.tidepool.consensus.Standing;
 import dev.tidepool.consensus.Vote;
 import dev.tidepool.env.FaultHandler;
 import dev.tidepool.member.Replica;
@@ -10,7 +11,6 @@ import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.Responder;
-import dev.tidepool.store.Standing;
 import dev.tidepool.store.Store;
 import dev.tidepool.store.Table;
 import dev.tidepool.wire.WireReader;

@@ -2,6 +2,7 @@ package dev.tidepool.recovery;
 
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.roster.RosterView;
+import dev.tidepool.rpc.BoundedWork;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;

@@ -6,6 +6,7 @@ import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Consensus;
 import dev.tidepool.consensus.Install;
+import dev.tidepool.rpc.BoundedWork;
 import dev.tidepool.rpc.Method;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

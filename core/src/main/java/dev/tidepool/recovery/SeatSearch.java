@@ -7,6 +7,7 @@ import dev.tidepool.health.Health;
 import dev.tidepool.health.NodeState;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterView;
+import dev.tidepool.rpc.BoundedWork;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import java.util.ArrayList;

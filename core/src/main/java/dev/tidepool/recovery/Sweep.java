@@ -8,6 +8,7 @@ import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
 import dev.tidepool.roster.RosterView;
+import dev.tidepool.rpc.BoundedWork;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.volumes.Volumes;

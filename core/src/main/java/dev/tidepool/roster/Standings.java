@@ -1,6 +1,6 @@
 package dev.tidepool.roster;
 
-import dev.tidepool.store.Standing;
+import dev.tidepool.consensus.Standing;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;

@@ -1,5 +1,6 @@
 package dev.tidepool.store;
 
+import dev.tidepool.consensus.Standing;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import java.util.ArrayList;

@@ -1,5 +1,6 @@
 package dev.tidepool.store;
 
+import dev.tidepool.consensus.Standing;
 import dev.tidepool.env.Invariant;
 import dev.tidepool.env.Network;
 import dev.tidepool.env.Scheduler;

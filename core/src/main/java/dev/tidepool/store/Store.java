@@ -1,5 +1,6 @@
 package dev.tidepool.store;
 
+import dev.tidepool.consensus.Standing;
 import org.jspecify.annotations.Nullable;
 
 /** A node's tables. Reads see a change at once. Nobody changes an array after putting or getting it. */

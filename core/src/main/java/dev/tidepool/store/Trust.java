@@ -1,5 +1,7 @@
 package dev.tidepool.store;
 
+import dev.tidepool.consensus.Standing;
+
 /** How far a node can trust the seats on its disk. A {@link Store} judges by its mark alone. */
 public interface Trust {
     /** Of the seats granted now. Random and never 0. It is drawn anew when the earlier seats cannot be proven. */

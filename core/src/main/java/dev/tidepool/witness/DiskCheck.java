@@ -1,6 +1,7 @@
 package dev.tidepool.witness;
 
 import dev.tidepool.antientropy.PartnerSync;
+import dev.tidepool.consensus.Standing;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.health.Health;
 import dev.tidepool.health.NodeState;
@@ -9,7 +10,6 @@ import dev.tidepool.roster.Roster;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
-import dev.tidepool.store.Standing;
 import dev.tidepool.store.Store;
 import java.util.List;
 import java.util.function.Consumer;

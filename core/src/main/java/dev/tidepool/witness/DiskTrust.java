@@ -1,10 +1,10 @@
 package dev.tidepool.witness;
 
 import dev.tidepool.cell.Seat;
+import dev.tidepool.consensus.Standing;
 import dev.tidepool.member.Replica;
 import dev.tidepool.member.Serials;
 import dev.tidepool.roster.Standings;
-import dev.tidepool.store.Standing;
 import dev.tidepool.store.Store;
 import dev.tidepool.store.Trust;
 import dev.tidepool.topology.Names;

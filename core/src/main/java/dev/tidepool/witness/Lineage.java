@@ -1,6 +1,6 @@
 package dev.tidepool.witness;
 
-import dev.tidepool.store.Standing;
+import dev.tidepool.consensus.Standing;
 import dev.tidepool.store.Store;
 import dev.tidepool.store.Table;
 import dev.tidepool.wire.WireReader;

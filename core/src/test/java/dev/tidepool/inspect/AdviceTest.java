@@ -9,6 +9,7 @@ import dev.tidepool.inspect.StatusReport.NodeStatus;
 import dev.tidepool.inspect.StatusReport.RepairState;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.roster.RosterChange;
+import dev.tidepool.topology.Words;
 import dev.tidepool.witness.DiskCheck.Finding;
 import java.util.List;
 import java.util.Map;

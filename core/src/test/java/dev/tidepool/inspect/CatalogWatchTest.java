@@ -21,6 +21,7 @@ import dev.tidepool.repair.Pool;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.rpc.RequestCount;
+import dev.tidepool.topology.Words;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Transaction;
+import dev.tidepool.consensus.Standing;
 import dev.tidepool.creation.Creation;
 import dev.tidepool.creation.Creator;
 import dev.tidepool.creation.NewVolume;
@@ -15,8 +16,9 @@ import dev.tidepool.inspect.InspectMethods.Vouch;
 import dev.tidepool.inspect.StatusReport.Condition;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.roster.RosterChange;
-import dev.tidepool.store.Standing;
 import dev.tidepool.store.Trust;
+import dev.tidepool.topology.Words;
+import dev.tidepool.volumes.WaitReporter;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;

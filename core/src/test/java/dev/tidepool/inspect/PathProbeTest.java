@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.env.Network;
 import dev.tidepool.repair.Pool;
+import dev.tidepool.rpc.PathProbe;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.testing.SimHost;
 import java.util.SplittableRandom;

@@ -2,6 +2,7 @@ package dev.tidepool.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidepool.consensus.Standing;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.testing.SimDisk;
 import dev.tidepool.testing.SimScheduler;

@@ -4,6 +4,7 @@ import static dev.tidepool.store.Table.REPLICAS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidepool.consensus.Standing;
 import dev.tidepool.env.Invariant;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.testing.SimDisk;

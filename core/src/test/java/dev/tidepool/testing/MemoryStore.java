@@ -1,6 +1,6 @@
 package dev.tidepool.testing;
 
-import dev.tidepool.store.Standing;
+import dev.tidepool.consensus.Standing;
 import dev.tidepool.store.Store;
 import dev.tidepool.store.Table;
 import java.util.EnumMap;

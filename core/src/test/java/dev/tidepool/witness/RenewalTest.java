@@ -6,10 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.cell.Seat;
 import dev.tidepool.cell.Transaction;
+import dev.tidepool.consensus.Standing;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.roster.RosterChange;
-import dev.tidepool.store.Standing;
 import dev.tidepool.store.Trust;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.wire.Bytes;

@@ -2,9 +2,9 @@ package dev.tidepool.server;
 
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.inspect.Fact;
-import dev.tidepool.inspect.PathProbe;
 import dev.tidepool.node.Node;
 import dev.tidepool.roster.RosterView;
+import dev.tidepool.rpc.PathProbe;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

@@ -1,8 +1,8 @@
 package dev.tidepool.transport;
 
-import dev.tidepool.inspect.PathProbe;
-import dev.tidepool.inspect.Words;
+import dev.tidepool.rpc.PathProbe;
 import dev.tidepool.rpc.Rpc;
+import dev.tidepool.topology.Words;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -2,7 +2,7 @@ package dev.tidepool.transport;
 
 import dev.tidepool.env.Claims;
 import dev.tidepool.env.Network;
-import dev.tidepool.inspect.Words;
+import dev.tidepool.topology.Words;
 import dev.tidepool.transport.Traffic.Count;
 import java.io.IOException;
 import java.net.Inet4Address;

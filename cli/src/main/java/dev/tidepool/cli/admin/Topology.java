@@ -2,11 +2,11 @@ package dev.tidepool.cli.admin;
 
 import dev.tidepool.cell.Seat;
 import dev.tidepool.cli.console.Console;
-import dev.tidepool.inspect.Words;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.topology.Site;
+import dev.tidepool.topology.Words;
 import dev.tidepool.transport.ClusterFile;
 import dev.tidepool.workload.format.BadInputException;
 import dev.tidepool.workload.format.Node;

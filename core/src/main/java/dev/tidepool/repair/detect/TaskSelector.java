@@ -2,12 +2,12 @@ package dev.tidepool.repair.detect;
 
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
+import dev.tidepool.consensus.Standing;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.member.Replica;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.repair.schedule.RepairQueue;
 import dev.tidepool.repair.schedule.RepairTask;
-import dev.tidepool.store.Standing;
 import dev.tidepool.store.Trust;
 import java.util.Objects;
 

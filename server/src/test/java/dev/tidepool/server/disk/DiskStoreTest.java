@@ -6,12 +6,12 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidepool.consensus.Standing;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.store.DiskVerdict;
 import dev.tidepool.store.LogPoint;
 import dev.tidepool.store.LogStore;
 import dev.tidepool.store.Mark;
-import dev.tidepool.store.Standing;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

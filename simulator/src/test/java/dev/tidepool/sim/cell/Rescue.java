@@ -2,6 +2,7 @@ package dev.tidepool.sim.cell;
 
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
+import dev.tidepool.consensus.Standing;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.ProtocolMode;
 import dev.tidepool.driver.Request;
@@ -13,7 +14,6 @@ import dev.tidepool.sim.check.Testimony;
 import dev.tidepool.sim.world.Machine;
 import dev.tidepool.sim.world.Violation;
 import dev.tidepool.sim.world.World;
-import dev.tidepool.store.Standing;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

@@ -4,10 +4,10 @@ import static dev.tidepool.env.Scheduler.SECOND;
 
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
+import dev.tidepool.consensus.Standing;
 import dev.tidepool.sim.world.Machine;
 import dev.tidepool.sim.world.Violation;
 import dev.tidepool.sim.world.World;
-import dev.tidepool.store.Standing;
 import java.util.List;
 
 /** A power cut in a cluster that is in order, which evidence alone must settle whatever past the disks have had. */

@@ -1,11 +1,11 @@
 package dev.tidepool.sim.world;
 
 import dev.tidepool.cell.Seat;
+import dev.tidepool.consensus.Standing;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.member.Replica;
 import dev.tidepool.store.DiskException;
 import dev.tidepool.store.LogStore;
-import dev.tidepool.store.Standing;
 import dev.tidepool.store.Store;
 import dev.tidepool.store.Table;
 import dev.tidepool.store.Trust;

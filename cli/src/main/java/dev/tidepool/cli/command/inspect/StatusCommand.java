@@ -8,7 +8,7 @@ import dev.tidepool.inspect.StatusReport;
 import dev.tidepool.inspect.StatusReport.Condition;
 import dev.tidepool.inspect.StatusReport.NodeStatus;
 import dev.tidepool.inspect.UpgradeStatus;
-import dev.tidepool.inspect.Words;
+import dev.tidepool.topology.Words;
 import dev.tidepool.witness.DiskCheck.Finding;
 import java.io.IOException;
 import java.math.BigDecimal;

@@ -6,7 +6,7 @@ import dev.tidepool.cli.console.Console;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.inspect.Forecast;
 import dev.tidepool.inspect.Scope;
-import dev.tidepool.inspect.Words;
+import dev.tidepool.topology.Words;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Callable;

@@ -9,7 +9,7 @@ import dev.tidepool.cli.rollout.Rollout;
 import dev.tidepool.cli.rollout.RolloutFile;
 import dev.tidepool.cli.rollout.StepCommand;
 import dev.tidepool.cli.rollout.Unit;
-import dev.tidepool.inspect.Words;
+import dev.tidepool.topology.Words;
 import dev.tidepool.workload.format.BadInputException;
 import java.io.IOException;
 import java.nio.channels.FileChannel;

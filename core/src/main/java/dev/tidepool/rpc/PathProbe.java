@@ -1,11 +1,7 @@
-package dev.tidepool.inspect;
+package dev.tidepool.rpc;
 
 import dev.tidepool.env.Role;
 import dev.tidepool.env.Scheduler;
-import dev.tidepool.rpc.Dispatcher;
-import dev.tidepool.rpc.Method;
-import dev.tidepool.rpc.Priority;
-import dev.tidepool.rpc.Rpc;
 import dev.tidepool.wire.Bytes;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
@@ -43,7 +39,7 @@ public final class PathProbe {
 
     private PathProbe() {}
 
-    static void serve(Dispatcher dispatcher) {
+    public static void serve(Dispatcher dispatcher) {
         dispatcher.serve(ECHO, (echo, responder) -> responder.answer(echo));
     }
 

@@ -1,4 +1,4 @@
-package dev.tidepool.inspect;
+package dev.tidepool.volumes;
 
 import dev.tidepool.metrics.Histogram;
 import dev.tidepool.wire.WireReader;
@@ -10,7 +10,7 @@ public final class Waits implements Writable {
     private final Histogram answered = new Histogram();
     private long unanswered;
 
-    void record(long waitNs, boolean gotAnswer) {
+    public void record(long waitNs, boolean gotAnswer) {
         if (gotAnswer) {
             answered.record(waitNs);
         } else {
@@ -32,7 +32,7 @@ public final class Waits implements Writable {
         return unanswered;
     }
 
-    static Waits read(WireReader in) {
+    public static Waits read(WireReader in) {
         var waits = new Waits();
         waits.answered.add(Histogram.read(in));
         waits.unanswered = in.upTo(Integer.MAX_VALUE);

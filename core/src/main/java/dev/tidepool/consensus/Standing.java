@@ -1,4 +1,4 @@
-package dev.tidepool.store;
+package dev.tidepool.consensus;
 
 /** How far a node can trust what it wrote for a seat. The order is sent and stored. */
 public enum Standing {

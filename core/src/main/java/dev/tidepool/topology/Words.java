@@ -1,4 +1,4 @@
-package dev.tidepool.inspect;
+package dev.tidepool.topology;
 
 import java.util.List;
 import java.util.Locale;
@@ -22,7 +22,7 @@ public final class Words {
     }
 
     /** Such as "45 s" or "9 min 10 s". */
-    static String duration(long seconds) {
+    public static String duration(long seconds) {
         return (seconds < 60 ? "" : seconds / 60 + " min ") + seconds % 60 + " s";
     }
 
@@ -34,7 +34,7 @@ public final class Words {
     }
 
     /** Names are any text, and this line is pasted into a shell. */
-    static String vouchCommand(List<String> nodes) {
+    public static String vouchCommand(List<String> nodes) {
         String endOfOptions = nodes.stream().anyMatch(node -> node.startsWith("-")) ? "-- " : "";
         return "tidepool vouch " + endOfOptions
                 + String.join(" ", nodes.stream().map(Words::quoted).toList());

@@ -1,4 +1,4 @@
-package dev.tidepool.recovery;
+package dev.tidepool.rpc;
 
 import java.util.Iterator;
 import java.util.List;

@@ -1,11 +1,13 @@
-package dev.tidepool.inspect;
+package dev.tidepool.volumes;
 
+import dev.tidepool.env.Role;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.Nothing;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
-import dev.tidepool.volumes.Volumes;
+import dev.tidepool.wire.WireWriter;
+import dev.tidepool.wire.Writable;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -21,8 +23,17 @@ public final class WaitReporter implements Volumes.FailoverListener {
     /** Enough to find a live node. After that the report is dropped, so that a client that is cut off falls quiet. */
     private static final int MAX_NODES_TRIED = 7;
 
-    /** Named here so that it is loaded with the client, and not amid the storm that the first report is about. */
-    private static final Method<InspectMethods.WaitReport, Nothing> WAITS = InspectMethods.WAITS;
+    public static final Method<Report, Nothing> WAITS = new Method<>(
+                    86, "inspect.waits", in -> new Report(in.int64(), Waits.read(in)), Nothing::read)
+            .openTo(Role.SERVER);
+
+    /** The id is random, and the same in every copy of one report. */
+    public record Report(long id, Waits waits) implements Writable {
+        @Override
+        public void write(WireWriter out) {
+            out.int64(id).value(waits);
+        }
+    }
 
     private final Rpc rpc;
     private final Supplier<List<Integer>> nodes;
@@ -40,14 +51,14 @@ public final class WaitReporter implements Volumes.FailoverListener {
             unreported = waits;
             rpc.scheduler().after(LEAST_DELAY_NS + rpc.random().nextLong(LEAST_DELAY_NS), () -> {
                 unreported = null;
-                send(new InspectMethods.WaitReport(rpc.random().nextLong(), waits), MAX_NODES_TRIED);
+                send(new Report(rpc.random().nextLong(), waits), MAX_NODES_TRIED);
             });
         }
         unreported.record(waitNs, answered);
     }
 
     /** One node at a time, since a node knows a repeat of its own reports but not of another's. */
-    private void send(InspectMethods.WaitReport report, int triesLeft) {
+    private void send(Report report, int triesLeft) {
         List<Integer> known = nodes.get();
         if (triesLeft == 0 || known.isEmpty()) {
             return;

@@ -3,20 +3,23 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>dev.tidepool</groupId>
   <artifactId>tidepool</artifactId>
-  <version>0.4.0</version>
+  <version>0.5.0</version>
   <packaging>pom</packaging>
   <description>Tells the two copies of a block volume which is primary</description>
 
   <modules>
-    <module>core</module>
+    <module>protocol</module>
+    <module>replica</module>
+    <module>control</module>
+    <module>node</module>
     <module>transport</module>
     <module>client</module>
     <module>server</module>
     <module>workload</module>
     <module>cli</module>
-    <module>simulator</module>
+    <module>testing/simulator</module>
     <module>bench</module>
-    <module>harborline</module>
+    <module>examples/harborline</module>
     <module>packaging</module>
   </modules>
 

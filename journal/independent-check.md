@@ -400,7 +400,7 @@ Three members miss a write, and four hold it. Some of those four go back to a bl
 | A zone, cut off as it boots | 36 | | **161 answers named a second primary** |
 | 3 that lost their last 0.3 s | 7 | | No wrong answer |
 
-The wrong answers are inside the [model's limit](../model/README.md#when-an-old-disk-can-give-a-wrong-answer), and the rule of 0.3.0,
+The wrong answers are inside the [model's limit](../testing/model/README.md#when-an-old-disk-can-give-a-wrong-answer), and the rule of 0.3.0,
 which waited for all seven, covered up to three such disks. Two unwitnessed disks need no coincidence in time. Simulated
 clusters of 9, 12 and 24 nodes gave no wrong answer in the same stories, since a witness outside the cell spoke.
 

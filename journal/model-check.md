@@ -5,7 +5,7 @@
 A cell runs Paxos with four departures, each of which is easy to get almost right: promises that are not synced, a
 ballot with no first phase, quorums that discount rebooted disks, and reads that finish while seats change. Their failures
 need a reboot or a restore at one exact moment, which random tests seldom hit. So they were searched exhaustively with
-Spin at small sizes. [model/README.md](../model/README.md) has the sizes, the state counts and the limits.
+Spin at small sizes. [model/README.md](../testing/model/README.md) has the sizes, the state counts and the limits.
 
 ## May a quorum that needs suspects do anything?
 

@@ -4,7 +4,7 @@
 
 A node proves its disk after a reboot by asking witnesses about its ticks, and then catches up from its partners. If that
 is wrong, an old disk counts in full and a decided write can vanish. The failures need two or three starts in one exact
-order, so the design was searched with Spin while it was being built. [model/README.md](../model/README.md) has the sizes,
+order, so the design was searched with Spin while it was being built. [model/README.md](../testing/model/README.md) has the sizes,
 the variants and the cases that remain.
 
 ## One model or three

@@ -4,12 +4,17 @@
   <parent>
     <groupId>dev.tidepool</groupId>
     <artifactId>tidepool</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
-  <artifactId>tidepool-core</artifactId>
-  <description>The protocol, with no I/O of its own</description>
+  <artifactId>tidepool-node</artifactId>
+  <description>A whole node, with no I/O of its own</description>
 
   <dependencies>
+    <dependency>
+      <groupId>dev.tidepool</groupId>
+      <artifactId>tidepool-control</artifactId>
+      <version>${project.version}</version>
+    </dependency>
     <dependency>
       <groupId>com.tngtech.archunit</groupId>
       <artifactId>archunit-junit6</artifactId>

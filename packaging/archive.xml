@@ -40,13 +40,13 @@
         <include>docs/**</include>
         <!-- The rest is what those pages link to. -->
         <include>journal/**</include>
-        <include>model/README.md</include>
+        <include>testing/model/README.md</include>
         <include>bench/src/main/c/floor.c</include>
         <include>cli/src/main/resources/node-jvm.*</include>
         <include>experiments/**</include>
         <include>server/src/main/protobuf/tidepool.proto</include>
         <include>server/src/main/resources/openapi.json</include>
-        <include>simulator/src/test/resources/planted-bugs.txt</include>
+        <include>testing/simulator/src/test/resources/planted-bugs.txt</include>
       </includes>
     </fileSet>
     <fileSet>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.tidepool</groupId>
     <artifactId>tidepool</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>tidepool-server</artifactId>
   <description>The node process</description>
@@ -14,6 +14,11 @@
   </properties>
 
   <dependencies>
+    <dependency>
+      <groupId>dev.tidepool</groupId>
+      <artifactId>tidepool-node</artifactId>
+      <version>${project.version}</version>
+    </dependency>
     <dependency>
       <groupId>dev.tidepool</groupId>
       <artifactId>tidepool-client</artifactId>

@@ -4,7 +4,8 @@
   <parent>
     <groupId>dev.tidepool</groupId>
     <artifactId>tidepool</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
+    <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>harborline</artifactId>
   <description>A sample block store that uses the client</description>

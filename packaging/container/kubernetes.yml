@@ -21,7 +21,7 @@ spec:
       initContainers:
         # fsGroup does not apply to a host's folders.
         - name: own-folders
-          image: tidepool:0.4.0
+          image: tidepool:0.5.0
           command: [install, -d, -m, "700", -o, "7400", -g, "7400", /var/lib/tidepool, /marks]
           securityContext: {runAsUser: 0}
           volumeMounts:
@@ -29,7 +29,7 @@ spec:
             - {name: marks, mountPath: /marks}
       containers:
         - name: node
-          image: tidepool:0.4.0
+          image: tidepool:0.5.0
           args:
             - node
             - --name=$(MACHINE)

@@ -6,7 +6,7 @@ import { join } from "node:path";
 import { fileURLToPath } from "node:url";
 import { chromium } from "playwright-core";
 
-const LAUNCHER = fileURLToPath(new URL("../tidepool", import.meta.url));
+const LAUNCHER = fileURLToPath(new URL("../../tidepool", import.meta.url));
 
 export function openBrowser() {
   const executablePath = process.env.CHROMIUM ?? execFileSync("sh", ["-c", "command -v chromium"], { encoding: "utf8" }).trim();

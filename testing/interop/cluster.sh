@@ -2,7 +2,7 @@
 # Sourced by check and time. Starts seven node processes on loopback, and ends them when the script ends.
 # Node 1 serves in the clear, node 2 with TLS from the cluster's authority, and node 3 with a supplied certificate.
 set -euo pipefail
-root=$(dirname "$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")")
+root=$(readlink -f "$(dirname "${BASH_SOURCE[0]}")/../..")
 work=$(mktemp -d)
 marks=$(mktemp -d -p /dev/shm)
 pids=()

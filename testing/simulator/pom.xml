@@ -4,7 +4,8 @@
   <parent>
     <groupId>dev.tidepool</groupId>
     <artifactId>tidepool</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
+    <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>tidepool-simulator</artifactId>
   <description>Seeded simulation of the protocol</description>
@@ -12,12 +13,12 @@
   <dependencies>
     <dependency>
       <groupId>dev.tidepool</groupId>
-      <artifactId>tidepool-core</artifactId>
+      <artifactId>tidepool-node</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>dev.tidepool</groupId>
-      <artifactId>tidepool-core</artifactId>
+      <artifactId>tidepool-node</artifactId>
       <version>${project.version}</version>
       <type>test-jar</type>
       <scope>test</scope>

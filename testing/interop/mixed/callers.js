@@ -69,7 +69,7 @@ function fromTrailers(trailers) {
 
 /** The Java client retries by itself, so it takes no request key. Its process ends with this one. */
 export function javaCaller(checkout) {
-  const args = ['-Xmx256m', '-cp', `${checkout}/cli/target/tidepool.jar`, `${root}interop/mixed/Bridge.java`];
+  const args = ['-Xmx256m', '-cp', `${checkout}/cli/target/tidepool.jar`, `${root}testing/interop/mixed/Bridge.java`];
   const bridge = spawn('java', [...args, process.env.TIDEPOOL_CLUSTER], { stdio: ['pipe', 'pipe', 'inherit'] });
   bridge.on('exit', (code) => {
     throw new Error(`the Java client's process ended with ${code}`);

@@ -5,7 +5,7 @@ import { setTimeout as sleep } from 'node:timers/promises';
 import { fileURLToPath } from 'node:url';
 import { promisify } from 'node:util';
 
-export const root = fileURLToPath(new URL('../..', import.meta.url));
+export const root = fileURLToPath(new URL('../../..', import.meta.url));
 
 export async function tidepoolOf(checkout, ...args) {
   return JSON.parse((await promisify(execFile)(`${checkout}/tidepool`, [...args, '--json'])).stdout);

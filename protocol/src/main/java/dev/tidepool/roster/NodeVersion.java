@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * @param protocol the highest {@link Protocol} level that it has
  */
 public record NodeVersion(String release, int protocol) {
-    public static final NodeVersion OWN = new NodeVersion("0.4.0", Protocol.LATEST);
+    public static final NodeVersion OWN = new NodeVersion("0.5.0", Protocol.LATEST);
 
     /** Of a node that does not understand the question. */
     public static final NodeVersion UNANNOUNCED = new NodeVersion("before 0.4.0", Protocol.V1);

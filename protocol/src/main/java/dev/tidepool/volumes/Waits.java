@@ -18,7 +18,7 @@ public final class Waits implements Writable {
         }
     }
 
-    Waits add(Waits other) {
+    public Waits add(Waits other) {
         answered.add(other.answered);
         unanswered += other.unanswered;
         return this;

@@ -16,7 +16,7 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
 
-/** The callers of {@code kernel-test/agent-time}: the server s2, through the Java client and through its agent, in turns. */
+/** The callers of {@code testing/kernel/agent-time}: the server s2, through the Java client and through its agent, in turns. */
 public final class AgentTiming {
     /** About the volumes of one storage server, so the agent's code gets no warmer than it would be in use. */
     private static final int CALLS = 200;

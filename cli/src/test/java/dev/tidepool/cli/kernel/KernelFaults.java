@@ -23,7 +23,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * The clients of {@code kernel-test/run}. Whoever reaches a majority must be answered before the fault ends, and nobody
+ * The clients of {@code testing/kernel/run}. Whoever reaches a majority must be answered before the fault ends, and nobody
  * else may be, through the Java client and through an agent alike. Whether the answers are right is for {@code tidepool verify} to say.
  */
 public final class KernelFaults {

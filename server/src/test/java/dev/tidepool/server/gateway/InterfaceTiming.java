@@ -38,7 +38,7 @@ import javax.net.ssl.HttpsURLConnection;
 import org.junit.jupiter.api.Test;
 
 /**
- * Not a test: {@code interop/time} runs it against node processes. It times one call at a time through each interface,
+ * Not a test: {@code testing/interop/time} runs it against node processes. It times one call at a time through each interface,
  * in turns, so that whatever else the machine does falls on all alike. Each interface has a volume of its own.
  */
 class InterfaceTiming {

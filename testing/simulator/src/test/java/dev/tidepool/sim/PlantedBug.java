@@ -12,10 +12,10 @@ import java.util.List;
 import javax.tools.ToolProvider;
 import org.jspecify.annotations.Nullable;
 
-/** A few edits to core's sources, which are made in a scratch copy and never touch the product. */
+/** A few edits to the product's sources, which are made in a scratch copy and never touch the product. */
 record PlantedBug(String name, Level level, List<Edit> edits) {
     private static final Path CATALOG = Path.of("src/test/resources/planted-bugs.txt");
-    private static final Path SOURCES = Path.of("../core/src/main/java/dev/tidepool");
+    private static final List<String> MODULES = List.of("protocol", "replica", "control", "node");
     private static final String CLASS_PATH = System.getProperty("java.class.path");
 
     record Edit(String file, String sound, String broken) {}
@@ -55,11 +55,19 @@ record PlantedBug(String name, Level level, List<Edit> edits) {
         }
     }
 
+    private static Path source(String file) {
+        return MODULES.stream()
+                .map(module -> Path.of("../..", module, "src/main/java/dev/tidepool", file))
+                .filter(Files::exists)
+                .findFirst()
+                .orElseThrow(() -> new IllegalStateException("no module has " + file + ": update " + CATALOG));
+    }
+
     void compile(Path scratch) throws IOException {
         var arguments = new LinkedHashSet<>(List.of("-proc:none", "-cp", CLASS_PATH, "-d", scratch.toString()));
         for (Edit edit : edits) {
             Path copy = scratch.resolve(Path.of(edit.file).getFileName());
-            String text = Files.readString(Files.exists(copy) ? copy : SOURCES.resolve(edit.file));
+            String text = Files.readString(Files.exists(copy) ? copy : source(edit.file));
             int at = text.indexOf(edit.sound);
             if (at < 0 || at != text.lastIndexOf(edit.sound)) {
                 throw new IllegalStateException(

@@ -7,8 +7,8 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** What {@code simulator/run} runs. */
-@Command(name = "simulator/run", mixinStandardHelpOptions = true, scope = CommandLine.ScopeType.INHERIT)
+/** What {@code testing/simulator/run} runs. */
+@Command(name = "testing/simulator/run", mixinStandardHelpOptions = true, scope = CommandLine.ScopeType.INHERIT)
 public final class Simulate {
     /** Far more than any planted bug needs, as any change to the protocol deals the seeds anew. */
     private static final long MOST_SEEDS_PER_BUG = 100_000;

@@ -84,7 +84,7 @@ class SimulatorTest {
     /** A sweep that no longer gets into trouble proves nothing by getting out of it. */
     private static void assertClean(Sweep sweep, String... situations) {
         sweep.failures().forEach((seed, failure) -> {
-            throw new AssertionError("replay with: simulator/run trace " + sweep.level() + " " + seed, failure);
+            throw new AssertionError("replay with: testing/simulator/run trace " + sweep.level() + " " + seed, failure);
         });
         assertThat(sweep.reached()).containsKeys(situations);
     }

@@ -1,0 +1,11 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.tidepool</groupId>
+    <artifactId>tidepool</artifactId>
+    <version>0.5.0</version>
+  </parent>
+  <artifactId>tidepool-protocol</artifactId>
+  <description>What nodes and clients share: messages, the proposer and discovery. It has no I/O of its own</description>
+</project>

@@ -91,6 +91,11 @@ public final class Pool {
         return new Pool(seed, nodes, racks, 1, volumes, 4, volume -> 1, Protocol.V1);
     }
 
+    /** One zone that an operator's hold keeps at the level of the release before. */
+    public static Pool heldAtV2(long seed, int nodes, int racks, int volumes) {
+        return new Pool(seed, nodes, racks, 1, volumes, 4, volume -> 1, Protocol.V2);
+    }
+
     private Pool(
             long seed,
             int nodes,

@@ -25,9 +25,11 @@ import dev.tidepool.rpc.Nothing;
 import dev.tidepool.store.Store;
 import dev.tidepool.store.Table;
 import dev.tidepool.testing.SimHost;
+import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -36,7 +38,7 @@ class UpgradeTest {
     private static final int NODES = 10;
     private static final int VOLUMES = 20;
 
-    private final Pool pool = Pool.heldAtV1(1, NODES, 5, VOLUMES);
+    private final Pool pool = Pool.heldAtV2(1, NODES, 5, VOLUMES);
     private final List<Integer> ids = pool.at(pool.id(0)).node().roster().view().nodeIds();
     private final int first = ids.get(0);
     private final int last = ids.get(NODES - 1);
@@ -45,13 +47,13 @@ class UpgradeTest {
     @Test
     void aHoldKeepsEveryFolderOldAndItsEndRaisesTheLevel() {
         pool.clock.runFor(60 * SECOND);
-        assertThat(view(first).protocol()).isEqualTo(Protocol.V1);
-        assertThat(ids).allMatch(id -> pool.at(id).store().size(Table.PROTOCOL) == 0);
+        assertThat(view(first).protocol()).isEqualTo(Protocol.V2);
+        assertThat(ids).allMatch(id -> storedLevel(id) == Protocol.V2);
         assertThat(status().upgrade().advice()).anyMatch(line -> line.contains("tidepool upgrade finish"));
 
         release();
-        assertThat(ids).allMatch(id -> view(id).protocol() == Protocol.V2);
-        assertThat(ids).allMatch(id -> pool.at(id).store().size(Table.PROTOCOL) == 1);
+        assertThat(ids).allMatch(id -> view(id).protocol() == Protocol.V3);
+        assertThat(ids).allMatch(id -> storedLevel(id) == Protocol.V3);
         assertThat(status().upgrade().advice()).isEmpty();
     }
 
@@ -60,12 +62,12 @@ class UpgradeTest {
         pool.kill(last);
         release();
         assertThat(view(first).version(last)).isEqualTo(NodeVersion.OWN);
-        assertThat(view(first).protocol()).isEqualTo(Protocol.V1);
+        assertThat(view(first).protocol()).isEqualTo(Protocol.V2);
         assertThat(status().upgrade().awaitedNodes()).containsExactly(lastName);
 
         pool.change(new RosterChange().setRole(lastName, NodeRole.REMOVED));
         pool.clock.runFor(30 * SECOND);
-        assertThat(view(first).protocol()).isEqualTo(Protocol.V2);
+        assertThat(view(first).protocol()).isEqualTo(Protocol.V3);
     }
 
     @Test
@@ -73,14 +75,14 @@ class UpgradeTest {
         goBack(last);
         release();
         assertThat(view(first).version(last)).isEqualTo(NodeVersion.UNANNOUNCED);
-        assertThat(view(first).protocol()).isEqualTo(Protocol.V1);
+        assertThat(view(first).protocol()).isEqualTo(Protocol.V2);
         StatusReport status = status();
         assertThat(status.upgrade().oldNodes()).containsExactly(lastName);
         assertThat(status.nodes()).allMatch(node -> node.condition() == Condition.UP);
 
         pool.start(last);
         pool.clock.runFor(30 * SECOND);
-        assertThat(view(first).protocol()).isEqualTo(Protocol.V2);
+        assertThat(view(first).protocol()).isEqualTo(Protocol.V3);
     }
 
     @Test
@@ -106,12 +108,12 @@ class UpgradeTest {
 
     @Test
     void theLevelDoesNotFallInACrashBeforeTheRosterIsSaved() {
-        node(last).roster().raiseProtocol(Protocol.V2);
+        node(last).roster().raiseProtocol(Protocol.V3);
         Store store = pool.at(last).store();
         pool.await(done -> store.whenDurable(() -> done.accept(true)));
         pool.losePower(last);
         pool.start(last);
-        assertThat(view(last).protocol()).isEqualTo(Protocol.V2);
+        assertThat(view(last).protocol()).isEqualTo(Protocol.V3);
     }
 
     @Test
@@ -153,6 +155,10 @@ class UpgradeTest {
         Sighting sighting =
                 pool.await(done -> node(first).inspection().inspector().survey(List.of(), done));
         return StatusReport.of(null, Roll.of(view(first)), sighting);
+    }
+
+    private int storedLevel(int id) {
+        return new WireReader(Objects.requireNonNull(pool.at(id).store().get(Table.PROTOCOL, 0))).int32();
     }
 
     private Node node(int id) {

@@ -14,8 +14,11 @@ public final class Protocol {
     /** Release 0.4.0. */
     public static final int V2 = 2;
 
+    /** Release 0.5.0. */
+    public static final int V3 = 3;
+
     /** The highest level that this program has. */
-    public static final int LATEST = V2;
+    public static final int LATEST = V3;
 
     static final String SETTING = "protocol.level";
 

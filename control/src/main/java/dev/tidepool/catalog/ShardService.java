@@ -80,11 +80,7 @@ final class ShardService {
     private void onAmend(Amendments request, Responder<Routed<Entries>> responder) {
         List<String> names = request.action().names();
         Shard shard = ownShardOf(names, responder);
-        if (shard != null
-                && !map.takesFences()
-                && request.action().amendments().stream().anyMatch(Amendment.Fence.class::isInstance)) {
-            responder.answer(Routed.of(new Entries(localEntries(shard, names), false, true)));
-        } else if (shard != null) {
+        if (shard != null) {
             drive(shard, request.action(), responder, amended -> entriesAfter(amended, names));
         }
     }

@@ -162,14 +162,10 @@ public final class OwnEntries {
             entries.add(ledger.next(Kind.INCARNATION.key(self.id()), Kind.encode(out -> out.int32(incarnation))));
         }
         if (!NodeVersion.OWN.equals(view.version(self.id()))) {
-            entries.add(versionEntry(ledger, self.id(), NodeVersion.OWN));
+            var version = new Kind.Setting(NodeVersion.SETTING_PREFIX + self.id(), NodeVersion.OWN.toString());
+            entries.add(ledger.next(Kind.SETTING.key(version.name()), Kind.encode(version)));
         }
         ledger.merge(entries);
-    }
-
-    static Entry versionEntry(Ledger ledger, int node, NodeVersion version) {
-        String name = NodeVersion.SETTING_PREFIX + node;
-        return ledger.next(Kind.SETTING.key(name), Kind.encode(new Kind.Setting(name, version.toString())));
     }
 
     private void confirmConflict() {

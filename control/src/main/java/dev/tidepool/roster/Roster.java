@@ -92,9 +92,14 @@ public final class Roster {
         return gossip;
     }
 
-    /** Whether the copy is a full one, though perhaps stale. Nobody may place or repair from a partial one. */
-    public boolean ready() {
+    /** Whether the copy is a full one, though perhaps stale. */
+    public boolean whole() {
         return rows.whole();
+    }
+
+    /** Whether the copy is whole, and of a level that this program runs. Nobody may place or repair from any other. */
+    public boolean ready() {
+        return whole() && view.protocol() >= Protocol.OLDEST;
     }
 
     /** Why this node cannot enter itself into the roster, such as a clash of ids, or null. */
@@ -121,11 +126,6 @@ public final class Roster {
         if (level > view.protocol()) {
             ledger.merge(List.of(Protocol.entry(level)));
         }
-    }
-
-    /** Speaks for a node whose program cannot announce its version. One that can will overwrite this. */
-    public void publishUnannounced(int node) {
-        ledger.merge(List.of(OwnEntries.versionEntry(ledger, node, NodeVersion.UNANNOUNCED)));
     }
 
     private void save(RosterMethods.Save page, Responder<RosterMethods.Saved> responder) {

@@ -22,7 +22,7 @@ public final class FanOut<Q extends Writable, R extends Writable> {
     private final Asker<Q, R> asker;
 
     /** Asks one node. {@code done} runs once, with null if there is no answer. */
-    interface Asker<Q, R> {
+    public interface Asker<Q, R> {
         void ask(int node, Q request, Consumer<@Nullable R> done);
     }
 
@@ -30,7 +30,7 @@ public final class FanOut<Q extends Writable, R extends Writable> {
         this(rpc, (node, request, done) -> rpc.ask(List.of(node), method, priority, request, patienceNs, done));
     }
 
-    FanOut(Rpc rpc, Asker<Q, R> asker) {
+    public FanOut(Rpc rpc, Asker<Q, R> asker) {
         this.rpc = rpc;
         this.asker = asker;
     }

@@ -1,7 +1,6 @@
 package dev.tidepool.inspect;
 
 import dev.tidepool.inspect.Impact.Count;
-import dev.tidepool.roster.Protocol;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.topology.Words;
 import dev.tidepool.witness.DiskCheck.Finding;
@@ -76,11 +75,6 @@ public record Forecast(
     }
 
     private static List<String> onReturn(Roll roll, Sighting sighting, int stopped) {
-        if (roll.protocol() < Protocol.V2) {
-            return List.of(
-                    "Witnesses are off until the upgrade is finished. So a rebooted member counts only where all"
-                            + " 7 answer, until repair has renewed its seat. Wait for `tidepool status` before the next reboot.");
-        }
         var sentences = new ArrayList<>(List.of("Nodes that return on their own disks count again seconds after their"
                 + " witnesses answer, with no operator. Stop them before their network, or they do not count in full"
                 + " until renewed."));

@@ -75,7 +75,6 @@ public final class InspectService {
         dispatcher.serve(InspectMethods.HOLDING, (id, responder) -> responder.answer(holding(id.cell())));
         dispatcher.serve(InspectMethods.SURVEY, (nothing, responder) -> survey(responder::answer));
         PathProbe.serve(dispatcher);
-        V1Inspection.serve(this, dispatcher);
         dispatcher.serve(InspectMethods.VOUCH, this::vouch);
         dispatcher.serve(WaitReporter.WAITS, (report, responder) -> {
             waits.heard(report);

@@ -62,7 +62,7 @@ public final class Inspector {
     public Inspector(Rpc rpc, RosterView roster, Volumes volumes) {
         this.rpc = rpc;
         this.roster = roster;
-        vitalsOfEach = new FanOut<>(rpc, (node, nothing, heard) -> askVitals(node, heard));
+        vitalsOfEach = new FanOut<>(rpc, InspectMethods.VITALS, Priority.CLIENT, PATIENCE_NS);
         explainer = new Explainer(rpc, roster, volumes, vitalsOfEach);
     }
 
@@ -98,14 +98,13 @@ public final class Inspector {
             if (there == null) {
                 done.accept(null);
             } else {
-                rpc.askOrElse(
-                        node,
+                rpc.ask(
+                        List.of(node),
                         InspectMethods.SURVEY,
                         Priority.CLIENT,
                         Nothing.NOTHING,
                         SURVEY_PATIENCE_NS,
-                        done,
-                        () -> V1Inspection.askSurvey(rpc, node, SURVEY_PATIENCE_NS, done));
+                        done);
             }
         });
     }
@@ -133,14 +132,7 @@ public final class Inspector {
     }
 
     private void askVitals(int node, Consumer<@Nullable Vitals> done) {
-        rpc.askOrElse(
-                node,
-                InspectMethods.VITALS,
-                Priority.CLIENT,
-                Nothing.NOTHING,
-                PATIENCE_NS,
-                done,
-                () -> V1Inspection.askVitals(rpc, node, PATIENCE_NS, done));
+        rpc.ask(List.of(node), InspectMethods.VITALS, Priority.CLIENT, Nothing.NOTHING, PATIENCE_NS, done);
     }
 
     private void count(List<Integer> present, Scenario scenario, List<Vitals> vitals, Consumer<Sighting> done) {
@@ -160,16 +152,7 @@ public final class Inspector {
     }
 
     private void countListed(List<Integer> nodes, Consumer<@Nullable Long> done) {
-        new FanOut<Nothing, ShardSizes>(
-                        rpc,
-                        (node, nothing, heard) -> rpc.askOrElse(
-                                node,
-                                InspectMethods.SHARD_SIZES,
-                                Priority.BACKGROUND,
-                                nothing,
-                                PATIENCE_NS,
-                                heard,
-                                () -> heard.accept(null)))
+        new FanOut<>(rpc, InspectMethods.SHARD_SIZES, Priority.BACKGROUND, PATIENCE_NS)
                 .ask(
                         nodes,
                         Nothing.NOTHING,

@@ -5,8 +5,6 @@ import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
 import java.util.List;
-import java.util.function.BiConsumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,21 +25,17 @@ public record Sighting(
     }
 
     static Sighting read(WireReader in) {
-        Sighting seen = read(in, Vitals::read);
-        return new Sighting(seen.vitals, seen.opinion, seen.impact, seen.uncounted, in.optional(WireReader::varint));
-    }
-
-    static Sighting read(WireReader in, Function<WireReader, Vitals> readVitals) {
-        return new Sighting(in.list(readVitals), Opinion.read(in), Impact.read(in), in.list(WireReader::int32), null);
+        return new Sighting(
+                in.list(Vitals::read),
+                Opinion.read(in),
+                Impact.read(in),
+                in.list(WireReader::int32),
+                in.optional(WireReader::varint));
     }
 
     @Override
     public void write(WireWriter out) {
-        write(out, WireWriter::value);
+        out.list(vitals).value(opinion).value(impact).list(uncounted, WireWriter::int32);
         out.optional(listedVolumes, WireWriter::varint);
-    }
-
-    void write(WireWriter out, BiConsumer<WireWriter, Vitals> writeVitals) {
-        out.list(vitals, writeVitals).value(opinion).value(impact).list(uncounted, WireWriter::int32);
     }
 }

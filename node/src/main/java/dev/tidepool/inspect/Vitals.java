@@ -53,15 +53,7 @@ public record Vitals(
         };
     }
 
-    Vitals with(Facts others) {
-        return new Vitals(node, incarnation, diskFault, cutOff, oldSeats, census, recentWaits, others);
-    }
-
     static Vitals read(WireReader in) {
-        return readWithoutFacts(in).with(Facts.read(in));
-    }
-
-    static Vitals readWithoutFacts(WireReader in) {
         return new Vitals(
                 in.int32(),
                 in.int32(),
@@ -70,17 +62,12 @@ public record Vitals(
                 in.list(OldSeats::read),
                 Census.read(in),
                 Waits.read(in),
-                Facts.NONE);
+                Facts.read(in));
     }
 
     @Override
     public void write(WireWriter out) {
-        writeWithoutFacts(out);
-        out.value(facts);
-    }
-
-    void writeWithoutFacts(WireWriter out) {
         out.int32(node).int32(incarnation).optional(diskFault, WireWriter::text).bool(cutOff);
-        out.list(oldSeats).value(census).value(recentWaits);
+        out.list(oldSeats).value(census).value(recentWaits).value(facts);
     }
 }

@@ -108,14 +108,13 @@ public final class KeyedWrite {
             awaited = members.size();
             var question = new ReceiptReport.Question(known.cell(), key.id());
             for (int node : members) {
-                rpc.askOrElse(
-                        node,
+                rpc.ask(
+                        List.of(node),
                         ReceiptReport.METHOD,
                         request.priority(),
                         question,
                         Math.min(leftNs(), PATIENCE_NS),
-                        this::heard,
-                        () -> heard(ReceiptReport.NO_SUCH_CELL));
+                        this::heard);
             }
         }
 

@@ -11,10 +11,9 @@ import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Nothing;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
-import java.util.List;
 import java.util.function.Consumer;
 
-/** One node's part in an upgrade: it answers for its version, looks for nodes that cannot, and may raise the level. */
+/** One node's part in an upgrade: it answers for its version, and may raise the level. */
 public final class Upgrader {
     private static final long ROUND_NS = 5 * Scheduler.SECOND;
     private static final long PATIENCE_NS = 2 * Scheduler.SECOND;
@@ -45,6 +44,7 @@ public final class Upgrader {
                 checkOwnLevel.run();
             }
         });
+        rpc.scheduler().soon(new UnfinishedUpgrade(roster, rpc, refuse)::settle);
         rpc.scheduler().after(ROUND_NS, this::round);
     }
 
@@ -53,29 +53,12 @@ public final class Upgrader {
         if (!roster.ready() || view.nodeIds().isEmpty()) {
             return;
         }
-        checkOneNode();
         // Two rounds in a row, so that a last node which fails at its start leaves the way back open.
         boolean due = isDue();
         if (due && wasDue) {
             askEveryNode();
         }
         wasDue = due;
-    }
-
-    /** As every node does this, each is asked about once a round, whatever the size of the cluster. */
-    private void checkOneNode() {
-        List<Integer> nodes = view.nodeIds();
-        int node = nodes.get(rpc.random().nextInt(nodes.size()));
-        if (!NodeVersion.UNANNOUNCED.equals(view.version(node))) {
-            rpc.askOrElse(
-                    node,
-                    VersionReply.METHOD,
-                    Priority.BACKGROUND,
-                    Nothing.NOTHING,
-                    PATIENCE_NS,
-                    reply -> {},
-                    () -> roster.publishUnannounced(node));
-        }
     }
 
     /** The level waits for every node to be up, so the first by id can always be the one to raise it. */

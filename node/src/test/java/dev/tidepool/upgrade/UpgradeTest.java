@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidepool.health.Diagnosis;
 import dev.tidepool.health.NodeState;
+import dev.tidepool.inspect.Facts;
 import dev.tidepool.inspect.Roll;
 import dev.tidepool.inspect.Sighting;
 import dev.tidepool.inspect.StatusReport;
@@ -29,6 +30,7 @@ import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -37,6 +39,7 @@ import org.junit.jupiter.api.Test;
 class UpgradeTest {
     private static final int NODES = 10;
     private static final int VOLUMES = 20;
+    private static final NodeVersion EARLIER = new NodeVersion("earlier", Protocol.V2);
 
     private final Pool pool = Pool.heldAtV2(1, NODES, 5, VOLUMES);
     private final List<Integer> ids = pool.at(pool.id(0)).node().roster().view().nodeIds();
@@ -71,14 +74,14 @@ class UpgradeTest {
     }
 
     @Test
-    void aNodeThatWentBackStopsCountingAsNewUntilItIsUpgradedAgain() {
-        goBack(last);
+    void aNodeThatWentBackHoldsItUpThoughGossipStillCallsItNew() {
+        runEarlierRelease(last);
         release();
-        assertThat(view(first).version(last)).isEqualTo(NodeVersion.UNANNOUNCED);
+        assertThat(view(first).version(last)).isEqualTo(NodeVersion.OWN);
         assertThat(view(first).protocol()).isEqualTo(Protocol.V2);
-        StatusReport status = status();
-        assertThat(status.upgrade().oldNodes()).containsExactly(lastName);
-        assertThat(status.nodes()).allMatch(node -> node.condition() == Condition.UP);
+
+        announceEarlierRelease(last);
+        assertThat(status().upgrade().oldNodes()).containsExactly(lastName);
 
         pool.start(last);
         pool.clock.runFor(30 * SECOND);
@@ -88,7 +91,8 @@ class UpgradeTest {
     @Test
     void anOldProgramThatJoinsAfterTheRiseLosesItsSeatsThoughItAnswersPings() {
         release();
-        goBack(last);
+        runEarlierRelease(last);
+        announceEarlierRelease(last);
         pool.clock.runFor(90 * SECOND);
         assertThat(node(first).health().diagnosis(last)).isEqualTo(Diagnosis.FIT);
         assertThat(IntStream.range(0, VOLUMES))
@@ -134,16 +138,24 @@ class UpgradeTest {
         pool.clock.runFor(30 * SECOND);
     }
 
-    /** Puts in its place what others see of 0.3.0: pings and the old vitals are answered, and no newer method. */
-    private void goBack(int id) {
-        Vitals vitals = pool.await(node(id).inspection()::vitals);
-        byte[] whole = vitals.encode();
-        int oldBytes = whole.length - vitals.facts().encode().length;
+    /** Puts in its place a program that answers pings, vitals and the question of its version. */
+    private void runEarlierRelease(int id) {
+        Vitals own = pool.await(pool.at(id).node().inspection()::vitals);
+        var facts = new Facts(Map.of(1, EARLIER.toString()));
         pool.kill(id);
         SimHost host = pool.network.start(id);
         var dispatcher = new Dispatcher(host, host, new SplittableRandom(id));
         serve(dispatcher, 33, out -> out.int64(0).int64(0));
-        serve(dispatcher, 80, out -> out.raw(whole, 0, oldBytes));
+        serve(dispatcher, VersionReply.METHOD.code(), new VersionReply(EARLIER, false));
+        serve(
+                dispatcher,
+                88,
+                new Vitals(id, own.incarnation(), null, false, List.of(), own.census(), own.recentWaits(), facts));
+    }
+
+    private void announceEarlierRelease(int id) {
+        pool.change(new RosterChange().set("version." + id, EARLIER.toString()));
+        pool.clock.runFor(5 * SECOND);
     }
 
     private static void serve(Dispatcher dispatcher, int code, Writable reply) {

@@ -2,7 +2,6 @@ package dev.tidepool.catalog;
 
 import dev.tidepool.cell.Location;
 import dev.tidepool.cell.Seat;
-import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.topology.Site;
 import java.util.ArrayList;
@@ -54,10 +53,5 @@ public final class ShardMap implements Contacts {
         var members = new ArrayList<>(shard.nodes());
         Collections.rotate(members, Math.floorMod(site == null ? shard.cell() : random.nextLong(), Seat.PER_CELL));
         return Nearby.nearAndFar(members, roster::node, site);
-    }
-
-    /** Until then a member may run a release that cannot read one, so there is no room for it. */
-    boolean takesFences() {
-        return roster.protocol() >= Protocol.V2;
     }
 }

@@ -10,9 +10,6 @@ import org.jspecify.annotations.Nullable;
 public record NodeVersion(String release, int protocol) {
     public static final NodeVersion OWN = new NodeVersion("0.5.0", Protocol.LATEST);
 
-    /** Of a node that does not understand the question. */
-    public static final NodeVersion UNANNOUNCED = new NodeVersion("before 0.4.0", Protocol.V1);
-
     /** The roster setting that holds a node's version is named by this and the node's id. */
     static final String SETTING_PREFIX = "version.";
 

@@ -8,7 +8,7 @@ import dev.tidepool.roster.Kind.Setting;
  * news of a rise reaches nodes at different moments. It sends and stores only what {@link RosterView#protocol} allows.
  */
 public final class Protocol {
-    /** Releases up to 0.3.0. */
+    /** Releases up to 0.3.0, whose data folders still open. */
     public static final int V1 = 1;
 
     /** Release 0.4.0. */
@@ -16,6 +16,9 @@ public final class Protocol {
 
     /** Release 0.5.0. */
     public static final int V3 = 3;
+
+    /** The lowest level at which this program runs a cluster. */
+    public static final int OLDEST = V2;
 
     /** The highest level that this program has. */
     public static final int LATEST = V3;

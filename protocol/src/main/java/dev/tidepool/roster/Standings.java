@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * How far a node trusts its seats, by incarnation, where that is not the usual: those of the announced incarnation in
- * full, and others not at all. It is a setting, so that 0.3.0 passes it on, and serves only to count cells.
+ * full, and others not at all. It is a setting, and serves only to count cells.
  */
 public record Standings(Map<Integer, Standing> byIncarnation) {
     public static final Standings USUAL = new Standings(Map.of());

@@ -72,15 +72,16 @@ public final class Founding {
     private int commonProtocol(List<NodeInfo> nodes) {
         List<Integer> levels = connection.askEach(
                 nodes,
-                (node, done) -> connection.rpc.askOrElse(
-                        node,
+                (node, done) -> connection.rpc.ask(
+                        List.of(node),
                         VersionReply.METHOD,
                         Priority.CLIENT,
                         Nothing.NOTHING,
                         VERSION_PATIENCE.toNanos(),
                         reply -> done.accept(
-                                reply == null ? Protocol.V1 : reply.version().protocol()),
-                        () -> done.accept(Protocol.V1)));
+                                reply == null
+                                        ? Protocol.OLDEST
+                                        : reply.version().protocol())));
         return levels.stream().reduce(Protocol.LATEST, Math::min);
     }
 }

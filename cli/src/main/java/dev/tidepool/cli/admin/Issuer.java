@@ -1,12 +1,9 @@
 package dev.tidepool.cli.admin;
 
 import dev.tidepool.access.Revocations;
-import dev.tidepool.cli.console.CommandFailure;
-import dev.tidepool.cli.console.Exit;
 import dev.tidepool.env.Role;
 import dev.tidepool.inspect.TimeOfDay;
 import dev.tidepool.recovery.AgreedTime;
-import dev.tidepool.roster.Protocol;
 import dev.tidepool.server.NodeProcess;
 import dev.tidepool.transport.Credential;
 import java.time.Duration;
@@ -25,11 +22,6 @@ public final class Issuer {
 
     public Issuer(Operator operator) {
         this.operator = operator;
-        if (operator.protocol() < Protocol.V2) {
-            throw new CommandFailure(
-                    Exit.REFUSED,
-                    "credentials need every node on 0.4.0 or later; `tidepool upgrade` shows how far that is");
-        }
         var nodes = new ArrayList<>(operator.members().nodes());
         Collections.shuffle(nodes);
         List<Long> clocksUs = operator

@@ -8,7 +8,6 @@ import dev.tidepool.client.ClientBuilder;
 import dev.tidepool.client.ClientLoop;
 import dev.tidepool.client.TidepoolClient;
 import dev.tidepool.env.Role;
-import dev.tidepool.roster.Protocol;
 import dev.tidepool.transport.ClusterFile;
 import dev.tidepool.transport.EventLoop;
 import dev.tidepool.workload.format.Operation;
@@ -57,7 +56,7 @@ final class StorageServers implements AutoCloseable {
             throws IOException {
         var servers = new StorageServers(links);
         try (var operator = new Operator(cluster)) {
-            Issuer issuer = operator.protocol() >= Protocol.V2 ? new Issuer(operator) : null;
+            var issuer = new Issuer(operator);
             int cores = Runtime.getRuntime().availableProcessors();
             for (int i = 0; i < Math.max(1, Math.min(MAX_LOOPS, cores / CORES_PER_LOOP)); i++) {
                 servers.loops.add(ClientLoop.open(cluster));
@@ -66,9 +65,7 @@ final class StorageServers implements AutoCloseable {
                 servers.clients.computeIfAbsent(workload.fleet().serverIndex(operation.server()), server -> {
                     ClientBuilder options =
                             servers.optionsOf(server).preloaded(volume -> birthplaces.knownTo(server, volume));
-                    if (issuer != null) {
-                        options.credential(issuer.issue(Role.SERVER, operation.server(), CREDENTIAL_LIFE));
-                    }
+                    options.credential(issuer.issue(Role.SERVER, operation.server(), CREDENTIAL_LIFE));
                     return options.openOn(servers.homeOf(server));
                 });
             }

@@ -17,7 +17,6 @@ import dev.tidepool.transport.Traffic;
 import dev.tidepool.witness.DiskCheck.Finding;
 import io.prometheus.metrics.model.snapshots.Labels;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -90,25 +89,10 @@ final class Metrics {
 
     private void versions(Reading reading) {
         Roll roll = reading.roll();
-        var versions = new HashMap<Labels, Integer>();
-        versions.put(versionLabels(reading.self(), NodeVersion.OWN), 1);
-        // Old nodes cannot report theirs. One node does so for them, or the series would be nodes times nodes.
-        var away = new HashSet<>(reading.opinion().down());
-        away.addAll(reading.opinion().held());
-        boolean reportsOthers = roll.nodes().stream()
-                .filter(node -> NodeVersion.OWN.equals(roll.versions().get(node.id())) && !away.contains(node.id()))
-                .limit(1)
-                .anyMatch(reading.self()::equals);
-        if (reportsOthers) {
-            roll.nodes().stream()
-                    .filter(node ->
-                            NodeVersion.UNANNOUNCED.equals(roll.versions().get(node.id())))
-                    .forEach(node -> versions.put(versionLabels(node, NodeVersion.UNANNOUNCED), 1));
-        }
         out.gauge(
                 "node_version",
-                "Always 1. The labels say what a node runs: this one, or one too old to say.",
-                versions);
+                "Always 1. The labels say what this node runs.",
+                Map.of(versionLabels(reading.self(), NodeVersion.OWN), 1));
         out.gauge("protocol_level", "The protocol level that is on in the cluster.", roll.protocol());
         out.flag(
                 "upgrade_pending",

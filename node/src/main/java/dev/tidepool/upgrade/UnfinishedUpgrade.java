@@ -1,0 +1,83 @@
+package dev.tidepool.upgrade;
+
+import dev.tidepool.env.Scheduler;
+import dev.tidepool.inspect.FanOut;
+import dev.tidepool.roster.NodeVersion;
+import dev.tidepool.roster.Protocol;
+import dev.tidepool.roster.Roster;
+import dev.tidepool.roster.RosterView;
+import dev.tidepool.rpc.Nothing;
+import dev.tidepool.rpc.Priority;
+import dev.tidepool.rpc.Rpc;
+import dev.tidepool.topology.NodeInfo;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Settles a roster that is below {@link Protocol#OLDEST}. If the whole cluster was stopped and started on this release,
+ * the level rises. If a node still runs an earlier one, this node stops and leaves the level as it is.
+ */
+final class UnfinishedUpgrade {
+    private static final long PATIENCE_NS = Scheduler.SECOND;
+
+    private final Roster roster;
+    private final RosterView view;
+    private final Rpc rpc;
+    private final Consumer<String> refuse;
+    private boolean refused;
+
+    UnfinishedUpgrade(Roster roster, Rpc rpc, Consumer<String> refuse) {
+        this.roster = roster;
+        this.view = roster.view();
+        this.rpc = rpc;
+        this.refuse = refuse;
+    }
+
+    void settle() {
+        if (refused || view.protocol() >= Protocol.OLDEST) {
+            return;
+        }
+        if (!roster.whole()) {
+            rpc.scheduler().after(PATIENCE_NS, this::settle);
+        } else if (view.upgradeHeld()) {
+            refuseAs("an operator holds it");
+        } else {
+            new FanOut<Nothing, VersionReply>(rpc, (node, nothing, done) -> ask(node, done))
+                    .ask(view.nodeIds(), Nothing.NOTHING, replies -> {
+                        // Not all, or one dead machine would keep a cluster's old data from being repaired.
+                        if (!refused && 2 * replies.size() > view.nodeIds().size()) {
+                            roster.raiseProtocol(Protocol.OLDEST);
+                        }
+                        rpc.scheduler().after(PATIENCE_NS, this::settle);
+                    });
+        }
+    }
+
+    private void ask(int node, Consumer<@Nullable VersionReply> done) {
+        NodeInfo info = Objects.requireNonNull(view.node(node));
+        Runnable isOld = () -> refuseAs(info.name() + " runs an earlier release");
+        rpc.askOrElse(
+                node,
+                VersionReply.METHOD,
+                Priority.CLIENT,
+                Nothing.NOTHING,
+                PATIENCE_NS,
+                reply -> {
+                    if (reply != null && !reply.version().hasLatest()) {
+                        isOld.run();
+                    }
+                    done.accept(reply);
+                },
+                isOld);
+    }
+
+    private void refuseAs(String evidence) {
+        if (view.protocol() < Protocol.OLDEST) {
+            refused = true;
+            refuse.accept("the cluster's upgrade to 0.4.0 is not finished, and " + evidence
+                    + ". The data folder has lost nothing. Run 0.4.0 on every node, then `tidepool upgrade finish`,"
+                    + " and only then install " + NodeVersion.OWN.release());
+        }
+    }
+}

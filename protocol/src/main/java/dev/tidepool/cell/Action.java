@@ -108,6 +108,11 @@ public interface Action extends Writable {
             Names.check("secondary", secondary);
         }
 
+        /** Whether it is the first step in taking a barred server's only copy away from it. */
+        public boolean namesStandIn() {
+            return Names.isStandIn(secondary) && secondary.equals(Names.standInFor(server));
+        }
+
         @Override
         public Effect effectOn(CellState state) {
             return state.record().isPrimary(server, epoch) && !secondary.equals(server)

@@ -11,7 +11,7 @@ public enum Verdict {
     TOO_LARGE,
     /** The volume was deleted. */
     DELETED,
-    /** An attach named a storage server that the cluster lacks or has barred. No cell decides this, so it is never stored. */
+    /** It would give a copy or an epoch to a storage server that the cluster lacks or has barred. No cell decides this, so it is never stored. */
     NO_SUCH_SERVER;
 
     static final List<Verdict> ALL = List.of(values());

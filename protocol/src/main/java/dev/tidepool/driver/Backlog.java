@@ -43,6 +43,9 @@ final class Backlog {
     private Effort spent = Effort.NONE;
     private long lastHintNs;
 
+    /** A veto names no command, so after one that fits several, each gets a slot of its own. */
+    private boolean oneChangeToASlot;
+
     Backlog(Scheduler scheduler, Route route, Proposer proposer) {
         this.scheduler = scheduler;
         this.route = route;
@@ -271,9 +274,22 @@ final class Backlog {
                 state = effect.state();
                 bytes += operation.sizeBytes + effect.result().valueBytes();
                 commands.add(operation.propose(before));
+                if (oneChangeToASlot && operation.mayBeVetoed()) {
+                    break;
+                }
             }
         }
         return Batch.proposing(before, commands);
+    }
+
+    void vetoProposed() {
+        List<Operation> suspects = waiting.stream()
+                .filter(operation -> operation.isProposed() && operation.mayBeVetoed())
+                .toList();
+        if (oneChangeToASlot || suspects.size() == 1) {
+            suspects.stream().findFirst().ifPresent(operation -> operation.vetoed = true);
+        }
+        oneChangeToASlot = true;
     }
 
     void abandon(Outcome.Reason reason) {

@@ -35,11 +35,15 @@ final class BallotCustody {
     /** Uses up the route's kept ballot, and returns whether it may carry a value. */
     boolean takeKept(Route route) {
         Route.KeptBallot kept = route.takeKeptBallot();
-        if (kept == null || scheduler.nowNs() - kept.sinceNs() > KEEP_NS || clockJumpedSince(kept.wallOffsetNs())) {
+        if (kept == null || !isUsable(kept)) {
             return false;
         }
         wallOffsetNs = kept.wallOffsetNs();
         return true;
+    }
+
+    boolean isUsable(Route.KeptBallot kept) {
+        return scheduler.nowNs() - kept.sinceNs() <= KEEP_NS && !clockJumpedSince(kept.wallOffsetNs());
     }
 
     private boolean clockJumpedSince(long earlierOffsetNs) {

@@ -4,8 +4,11 @@ import dev.tidepool.cell.Action;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Command;
 import dev.tidepool.cell.Result;
+import dev.tidepool.cell.Transaction;
+import dev.tidepool.cell.Verdict;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.Priority;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +30,9 @@ final class Operation {
 
     /** Whether members were asked to vote for its takeover, which carries no id. */
     boolean claimed;
+
+    /** Whether members would not vote for it. It is then proposed as a refusal, which binds its other tries too. */
+    boolean vetoed;
 
     boolean finished;
 
@@ -74,6 +80,14 @@ final class Operation {
         return !state.isOutline() || needsOnlyRecord();
     }
 
+    /** Whether it changes the record, and so can meet a bar. */
+    boolean mayBeVetoed() {
+        return !vetoed
+                && (action instanceof Action.Promote
+                        || action instanceof Action.Attach
+                        || action instanceof Action.Switchover);
+    }
+
     boolean isProposed() {
         return proposedFor != NEVER;
     }
@@ -85,7 +99,8 @@ final class Operation {
         proposedFor = before.slot() + 1;
         // A value stands for one slot, so a stamp that passes the horizon there cannot let it be applied twice.
         boolean overtaken = before.receipts().mayHaveDropped(stamp) && isTrackedTo(before);
-        return new Command(id, overtaken ? before.receipts().nextStamp() : stamp, action);
+        return new Command(
+                id, overtaken ? before.receipts().nextStamp() : stamp, vetoed ? Transaction.REFUSAL : action);
     }
 
     @Nullable
@@ -93,7 +108,12 @@ final class Operation {
         if (action instanceof Action.Reseat reseat) {
             return reseat.shownBy(state);
         }
-        return inPlay() ? state.receipts().find(id) : null;
+        Result result = inPlay() ? state.receipts().find(id) : null;
+        boolean onlyVetoed = vetoed
+                && result != null
+                && result.verdict() == Verdict.REFUSED
+                && !action.applyTo(state).unchangedFrom(state);
+        return onlyVetoed ? new Result(Verdict.NO_SUCH_SERVER, state.record(), List.of()) : result;
     }
 
     boolean forgottenBy(CellState state) {

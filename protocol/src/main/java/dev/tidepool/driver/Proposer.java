@@ -1,6 +1,7 @@
 package dev.tidepool.driver;
 
 import dev.tidepool.cell.Action;
+import dev.tidepool.cell.Batch;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Location;
 import dev.tidepool.cell.Seat;
@@ -55,6 +56,9 @@ final class Proposer {
 
     /** An outline has turned out not to be enough. */
     private boolean needsWholeState;
+
+    /** A value that members will not vote for in the open slot. */
+    private @Nullable Batch vetoed;
 
     private int failedHelps;
     private long nextLocateNs;
@@ -239,6 +243,9 @@ final class Proposer {
 
     /** A quorum has promised the ballot. It must carry the highest vote that they show, or else may carry the backlog. */
     private void chooseValue(CellState state, Tally tally, Ballot ballot) {
+        if (vetoed != null && !getsAround(vetoed, tally, ballot)) {
+            return;
+        }
         Vote earlier = tally.highestVote(reply -> reply.promised().equals(ballot));
         if (earlier != null) {
             acceptUnlessResumed(state, new Vote(ballot, earlier.value()), priorityToFinish(), false);
@@ -246,6 +253,31 @@ final class Proposer {
             acceptUnlessResumed(state, new Vote(ballot, backlog.propose(state)), priority, true);
         } else {
             nextRound();
+        }
+    }
+
+    /** Any quorum of promises will do. If each has a voter for the value, it may be decided, and is soon tried again. */
+    private boolean getsAround(Batch value, Tally tally, Ballot ballot) {
+        tally.leaveOutVotersFor(value);
+        if (!tally.promised(ballot) && fallback == null) {
+            fallback = after(LONGEST_GRACE_NS, () -> {
+                vetoed = null;
+                nextRound();
+            });
+        }
+        return tally.promised(ballot);
+    }
+
+    /** The other members may still decide the value. Otherwise the slot is closed with another. */
+    void onVeto() {
+        if (phase instanceof Accepting accepting && fallback == null) {
+            fallback = after(graceNs(accepting.call()), () -> {
+                vetoed = accepting.vote().value();
+                if (accepting.original()) {
+                    backlog.vetoProposed();
+                }
+                nextRound();
+            });
         }
     }
 
@@ -323,6 +355,7 @@ final class Proposer {
         long generation = route.location().generation();
         route.learn(decided);
         failedHelps = 0;
+        vetoed = null;
         duels.slotClosed();
         cancelFallback();
         if (route.location().generation() > generation && (mayWait || phase instanceof Preparing)) {

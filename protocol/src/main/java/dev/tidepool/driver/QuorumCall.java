@@ -290,6 +290,10 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
         if (member == null) {
             return;
         }
+        if (why == Denial.VETOED) {
+            proposer.guard(proposer::onVeto);
+            return;
+        }
         if (why == Denial.UNPROVEN) {
             relay = relay != null ? relay : new AttestationRelay(rpc, route, priority, this::askIfMember);
             relay.doubtedBy(node);

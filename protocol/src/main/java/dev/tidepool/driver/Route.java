@@ -72,12 +72,18 @@ public final class Route {
         kept = ballot;
     }
 
-    /** Gives the ballot out once, and only while its slot is the next. */
+    /** Only while its slot is the next. */
+    @Nullable
+    KeptBallot keptBallot() {
+        return kept != null && state != null && kept.slot() == state.slot() + 1 ? kept : null;
+    }
+
+    /** Gives the ballot out once. */
     @Nullable
     KeptBallot takeKeptBallot() {
-        KeptBallot taken = kept;
+        KeptBallot taken = keptBallot();
         kept = null;
-        return taken != null && state != null && taken.slot() == state.slot() + 1 ? taken : null;
+        return taken;
     }
 
     /** The newest record seen, which may be stale by now. */

@@ -1,5 +1,6 @@
 package dev.tidepool.driver;
 
+import dev.tidepool.cell.Batch;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.AcceptorState;
@@ -29,6 +30,14 @@ public final class Tally {
                 }
             }
         }
+    }
+
+    /** From now on, counts as silent the members that know of a vote for this value. */
+    void leaveOutVotersFor(Batch value) {
+        voters.removeIf(reply -> {
+            Vote vote = knownTo(reply);
+            return vote != null && vote.value().equals(value);
+        });
     }
 
     /** A quorum had not got past the next slot, so no later one was decided by these seats. */

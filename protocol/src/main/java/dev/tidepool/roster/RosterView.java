@@ -12,9 +12,11 @@ import dev.tidepool.wire.WireReader;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -43,6 +45,10 @@ public final class RosterView {
     /** The setting that is {@code true} while an operator keeps the protocol level from rising. */
     static final String UPGRADE_HELD = "upgrade.held";
 
+    /** Starts the setting that is {@code true} while a server is barred. */
+    public static final String BAR_PREFIX = "server.barred.";
+
+    private static final Pattern BAR_SETTING = Pattern.compile(Pattern.quote(BAR_PREFIX) + "[0-9a-f]{1,16}");
     private static final Pattern VERSION_SETTING =
             Pattern.compile(Pattern.quote(NodeVersion.SETTING_PREFIX) + "[0-9]{1,10}");
 
@@ -54,6 +60,9 @@ public final class RosterView {
     private final Map<Integer, NodeRole> roles = new HashMap<>();
     private final Map<Integer, NodeVersion> versions = new HashMap<>();
     private final Map<Site, Site> sites = new HashMap<>();
+    // By the hashes of their names. Members ask on the way to each grant.
+    private final Set<Long> barred = new HashSet<>();
+    private final Set<Long> removedServers = new HashSet<>();
     private @Nullable List<Integer> memberIds;
     private int protocol = Protocol.V1;
     private long changes;
@@ -64,6 +73,7 @@ public final class RosterView {
         Kind.NODE.forEach(ledger, this::apply);
         Kind.ROLE.forEach(ledger, this::apply);
         Kind.SETTING.forEach(ledger, this::apply);
+        Kind.SERVER.forEach(ledger, this::apply);
         ledger.onChange(this::apply);
     }
 
@@ -171,9 +181,14 @@ public final class RosterView {
         return server != null && server.name().equals(name) ? server.site() : null;
     }
 
-    /** Whether an operator keeps new copies off the server. */
+    /** Whether an operator has shut the server out. */
     public boolean barred(String server) {
-        return Boolean.parseBoolean(setting(barSetting(server)));
+        return !barred.isEmpty() && barred.contains(Names.hash(server));
+    }
+
+    /** Whether the cluster once had the server, and has not got it back. */
+    public boolean removed(String server) {
+        return !removedServers.isEmpty() && removedServers.contains(Names.hash(server));
     }
 
     /** Whether the server exists and is not barred. */
@@ -183,7 +198,7 @@ public final class RosterView {
 
     /** By its hash, as a setting's name can be no longer than a server's. */
     static String barSetting(String server) {
-        return "server.barred." + Long.toHexString(Names.hash(server));
+        return BAR_PREFIX + Long.toHexString(Names.hash(server));
     }
 
     /** The name of the server whose {@link Names#hash} this is. */
@@ -255,7 +270,18 @@ public final class RosterView {
             case INCARNATION -> tell(listener -> listener.incarnationChanged(number));
             case SHARD -> tell(listener -> listener.shardMoved(number));
             case SETTING -> applySetting(Setting.read(entry.value().reader()));
-            case SERVER -> {}
+            case SERVER -> {
+                Server server = Server.read(entry.value().reader());
+                mark(removedServers, Names.hash(server.name()), server.site() == null);
+            }
+        }
+    }
+
+    private static void mark(Set<Long> set, long hash, boolean member) {
+        if (member) {
+            set.add(hash);
+        } else {
+            set.remove(hash);
         }
     }
 
@@ -264,6 +290,12 @@ public final class RosterView {
         if (VERSION_SETTING.matcher(name).matches()) {
             applyVersion((int) Long.parseLong(name.substring(NodeVersion.SETTING_PREFIX.length())), setting.value());
             return;
+        }
+        if (BAR_SETTING.matcher(name).matches()) {
+            mark(
+                    barred,
+                    Long.parseUnsignedLong(name.substring(BAR_PREFIX.length()), 16),
+                    Boolean.parseBoolean(setting.value()));
         }
         if (name.equals(Protocol.SETTING) && readProtocol()) {
             tell(RosterListener::protocolRaised);

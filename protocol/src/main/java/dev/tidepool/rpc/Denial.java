@@ -2,7 +2,7 @@ package dev.tidepool.rpc;
 
 import java.util.List;
 
-/** Why a node did not do what a caller with a credential asked. The order is sent, so it never changes. */
+/** Why a node did not do what a caller asked. The order is sent, so it never changes. */
 public enum Denial {
     EXPIRED("it has expired"),
     REVOKED("it has been revoked"),
@@ -10,7 +10,9 @@ public enum Denial {
     UNKNOWN_KEY("its key has been retired, or is of another cluster"),
     FORBIDDEN("it does not allow what was asked"),
     /** The member would need another member's word for it. An answer follows, as to a read. */
-    UNPROVEN("the member cannot tell that it allows what was asked");
+    UNPROVEN("the member cannot tell that it allows what was asked"),
+    /** The member casts no vote for this value, whoever asks. A caller of 0.4.0 drops the reply. */
+    VETOED("it names a storage server that is barred or unknown");
 
     static final List<Denial> ALL = List.of(values());
 

@@ -43,6 +43,11 @@ public final class Responder<R extends Writable> {
         send(Envelope.DENIED, out -> out.varint(Denial.ALL.indexOf(why)));
     }
 
+    /** Tells any asker that its value gets no vote here. That is no fault of its credential. */
+    public void veto() {
+        send(Envelope.DENIED, out -> out.varint(Denial.ALL.indexOf(Denial.VETOED)));
+    }
+
     public void answer(R reply) {
         send(Envelope.ANSWER, reply);
     }

@@ -1,11 +1,25 @@
 package dev.tidepool.topology;
 
+import java.nio.charset.StandardCharsets;
+
 /** The names that users give to volumes, servers and nodes: opaque text. */
 public final class Names {
     /** Keeps a cell with no keys, and so a failover, within one datagram. */
     public static final int MAX_BYTES = 128;
 
+    private static final String STAND_IN_PREFIX = "barred:";
+
     private Names() {}
+
+    /** The name that takes a barred server's place in a volume that has no other copy. No server can have it. */
+    public static String standInFor(String server) {
+        boolean fits = server.getBytes(StandardCharsets.UTF_8).length <= MAX_BYTES - STAND_IN_PREFIX.length();
+        return STAND_IN_PREFIX + (fits ? server : Long.toHexString(hash(server)));
+    }
+
+    public static boolean isStandIn(String name) {
+        return name.startsWith(STAND_IN_PREFIX);
+    }
 
     /** Returns the name, or says what is wrong with it. */
     public static String check(String what, String name) {

@@ -48,7 +48,7 @@ final class CredentialGuard {
             case EXPIRED -> Outcome.Reason.CREDENTIAL_EXPIRED;
             case REVOKED -> Outcome.Reason.CREDENTIAL_REVOKED;
             case UNKNOWN_KEY -> Outcome.Reason.KEY_UNKNOWN;
-            case FORBIDDEN, UNPROVEN -> Outcome.Reason.FORBIDDEN;
+            case FORBIDDEN, UNPROVEN, VETOED -> Outcome.Reason.FORBIDDEN;
         };
         if (outcome instanceof Outcome.NotApplied failed && failed.reason() == Outcome.Reason.NO_MAJORITY) {
             return new Outcome.NotApplied(reason, 0, outcome.effort());

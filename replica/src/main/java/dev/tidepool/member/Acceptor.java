@@ -71,8 +71,9 @@ public final class Acceptor {
         if (member == null) {
             return Answer.withoutSeat(row.slot(), news(row, prepare.knownSlot()));
         }
-        boolean claimedBySecondary =
-                prepare.claimant() != null && prepare.claimant().equals(row.secondary());
+        boolean claimedBySecondary = prepare.claimant() != null
+                && prepare.claimant().equals(row.secondary())
+                && !replicas.bars().refusesTakeover(prepare.claimant());
         Pledge pledge = member.pledge();
         Ballot ballot = prepare.ballot();
         if (prepare.recordOnly() && !ballot.isNone() && member.standing() != Standing.CURRENT) {
@@ -98,6 +99,9 @@ public final class Acceptor {
         if (row == null) {
             return Answer.NO_SUCH_CELL;
         }
+        if (replicas.bars().vetoes(accept.vote(), row) && !hasVotedFor(accept)) {
+            return Answer.VETOED;
+        }
         Member member = member(accept.cell(), row, accept.slot() - 1, false, forFailover);
         if (member == null) {
             return Answer.withoutSeat(row.slot(), news(row, accept.slot() - 1));
@@ -113,6 +117,12 @@ public final class Acceptor {
             return Answer.NO_ROOM;
         }
         return sync(member, new Pledge(pledge.slot(), vote.ballot(), vote), false, false);
+    }
+
+    /** A value that was decided before a bar must still get a quorum in a later ballot. */
+    private boolean hasVotedFor(Accept accept) {
+        Vote own = replicas.pledge(accept.cell(), accept.slot()).vote();
+        return own != null && own.value().equals(accept.vote().value());
     }
 
     private void apply(Decision decision) {

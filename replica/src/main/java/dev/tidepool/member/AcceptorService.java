@@ -98,6 +98,7 @@ final class AcceptorService {
             case AFTER_SYNC -> acceptor.afterSync(() -> send(cell, answer, responder));
             case NEVER_FOR_ROOM -> replicas.refuseForRoom(responder);
             case NEVER_FOR_DISK -> responder.busy(SLOW_DISK_HINT_MS);
+            case NEVER_FOR_BAR -> responder.veto();
             case NEVER_FOR_FAULT -> responder.busy(Replicas.FAULTY_RETRY_MS);
         }
     }

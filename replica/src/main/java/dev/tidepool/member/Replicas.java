@@ -28,6 +28,7 @@ public final class Replicas {
     private final Trust trust;
     private final List<Listener> listeners = new ArrayList<>();
     private final Quarantine quarantine = new Quarantine(this::probe, this::nameOf);
+    private final Bars bars = new Bars();
     private BooleanSupplier abstains = () -> false;
 
     private @Nullable LongConsumer onPledge;
@@ -63,6 +64,10 @@ public final class Replicas {
     /** While the condition holds, the node neither votes nor takes seats, and says nothing. */
     public void abstainWhile(BooleanSupplier condition) {
         abstains = condition;
+    }
+
+    public Bars bars() {
+        return bars;
     }
 
     public Limits limits() {

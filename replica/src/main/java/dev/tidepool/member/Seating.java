@@ -111,7 +111,8 @@ public final class Seating {
     private void onInstall(Install install, Responder<Install.Report> responder) {
         var holdings = new ArrayList<Install.Holding>(install.states().size());
         for (CellState state : install.states()) {
-            Install.Holding holding = install(state);
+            boolean refused = replicas.bars().refuses(state) && replicas.state(state.cell()) == null;
+            Install.Holding holding = refused ? Install.Holding.ABSENT : install(state);
             if (holding != null) {
                 holdings.add(holding);
             } else if (install.states().size() > 1 && quarantine.holds(state.cell())) {

@@ -94,7 +94,7 @@ record Answer(Code code, Reply reply) {
                 reply(
                         code,
                         "no_such_server",
-                        "the secondary is not a known storage server, or is barred; see `tidepool servers`");
+                        "a storage server that it names is unknown or barred; see `tidepool servers`");
             case REFUSED, DELETED ->
                 reply(code, "condition_failed", "the server, the epoch or an expected value is not the current one");
         };

@@ -2,6 +2,7 @@ package dev.tidepool.cli.stored;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.tidepool.catalog.Shards;
 import dev.tidepool.cell.Seat;
@@ -61,6 +62,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 @ParameterizedClass
 @MethodSource("samples")
 class StoredDataTest {
+    static final Path SAMPLES = Path.of("src/test/resources/stored");
+
     private final Path sample;
 
     @TempDir
@@ -75,7 +78,7 @@ class StoredDataTest {
 
     @SuppressWarnings("StreamResourceLeak") // JUnit closes it.
     static Stream<Path> samples() throws IOException {
-        return Files.list(Path.of("src/test/resources/stored")).sorted();
+        return Files.list(SAMPLES).sorted();
     }
 
     @BeforeEach
@@ -86,7 +89,10 @@ class StoredDataTest {
         }
         Files.setPosixFilePermissions(folder.resolve(Shelf.CLUSTER), PosixFilePermissions.fromString("rw-------"));
         nodes = Shelf.nodesOn("127.0.0.1");
-        // The sample stands for folders that stayed where they were. As copies they would rightly make no quorum.
+    }
+
+    /** The sample stands for folders that stayed where they were. As copies they would rightly make no quorum. */
+    private void adoptFolders() throws IOException {
         try (Stream<Path> identities =
                 Files.find(folder, 3, (path, attributes) -> path.endsWith(LogStore.IDENTITY_FILE))) {
             for (Path identity : identities.toList()) {
@@ -98,7 +104,28 @@ class StoredDataTest {
     }
 
     @Test
+    void theOriginNoteTellsACopyFromTheFolderItself() throws IOException {
+        Path data = folder.resolve("n1");
+        try (var origin = new FolderOrigin(data)) {
+            assertThat(origin.isCopy()).isTrue();
+            Path first = data.resolve("store.origin");
+            Path second = data.resolve("store.birth");
+            if (Files.exists(first)) {
+                Object inode = Files.getAttribute(data.resolve(LogStore.IDENTITY_FILE), "unix:ino");
+                Files.writeString(first, Files.readString(first).replaceFirst(" [0-9]+ ", " " + inode + " "));
+            } else {
+                // What 0.4.0 writes where Java reads no birth time.
+                assumeTrue(sample.endsWith("release-0.4.0.zip"), "FolderOriginTest has the present note");
+                assertThat(second).content().matches("[0-9]+ \\S+\n");
+                Files.writeString(second, Files.getAttribute(second, "unix:ino") + " -\n");
+            }
+            assertThat(origin.isCopy()).isFalse();
+        }
+    }
+
+    @Test
     void theDataFoldersServeAllThatTheyHeld() throws IOException, InterruptedException {
+        adoptFolders();
         ClusterFile file = ClusterFile.read(folder.resolve(Shelf.CLUSTER)).withSeeds(Topology.seedsOf(nodes));
         assertThat(file.keys().keys()).containsOnlyKeys(1, 2);
         try (var shelf = new Shelf(folder, nodes)) {
@@ -126,6 +153,9 @@ class StoredDataTest {
                         .isEqualTo(Creation.Status.CREATED);
                 assertThat(ok(client.blocking().read("deleted")).record().epoch())
                         .isEqualTo(4);
+            }
+            if (LaterForms.areIn(folder)) {
+                LaterForms.checkAnswers(folder, file, shelf);
             }
         }
     }
@@ -184,8 +214,8 @@ class StoredDataTest {
         assertThatThrownBy(() -> NodeProcess.start(config)).hasMessageContaining("reads only version 1");
     }
 
-    /** A sound disk that was not voided, with two shards, four volumes' cells, the open vote and the roster. */
-    private static void checkTables(NodeProcess process) {
+    /** A sound disk that was not voided, with two shards, the volumes' cells, the open vote and the roster. */
+    private void checkTables(NodeProcess process) {
         assertThat(process.store().verdict()).isEqualTo(DiskVerdict.NO_MARK);
         var names = new HashSet<String>();
         process.store().scan(Table.REPLICAS, 0, Integer.MAX_VALUE, (cell, row) -> {
@@ -193,9 +223,13 @@ class StoredDataTest {
             assertThat(replica.encode()).isEqualTo(row);
             names.add(Objects.requireNonNull(replica.state()).name());
         });
-        assertThat(names)
-                .containsExactlyInAnyOrder(
-                        Shards.cellName(0), Shards.cellName(1), "plain", "failed-over", "deleted", "pending");
+        var expected = new HashSet<>(
+                List.of(Shards.cellName(0), Shards.cellName(1), "plain", "failed-over", "deleted", "pending"));
+        if (LaterForms.areIn(folder)) {
+            expected.addAll(LaterForms.VOLUMES);
+            LaterForms.checkTables(process);
+        }
+        assertThat(names).isEqualTo(expected);
         var votes = new ArrayList<@Nullable Vote>();
         process.store()
                 .scan(

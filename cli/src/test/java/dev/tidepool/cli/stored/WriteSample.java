@@ -9,7 +9,6 @@ import dev.tidepool.cli.admin.Operator;
 import dev.tidepool.cli.admin.Topology;
 import dev.tidepool.cli.admin.VolumeMaker;
 import dev.tidepool.cli.console.Exit;
-import dev.tidepool.cli.local.Folders;
 import dev.tidepool.client.Reply;
 import dev.tidepool.client.TidepoolClient;
 import dev.tidepool.consensus.Accept;
@@ -20,6 +19,7 @@ import dev.tidepool.creation.NewVolume;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.roster.NodeVersion;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.server.NodeProcess;
@@ -34,18 +34,21 @@ import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Writes a sample of everything that this version stores, as a zip file for {@link StoredDataTest}. Add one for each
- * release, and never replace an old one.
+ * release, and never replace an old one. It runs only when asked for by name; see docs/testing.md.
  */
-public final class WriteSample {
+final class WriteSample {
     static final long TIMEOUT_NS = 10 * Scheduler.SECOND;
 
     /** Once it is applied, only its receipt can make a repeat succeed. */
@@ -58,11 +61,10 @@ public final class WriteSample {
     /** Nothing else listens here, so a node that starts on the sample and tries its stored addresses disturbs nobody. */
     private static final String HOST = "127.84.80.1";
 
-    private WriteSample() {}
-
-    /** The argument is the zip file to write. */
-    public static void main(String[] arguments) throws IOException, InterruptedException {
-        Path scratch = Files.createTempDirectory("tidepool-sample");
+    @Test
+    void write(@TempDir Path scratch) throws IOException, InterruptedException {
+        Path sample = StoredDataTest.SAMPLES.resolve("release-" + NodeVersion.OWN.release() + ".zip");
+        assertThat(sample).as("the sample of this release").doesNotExist();
         Path folder = Files.createDirectory(scratch.resolve("sample"));
         List<Node> nodes = Shelf.nodesOn(HOST);
         ClusterFile file = ClusterFile.generate(2, false, Topology.seedsOf(nodes));
@@ -75,24 +77,24 @@ public final class WriteSample {
             new Founding(operator).found(nodes, List.of(new Server("s1", "z", "r1"), new Server("s2", "z", "r2")));
             operator.change(new RosterChange().stopRepair(true).holdRepair(900));
             fill(operator, client);
-            var out = new PrintWriter(System.err, true, StandardCharsets.UTF_8);
-            int exitCode = Tidepool.run(
-                    out,
-                    out,
-                    "backup",
-                    folder.resolve(Shelf.BACKUP).toString(),
-                    "--cluster=" + folder.resolve(Shelf.CLUSTER));
-            assertThat(exitCode).isEqualTo(Exit.OK);
+            command(folder, "backup", folder.resolve(Shelf.BACKUP).toString());
+            LaterForms.write(folder, file, shelf, operator, client);
             leaveVoteOpen(
                     shelf,
                     Objects.requireNonNull(new VolumeMaker(operator)
                             .create(new NewVolume("pending", "s1", "s2"))
                             .route()));
         }
-        try (FileSystem zip = FileSystems.newFileSystem(Path.of(arguments[0]), Map.of("create", "true"))) {
+        try (FileSystem zip = FileSystems.newFileSystem(sample, Map.of("create", "true"))) {
             copy(folder, zip.getPath("/"));
         }
-        Folders.delete(scratch);
+    }
+
+    static void command(Path folder, String... words) {
+        var line = new ArrayList<>(List.of(words));
+        line.add("--cluster=" + folder.resolve(Shelf.CLUSTER));
+        var out = new PrintWriter(System.err, true, StandardCharsets.UTF_8);
+        assertThat(Tidepool.run(out, out, line.toArray(String[]::new))).isEqualTo(Exit.OK);
     }
 
     static void copy(Path from, Path to) throws IOException {

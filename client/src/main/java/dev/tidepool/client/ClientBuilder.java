@@ -47,6 +47,9 @@ public final class ClientBuilder {
     @Nullable
     Credential credential;
 
+    @Nullable
+    KeptCredential keptCredential;
+
     ClientBuilder() {}
 
     /** For a client on a shared loop: it asks under this credential, and not under what the loop was opened with. */
@@ -70,6 +73,15 @@ public final class ClientBuilder {
     /** Where the client keeps the held volumes' locations and the nodes' addresses. If the file exists, its volumes are held from the start. */
     public ClientBuilder locationsFile(Path file) {
         this.locationsFile = file;
+        return this;
+    }
+
+    /**
+     * For a client that is opened on this storage server's credential: it has the credential renewed before it expires,
+     * and keeps the result in this file for its next start.
+     */
+    public ClientBuilder renewCredential(String server, Path keptIn) {
+        this.keptCredential = new KeptCredential(server, keptIn);
         return this;
     }
 
@@ -120,7 +132,7 @@ public final class ClientBuilder {
 
     /** Opens a client on a credential or the cluster file, which it rereads as it changes. It does not wait for the cluster. */
     public TidepoolClient open(Path file) throws IOException {
-        return openAlone(AccessFile.read(file), file);
+        return openAlone(keptCredential == null ? AccessFile.read(file) : keptCredential.orGiven(file), file);
     }
 
     /** Opens a client whose keys are fixed. It does not wait for the cluster. */
@@ -139,8 +151,7 @@ public final class ClientBuilder {
         if (rehearse) {
             var unused = Rehearsal.once(Rehearsal.VOLUMES_FOR_A_CLIENT);
         }
-        return new TidepoolClient(this, ClientLoop.open(saved.widen(cluster), bind), true, clusterFile)
-                .holding(saved.routes());
+        return new TidepoolClient(this, saved.openLoop(cluster, bind), true, clusterFile).holding(saved.routes());
     }
 
     private SavedLocations saved(AccessFile cluster) {

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -36,6 +37,7 @@ public final class ClientLoop implements AutoCloseable {
     private final Set<Pending> clients = ConcurrentHashMap.newKeySet();
     private final CompletableFuture<Void> ready = new CompletableFuture<>();
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
+    private final List<Runnable> addressListeners = new CopyOnWriteArrayList<>();
     private final AccessFile cluster;
     private final EventLoop loop;
     private final Transport transport;
@@ -171,6 +173,11 @@ public final class ClientLoop implements AutoCloseable {
                 : cluster.seeds();
     }
 
+    /** The listener runs on the loop, whenever a node is new or has moved. */
+    void onNewAddress(Runnable listener) {
+        addressListeners.add(listener);
+    }
+
     void enrol(Pending client) {
         clients.add(client);
         if (loop.isClosed()) {
@@ -184,6 +191,7 @@ public final class ClientLoop implements AutoCloseable {
 
     private void learnAddress(NodeInfo node) {
         transport.addresses().put(node.id(), node.address());
+        addressListeners.forEach(Runnable::run);
     }
 
     private void failed(Throwable bug) {

@@ -4,11 +4,13 @@ import dev.tidepool.cell.Location;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.driver.Route;
 import dev.tidepool.transport.AccessFile;
+import dev.tidepool.transport.AddressTrial;
 import dev.tidepool.transport.ClusterFile.Seed;
 import dev.tidepool.wire.MalformedException;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -36,12 +38,21 @@ record SavedLocations(List<Seed> nodes, List<Route> routes) {
         }
     }
 
-    /** The cluster with the saved nodes among its seeds. Where both name a node, the cluster file is believed. */
-    AccessFile widen(AccessFile cluster) {
+    /** Opens a loop that has the saved nodes among its seeds. Where the file has another address for one, both are tried. */
+    ClientLoop openLoop(AccessFile cluster, InetSocketAddress bind) throws IOException {
         var byName = new HashMap<String, Seed>();
-        nodes.forEach(node -> byName.put(node.name(), node));
         cluster.seeds().forEach(seed -> byName.put(seed.name(), seed));
-        return cluster.withSeeds(List.copyOf(byName.values()));
+        nodes.forEach(node -> byName.put(node.name(), node));
+        ClientLoop home = ClientLoop.open(cluster.withSeeds(List.copyOf(byName.values())), bind);
+        home.run(() -> cluster.seeds()
+                .forEach(seed -> new AddressTrial(
+                                home.rpc(),
+                                home.transport().addresses(),
+                                seed.id(),
+                                () -> home.directory().node(seed.id()) != null
+                                        || home.directory().loaded())
+                        .start(byName.getOrDefault(seed.name(), seed).address(), seed.address())));
+        return home;
     }
 
     byte[] encode(long clusterId) {

@@ -9,6 +9,7 @@ import dev.tidepool.driver.Route;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.topology.Names;
+import dev.tidepool.transport.CredentialFile;
 import dev.tidepool.transport.KeyWatcher;
 import dev.tidepool.transport.Party;
 import dev.tidepool.volumes.Volumes;
@@ -24,6 +25,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A storage server's way to Tidepool. Any thread may use it. Its futures always complete, and never exceptionally. */
@@ -74,7 +76,16 @@ public final class TidepoolClient implements Operations<CompletableFuture<Reply>
         keys = clusterFile == null
                 ? null
                 : new KeyWatcher(
-                        clusterFile, home.cluster(), home.transport(), news -> ClientLog.log(Level.INFO, news));
+                        clusterFile,
+                        home.cluster(),
+                        home.transport(),
+                        news -> ClientLog.log(Level.INFO, news),
+                        home.cluster() instanceof CredentialFile own
+                                ? new CredentialKeeper(home, rpc.refusals(), own, options.keptCredential)
+                                : UnaryOperator.identity());
+        if (saver != null) {
+            home.onNewAddress(saver::changed);
+        }
     }
 
     /** Opens a client with the default options. */

@@ -150,6 +150,11 @@ public final class Node {
         return roster;
     }
 
+    /** For the methods that only a real process can serve. */
+    public Dispatcher dispatcher() {
+        return dispatcher;
+    }
+
     public Refusal refusal() {
         return refusal;
     }

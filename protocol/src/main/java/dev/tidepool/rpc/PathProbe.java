@@ -6,27 +6,38 @@ import dev.tidepool.wire.Bytes;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** Finds a path that carries small datagrams and drops full ones, on which pings pass and work does not. */
 public final class PathProbe {
-    public static final String REMEDY =
-            "Raise the path's MTU to 1,280, or to 1,500 while 0.3.0 is in use, or let IP fragments through.";
+    public static final String REMEDY = "Raise the path's MTU to 1,280, or let IP fragments through.";
 
-    private static final Method<Echo, Echo> ECHO =
+    public static final Method<Echo, Echo> ECHO =
             new Method<>(94, "inspect.echo", Echo::read, Echo::read).openTo(Role.READER);
-
-    private static final Echo SMALL = new Echo(Bytes.EMPTY);
 
     /** More than a datagram holds, so the first one is full. */
     private static final Echo LARGE = new Echo(Bytes.wrap(new byte[1_500]));
 
-    private static final long PATIENCE_NS = Scheduler.SECOND;
+    private static final long PATIENCE_NS = Scheduler.SECOND / 2;
 
-    /** So that a lossy path, or a node that pauses, is not blamed on the size. */
-    private static final int ROUNDS = 2;
+    /**
+     * Loss hits a large echo's four datagrams harder than a small one's two. At no rate of loss do so many small ones
+     * return, and no large one, in more than one probe of a million.
+     */
+    private static final int PAIRS = 24;
 
-    private record Echo(Bytes padding) implements Writable {
+    private static final int LEAST_SMALL_ONES = 20;
+
+    /** Messages that are sent together would share a datagram. */
+    private static final long GAP_NS = 20 * Scheduler.MS;
+
+    /** What a node sends back as it came. */
+    public record Echo(Bytes padding) implements Writable {
+        public static final Echo EMPTY = new Echo(Bytes.EMPTY);
+
         static Echo read(WireReader in) {
             return new Echo(in.bytes());
         }
@@ -43,36 +54,58 @@ public final class PathProbe {
         dispatcher.serve(ECHO, (echo, responder) -> responder.answer(echo));
     }
 
-    /** {@code done} hears true if, time after time, the node answers small requests and no large one. */
-    public static void dropsLargeDatagrams(Rpc rpc, int node, Consumer<Boolean> done) {
-        round(rpc, node, ROUNDS, done);
+    /** The highest that nodes take from this party. They refuse a credential that asks at a heartbeat's. */
+    public static Priority priorityFor(Rpc rpc) {
+        return rpc.claims() == null ? Priority.HEARTBEAT : Priority.CLIENT;
     }
 
-    private static void round(Rpc rpc, int node, int left, Consumer<Boolean> done) {
-        echo(rpc, node, SMALL, small -> {
-            if (!small || left == 0) {
-                done.accept(small);
+    /** {@code done} hears true if the node answers nearly all small requests, and none of the large ones between them. */
+    public static void dropsLargeDatagrams(Rpc rpc, int node, Consumer<Boolean> done) {
+        rpc.ask(List.of(node), ECHO, priorityFor(rpc), LARGE, PATIENCE_NS, back -> {
+            if (back != null) {
+                done.accept(false);
             } else {
-                echo(rpc, node, LARGE, large -> {
-                    if (large) {
-                        done.accept(false);
-                    } else {
-                        round(rpc, node, left - 1, done);
-                    }
-                });
+                new Comparison(rpc, node, done).send(0);
             }
         });
     }
 
-    /** A node that does not understand the request has still received it. */
-    private static void echo(Rpc rpc, int node, Echo echo, Consumer<Boolean> arrived) {
-        rpc.askOrElse(
-                node,
-                ECHO,
-                Priority.HEARTBEAT,
-                echo,
-                PATIENCE_NS,
-                back -> arrived.accept(back != null),
-                () -> arrived.accept(true));
+    /** Sends each echo once, since repeats would hide the loss that has to be ruled out. */
+    private static final class Comparison implements Rpc.Listener<Echo> {
+        private final Scheduler scheduler;
+        private final Rpc.Exchange<Echo, Echo> exchange;
+        private final int node;
+        private final Consumer<Boolean> done;
+        private final Set<Echo> returned = new HashSet<>();
+
+        Comparison(Rpc rpc, int node, Consumer<Boolean> done) {
+            this.scheduler = rpc.scheduler();
+            this.exchange = rpc.open(ECHO, priorityFor(rpc), this);
+            this.node = node;
+            this.done = done;
+        }
+
+        void send(int number) {
+            if (number < 2 * PAIRS && !returned.contains(LARGE)) {
+                exchange.send(List.of(node), number % 2 == 0 ? LARGE : new Echo(Bytes.wrap(new byte[number])));
+                scheduler.after(GAP_NS, () -> send(number + 1));
+            } else {
+                scheduler.after(PATIENCE_NS, () -> {
+                    exchange.close();
+                    done.accept(!returned.contains(LARGE) && returned.size() >= LEAST_SMALL_ONES);
+                });
+            }
+        }
+
+        @Override
+        public void answered(int from, Echo echo) {
+            returned.add(echo);
+        }
+
+        /** A busy node may have turned the large ones away. */
+        @Override
+        public void busy(int from, long retryAfterNs) {
+            returned.add(LARGE);
+        }
     }
 }

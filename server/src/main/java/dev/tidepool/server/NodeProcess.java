@@ -7,6 +7,7 @@ import dev.tidepool.inspect.Fact;
 import dev.tidepool.inspect.KeyUse;
 import dev.tidepool.node.Node;
 import dev.tidepool.repair.RepairSettings;
+import dev.tidepool.server.credential.CredentialService;
 import dev.tidepool.server.disk.DiskStore;
 import dev.tidepool.server.disk.FolderOrigin;
 import dev.tidepool.server.disk.SetAside;
@@ -102,6 +103,7 @@ public final class NodeProcess implements AutoCloseable {
         tokens = loop.call(() -> AccessWiring.connect(node, transport, clock, this::keys));
         loop.runAndWait(() -> {
             node.reportKeys(this::keyUse);
+            CredentialService.serve(node, transport, () -> cluster.withKeys(keys()));
             node.refusal().tell(this::stopAsRefused);
         });
     }

@@ -82,6 +82,7 @@ class BlockingCallsTest {
                         // On other threads.
                         "FileDisk",
                         "HostGauges",
+                        "KeptCredential",
                         "KeyWatcher",
                         "LocationsSaver",
                         "SetAside",

@@ -13,15 +13,22 @@ import dev.tidepool.client.TidepoolClient;
 import dev.tidepool.creation.Creation;
 import dev.tidepool.creation.NewVolume;
 import dev.tidepool.driver.Request;
+import dev.tidepool.env.Role;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.topology.NodeInfo;
+import dev.tidepool.transport.ClusterFile;
+import dev.tidepool.transport.Credential;
+import dev.tidepool.transport.CredentialFile;
 import dev.tidepool.transport.KernelRandom;
 import dev.tidepool.transport.KeyRing;
 import dev.tidepool.transport.LinkFilter;
 import dev.tidepool.wire.Bytes;
 import java.io.IOException;
+import java.net.DatagramSocket;
+import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -110,6 +117,44 @@ class ClientAndNodesTest {
         try (var after = options.open(cluster.file)) {
             assertThat(ok(after.promote("v", "west", 1).join()).record()).isEqualTo(WEST_ALONE);
         }
+    }
+
+    @Test
+    void restartedServerUsesWhicheverAddressWorksTheSavedOneOrItsFiles() throws IOException {
+        var options = TidepoolClient.builder().rehearse(false).locationsFile(folder.resolve("locations"));
+        try (var before = options.open(cluster.file)) {
+            ok(before.hold("v").join());
+            before.saveLocations();
+        }
+        try (var deaf = new DatagramSocket(0, InetAddress.getLoopbackAddress())) {
+            var stale = cluster.cluster.withSeeds(cluster.nodes.stream()
+                    .map(node -> new ClusterFile.Seed(node.name(), "127.0.0.1:" + deaf.getLocalPort()))
+                    .toList());
+            try (var staleFile = options.open(stale)) {
+                ok(staleFile.promote("v", "west", 1).join());
+            }
+            Files.delete(folder.resolve("locations"));
+            try (var lost = options.open(stale)) {
+                lost.saveLocations();
+            }
+            try (var staleLocations = options.open(cluster.file)) {
+                ok(staleLocations.promote("v", "west", 1).join());
+            }
+        }
+    }
+
+    @Test
+    void lookingForAnObstacleDoesNotMakeAGoodCredentialLookRefused() throws IOException {
+        Credential good = Credential.issue(
+                cluster.cluster, Role.SERVER, "west", 0, Instant.now().plusSeconds(3_600));
+        try (var loop = ClientLoop.open(CredentialFile.of(cluster.cluster, good))) {
+            var found = new CompletableFuture<List<String>>();
+            loop.seekObstacles(found::complete);
+            assertThat(found.join()).isEmpty();
+        }
+        NodeProcess seed = cluster.process(0);
+        assertThat(seed.loop().call(() -> seed.node().access().refusals().sinceStart()))
+                .isEmpty();
     }
 
     @Test

@@ -21,6 +21,11 @@ public sealed interface AccessFile permits ClusterFile, CredentialFile {
         return seeds().stream().map(Seed::id).toList();
     }
 
+    /** Whether it is that storage server's credential. */
+    default boolean isOfServer(String server) {
+        return this instanceof CredentialFile own && own.credential().claims().isServer(server);
+    }
+
     /** Reads a file of either kind. It holds secrets, so one that every user can read is refused. */
     static AccessFile read(Path file) throws IOException {
         String kind = "cluster file";

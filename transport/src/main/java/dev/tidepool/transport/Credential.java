@@ -25,12 +25,23 @@ public record Credential(String name, Claims claims, int keyId, Bytes secret) {
         }
     }
 
-    /** Derives one from the cluster's active key. Nodes below protocol level 2 do not read its packets. */
+    /** Derives one from the cluster's active key. */
     public static Credential issue(ClusterFile cluster, Role role, String name, long generation, Instant expiry) {
         Claims claims = Claims.of(role, name, generation, expiry.getEpochSecond());
         KeyRing ring = cluster.keys();
-        byte[] secret = Hmac.of(ring.activeKey().toArray(), context(cluster.clusterId(), claims));
-        return new Credential(name, claims, ring.activeId(), Bytes.wrap(secret));
+        return new Credential(name, claims, ring.activeId(), secretOf(ring.activeKey(), cluster.clusterId(), claims));
+    }
+
+    static Bytes secretOf(Bytes clusterKey, long clusterId, Claims claims) {
+        return Bytes.wrap(Hmac.of(clusterKey.toArray(), context(clusterId, claims)));
+    }
+
+    /** Whether the other, of the same holder, will be refused no later than this one, whatever happens. */
+    public boolean outlasts(Credential other) {
+        long newer = claims.generation() - other.claims.generation();
+        return claims.holder() == other.claims.holder()
+                && claims.role() == other.claims.role()
+                && (newer > 0 || (newer == 0 && keyId == other.keyId && !expiry().isBefore(other.expiry())));
     }
 
     static byte[] context(long clusterId, Claims claims) {

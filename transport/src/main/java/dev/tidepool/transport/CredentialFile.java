@@ -32,6 +32,10 @@ public record CredentialFile(long clusterId, Credential credential, List<Seed> s
         return credential.name();
     }
 
+    public CredentialFile with(Credential other) {
+        return new CredentialFile(clusterId, other, seeds);
+    }
+
     @Override
     public CredentialFile withSeeds(List<Seed> newSeeds) {
         return new CredentialFile(clusterId, credential, newSeeds);

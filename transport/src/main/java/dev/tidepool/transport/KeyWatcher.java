@@ -6,6 +6,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 
 /** Rereads a cluster file or a credential off the loop and hands it to a socket, so that neither needs a restart to change. */
 public final class KeyWatcher implements AutoCloseable {
@@ -19,17 +20,27 @@ public final class KeyWatcher implements AutoCloseable {
     private final Path file;
     private final Transport transport;
     private final Consumer<String> log;
+    private final UnaryOperator<AccessFile> choice;
     private volatile AccessFile inUse;
-    private String lastNews = "";
+    private AccessFile latest;
+    private String lastObjection = "";
 
     /** {@code log} hears once of each change, and of each reason to keep the old keys. */
-    @SuppressWarnings("FutureReturnValueIgnored") // It ends only with the loop or this watcher.
     public KeyWatcher(Path file, AccessFile inUse, Transport transport, Consumer<String> log) {
+        this(file, inUse, transport, log, UnaryOperator.identity());
+    }
+
+    /** In each round {@code choice} is shown the file's last usable content, and says what to use. It may block. */
+    @SuppressWarnings("FutureReturnValueIgnored") // It ends only with the loop or this watcher.
+    public KeyWatcher(
+            Path file, AccessFile inUse, Transport transport, Consumer<String> log, UnaryOperator<AccessFile> choice) {
         this.file = file;
         this.inUse = inUse;
+        this.latest = inUse;
         this.transport = transport;
         this.log = log;
-        thread.scheduleWithFixedDelay(this::reread, EVERY_SECONDS, EVERY_SECONDS, TimeUnit.SECONDS);
+        this.choice = choice;
+        thread.scheduleWithFixedDelay(this::review, EVERY_SECONDS, EVERY_SECONDS, TimeUnit.SECONDS);
     }
 
     /** What the socket uses now. It is of the kind that the watcher began with. */
@@ -37,29 +48,39 @@ public final class KeyWatcher implements AutoCloseable {
         return inUse;
     }
 
-    private void reread() {
-        try {
-            AccessFile read = AccessFile.read(file);
-            if (read.clusterId() != inUse.clusterId()) {
-                tell("Keeping the old keys: " + file + " is now of another cluster");
-            } else if (read.getClass() != inUse.getClass()) {
-                tell(
-                        "Keeping the old keys: a cluster file and a credential cannot replace each other without a restart");
-            } else if (!read.secrets().equals(inUse.secrets())) {
-                transport.use(read);
-                inUse = read;
-                tell("Now using " + read.secrets());
-            }
-        } catch (IOException e) {
-            tell("Keeping the old keys: " + e);
+    private void review() {
+        String objection = reread();
+        if (!objection.isEmpty() && !objection.equals(lastObjection)) {
+            log.accept("Keeping the old keys: " + objection);
+        }
+        lastObjection = objection;
+        AccessFile chosen = choice.apply(latest);
+        if (!chosen.secrets().equals(inUse.secrets())) {
+            transport.use(chosen);
+            inUse = chosen;
+            log.accept("Now using " + chosen.secrets());
         }
     }
 
-    private void tell(String news) {
-        if (!news.equals(lastNews)) {
-            lastNews = news;
-            log.accept(news);
+    /** Returns why the file cannot be used, or nothing. */
+    private String reread() {
+        AccessFile read;
+        try {
+            read = AccessFile.read(file);
+        } catch (IOException e) {
+            return e.toString();
         }
+        if (read.clusterId() != inUse.clusterId()) {
+            return file + " is now of another cluster";
+        }
+        if (read.getClass() != inUse.getClass()) {
+            return "a cluster file and a credential cannot replace each other without a restart";
+        }
+        if (inUse instanceof CredentialFile own && own.isOfServer(own.name()) && !read.isOfServer(own.name())) {
+            return file + " is now " + read.secrets() + ", and this is server " + own.name();
+        }
+        latest = read;
+        return "";
     }
 
     @Override

@@ -3,6 +3,7 @@ package dev.tidepool.transport;
 import dev.tidepool.env.Claims;
 import dev.tidepool.env.Network;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.rpc.Method;
 import dev.tidepool.transport.Traffic.Count;
 import java.net.InetSocketAddress;
 import java.util.Objects;
@@ -169,6 +170,10 @@ public final class Party implements Network {
         if (header.reply()) {
             replies.heard(header.sender(), message);
         } else {
+            Claims claims = header.claims();
+            if (claims != null && Method.isForControlPlane(message)) {
+                transport.onHolder.accept(claims, header.keyId());
+            }
             requests.heard(new Remote(new Addressee(this, header.ofReply(), sealedWith, source)), message);
         }
     }

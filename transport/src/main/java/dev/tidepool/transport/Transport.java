@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +58,8 @@ public final class Transport {
     /** What parties without one of their own ask under. Null if the socket has the cluster's keys. */
     @Nullable
     Credential credential;
+
+    ObjIntConsumer<Claims> onHolder = (claims, keyId) -> {};
 
     private Transport(EventLoop loop, DatagramChannel channel, AccessFile cluster, AddressBook addresses)
             throws IOException {
@@ -134,6 +137,11 @@ public final class Transport {
     public void watchCallers(Predicate<Claims> isGood, BiConsumer<@Nullable Claims, InetSocketAddress> onRejection) {
         inbox.isGood = isGood;
         inbox.onRejection = onRejection;
+    }
+
+    /** The listener hears the credential and key of each request for the control plane, as idle clients send too. */
+    public void watchHolders(ObjIntConsumer<Claims> listener) {
+        onHolder = listener;
     }
 
     /** How long no request has come under this key, at most the age of the socket. Loop thread only. */

@@ -6,11 +6,11 @@ import dev.tidepool.client.TidepoolClient;
 import dev.tidepool.client.rehearsal.Rehearsal;
 import dev.tidepool.server.agent.Agent;
 import dev.tidepool.server.log.LogQueue;
-import dev.tidepool.transport.CredentialFile;
 import dev.tidepool.workload.format.BadInputException;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +37,8 @@ public final class AgentCommand implements Callable<Integer> {
             names = "--data",
             required = true,
             paramLabel = "DIR",
-            description = "Its own folder, where it keeps the locations of this server's volumes.")
+            description =
+                    "Its own folder, where it keeps its renewed credential, and the locations of this server's volumes.")
     private Path data = Path.of("");
 
     @Mixin
@@ -112,8 +113,10 @@ public final class AgentCommand implements Callable<Integer> {
     }
 
     private Agent start() throws IOException {
-        if (cluster.readEither() instanceof CredentialFile own && !own.name().equals(server)) {
-            throw new BadInputException(cluster.path() + " is the credential of " + own.name() + ", not of " + server);
+        Path path = socket != null ? socket : data.resolve("agent.sock");
+        var config = new Agent.Config(server, cluster.path(), data, path, socketGroup);
+        if (!Files.exists(config.keptCredential())) {
+            cluster.readEither(); // With nothing to fall back on, a bad file is bad input.
         }
         try {
             ClientBuilder options = TidepoolClient.builder()
@@ -122,8 +125,7 @@ public final class AgentCommand implements Callable<Integer> {
             if (place != null) {
                 options.site(place.zone, place.rack);
             }
-            Path path = socket != null ? socket : data.resolve("agent.sock");
-            return Agent.start(new Agent.Config(server, cluster.path(), data, path, socketGroup), options);
+            return Agent.start(config, options);
         } catch (IllegalArgumentException e) {
             throw new BadInputException(String.valueOf(e.getMessage()), e);
         }

@@ -59,7 +59,8 @@ public final class ClusterOption {
     }
 
     public TidepoolClient client() throws IOException {
-        return TidepoolClient.builder().rehearse(false).open(readEither());
+        readEither(); // For its errors. The client reads the file itself, so as to follow its changes.
+        return TidepoolClient.builder().rehearse(false).open(path());
     }
 
     public Operator operator() throws IOException {

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A running agent. It keeps nothing but a cache, so killing it loses nothing. */
+/** A running agent. Killing it loses nothing. */
 public final class Agent implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Agent.class);
 
@@ -33,7 +33,7 @@ public final class Agent implements AutoCloseable {
      * What an agent is started with.
      *
      * @param server the storage server as which every caller acts
-     * @param dataDir where the held volumes' locations are kept
+     * @param dataDir where the held volumes' locations and the renewed credential are kept
      * @param socketGroup who may use the socket besides the agent's own user
      */
     public record Config(
@@ -41,7 +41,11 @@ public final class Agent implements AutoCloseable {
             Path clusterFile,
             Path dataDir,
             Path socket,
-            @Nullable String socketGroup) {}
+            @Nullable String socketGroup) {
+        public Path keptCredential() {
+            return dataDir.resolve("credential");
+        }
+    }
 
     private Agent(String server, AgentSocket socket, TidepoolClient client) {
         this.socket = socket;
@@ -62,8 +66,9 @@ public final class Agent implements AutoCloseable {
             var socket = new AgentSocket(config.socket(), config.socketGroup());
             opened = socket;
             PrivateFolder.create(config.dataDir());
-            TidepoolClient client =
-                    options.locationsFile(config.dataDir().resolve("locations")).open(config.clusterFile());
+            TidepoolClient client = options.locationsFile(config.dataDir().resolve("locations"))
+                    .renewCredential(config.server(), config.keptCredential())
+                    .open(config.clusterFile());
             var agent = new Agent(config.server(), socket, client);
             opened = agent;
             socket.serve(headers -> caller, agent.routes());

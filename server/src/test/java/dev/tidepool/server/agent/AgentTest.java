@@ -1,50 +1,21 @@
 package dev.tidepool.server.agent;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
-import dev.tidepool.client.TidepoolClient;
 import dev.tidepool.creation.NewVolume;
-import dev.tidepool.server.InProcessCluster;
 import java.io.IOException;
 import java.net.StandardProtocolFamily;
 import java.net.UnixDomainSocketAddress;
-import java.nio.ByteBuffer;
-import java.nio.channels.Channels;
 import java.nio.channels.ServerSocketChannel;
-import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
-import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 
-@SuppressWarnings({"NullAway.Init", "try"})
-class AgentTest {
-    private InProcessCluster cluster;
-    private TidepoolClient operator;
-
-    @TempDir
-    private Path folder;
-
-    @BeforeEach
-    void startCluster(@TempDir Path shared) throws IOException {
-        cluster = new InProcessCluster(shared);
-        operator = TidepoolClient.builder().rehearse(false).open(cluster.file);
-    }
-
-    @AfterEach
-    void stopCluster() {
-        operator.close();
-        cluster.close();
-    }
-
+@SuppressWarnings("try")
+class AgentTest extends AgentRig {
     @Test
     void actsAsItsServerAndAsNoOther() throws IOException {
         operator.create(new NewVolume("own", "east", "west")).join();
@@ -146,34 +117,6 @@ class AgentTest {
         try (var agent = start(null)) {
             assertThatIllegalArgumentException().isThrownBy(() -> start(null)).withMessageContaining("another agent");
             assertThat(get("/v1/whoami")).contains("\"name\":\"west\"");
-        }
-    }
-
-    private Agent start(@Nullable String group) throws IOException {
-        return Agent.start(
-                new Agent.Config("west", cluster.file, folder.resolve("data"), socket(), group),
-                TidepoolClient.builder().rehearse(false));
-    }
-
-    private Path socket() {
-        return folder.resolve("agent.sock");
-    }
-
-    private String get(String path) throws IOException {
-        return send("GET " + path, "");
-    }
-
-    private String post(String name, String json) throws IOException {
-        return send("POST /v1/" + name, json.replace('\'', '"'));
-    }
-
-    private String send(String line, String body) throws IOException {
-        String request = line + " HTTP/1.1\r\nConnection: close\r\nContent-Type: application/json\r\nIdempotency-Key: "
-                + System.currentTimeMillis() / 1_000 + ".000-key\r\nContent-Length: " + body.length() + "\r\n\r\n"
-                + body;
-        try (var channel = SocketChannel.open(UnixDomainSocketAddress.of(socket()))) {
-            channel.write(ByteBuffer.wrap(request.getBytes(UTF_8)));
-            return new String(Channels.newInputStream(channel).readAllBytes(), UTF_8);
         }
     }
 }

@@ -1,0 +1,38 @@
+package dev.tidepool.server.credential;
+
+import dev.tidepool.env.Claims;
+import dev.tidepool.node.Node;
+import dev.tidepool.rpc.Denial;
+import dev.tidepool.rpc.Responder;
+import dev.tidepool.transport.ClusterFile;
+import dev.tidepool.transport.Renewal;
+import dev.tidepool.transport.Transport;
+import java.util.function.Supplier;
+
+/** Serves {@link Renewal} and {@link HolderPage}. */
+public final class CredentialService {
+    private CredentialService() {}
+
+    /** Runs on the node's loop. {@code cluster} has the keys that are in use. */
+    public static void serve(Node node, Transport transport, Supplier<ClusterFile> cluster) {
+        var holders = new HolderLog(transport.loop(), node.access());
+        transport.watchHolders(holders::heard);
+        node.dispatcher().serve(HolderPage.METHOD, (last, responder) -> responder.answer(holders.after(last)));
+        node.dispatcher().serve(Renewal.METHOD, (proof, responder) -> renew(node, cluster.get(), proof, responder));
+    }
+
+    /** An expired or revoked credential does not get this far. A node that lacks the time or the server stays silent. */
+    private static void renew(Node node, ClusterFile cluster, Renewal.Proof proof, Responder<Renewal.Offer> responder) {
+        Claims claims = responder.claims();
+        long nowSeconds = node.access().nowSeconds();
+        String server = claims == null ? null : node.roster().view().serverWithHash(claims.holder());
+        if (claims != null && server != null && node.roster().view().server(server) != null && nowSeconds > 0) {
+            Renewal.Offer offer = Renewal.offer(cluster, server, claims, proof, nowSeconds);
+            if (offer == null) {
+                responder.deny(Denial.FORBIDDEN);
+            } else {
+                responder.answer(offer);
+            }
+        }
+    }
+}

@@ -1,0 +1,129 @@
+package dev.tidepool.server.agent;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidepool.access.Revocations;
+import dev.tidepool.creation.NewVolume;
+import dev.tidepool.env.Claims;
+import dev.tidepool.env.Role;
+import dev.tidepool.server.NodeProcess;
+import dev.tidepool.transport.AccessFile;
+import dev.tidepool.transport.ClusterFile;
+import dev.tidepool.transport.Credential;
+import dev.tidepool.transport.CredentialFile;
+import dev.tidepool.transport.KeyWatcher;
+import dev.tidepool.transport.Renewal;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+@SuppressWarnings("try")
+class AgentCredentialTest extends AgentRig {
+    private static final Duration HOUR = Duration.ofHours(1);
+    private static final Duration YEAR = Duration.ofDays(365);
+
+    @BeforeEach
+    void createVolume() {
+        operator.create(new NewVolume("v", "east", "west")).join();
+    }
+
+    @Test
+    void renewsWhatIsAboutToExpireAndStartsWithThatOnceTheGivenOneHas() throws Exception {
+        Credential first = issue(Role.SERVER, "west", HOUR);
+        give(first);
+        try (var agent = startWithCredential()) {
+            await(() -> Files.exists(keptFile()));
+        }
+        assertThat(kept().expiry()).isAfter(first.expiry().plus(Duration.ofDays(7)));
+
+        give(issue(Role.SERVER, "west", HOUR.negated()));
+        try (var agent = startWithCredential()) {
+            assertThat(promote()).contains("\"ok\"");
+        }
+    }
+
+    @Test
+    void aRevocationEndsTheRenewedCredentialTooAndANewOneIsTaken() throws Exception {
+        give(issue(Role.SERVER, "west", HOUR));
+        try (var agent = startWithCredential()) {
+            await(() -> Files.exists(keptFile()));
+            revoke();
+            await(() -> get("/v1/read?volume=v").contains("credential_revoked"));
+
+            give(Credential.issue(
+                    cluster.cluster,
+                    Role.SERVER,
+                    "west",
+                    Claims.MAX_GENERATION,
+                    Instant.now().plus(YEAR)));
+            await(() -> get("/v1/read?volume=v").contains("\"ok\""));
+        }
+    }
+
+    @Test
+    void keepsItsCredentialWhenAWorseOneIsPutInItsPlace() throws Exception {
+        Credential good = issue(Role.SERVER, "west", YEAR);
+        Credential longer = issue(Role.SERVER, "west", YEAR.plus(YEAR));
+        Credential edited = new Credential("west", longer.claims(), good.keyId(), good.secret());
+        give(good);
+        try (var agent = startWithCredential()) {
+            await(() -> Files.exists(keptFile()));
+            for (Credential worse : List.of(
+                    issue(Role.READER, "hosts", YEAR),
+                    issue(Role.SERVER, "west", HOUR.negated()),
+                    edited,
+                    issue(Role.SERVER, "east", YEAR))) {
+                give(worse);
+                Thread.sleep((2 * KeyWatcher.EVERY_SECONDS + 1) * 1_000L);
+                assertThat(promote()).as(worse.toString()).contains("\"ok\"");
+            }
+        }
+        try (var agent = startWithCredential()) {
+            assertThat(promote()).contains("\"ok\"");
+        }
+        give(edited);
+        try (var agent = startWithCredential()) {
+            await(() -> promote().contains("\"ok\""));
+        }
+        assertThat(kept()).isEqualTo(good);
+    }
+
+    @Test
+    void aRenewalCannotCrossToAnotherKey() {
+        ClusterFile both =
+                cluster.cluster.withKeys(cluster.cluster.keys().withNewKey(2).activating(2));
+        Credential old = issue(Role.SERVER, "west", HOUR);
+        long now = Instant.now().getEpochSecond();
+
+        assertThat(Renewal.offer(both, "west", old.claims(), new Renewal.Proof(2, old.secret()), now))
+                .isNull();
+        Credential renewed = Objects.requireNonNull(
+                        Renewal.offer(both, "west", old.claims(), Renewal.Proof.of(old), now))
+                .appliedTo(old);
+        assertThat(renewed).isEqualTo(Credential.issue(cluster.cluster, Role.SERVER, "west", 0, renewed.expiry()));
+    }
+
+    private void revoke() {
+        NodeProcess node = cluster.process(0);
+        cluster.change(node.loop()
+                .call(() -> Revocations.revoke("west", node.node().roster().view(), 0)));
+    }
+
+    private String promote() throws IOException {
+        return post("promote", "{'volume':'v','server':'west','epoch':1}");
+    }
+
+    private Credential kept() throws IOException {
+        return ((CredentialFile) AccessFile.read(keptFile())).credential();
+    }
+
+    private Path keptFile() {
+        return folder.resolve("data/credential");
+    }
+}

@@ -24,7 +24,10 @@ public final class Names {
     /** Returns the name, or says what is wrong with it. */
     public static String check(String what, String name) {
         int bytes = 0;
-        for (int at = 0; at < name.length(); ) {
+        while (bytes < name.length() && (char) (name.charAt(bytes) - ' ') <= '~' - ' ') {
+            bytes++; // Printable ASCII, as nearly all names are.
+        }
+        for (int at = bytes; at < name.length(); ) {
             int point = name.codePointAt(at);
             if (Character.isISOControl(point) || Character.getType(point) == Character.SURROGATE) {
                 throw new IllegalArgumentException("the " + what + " name holds a control character or broken text");

@@ -29,7 +29,12 @@ public final class WireReader {
 
     /** An unsigned byte. */
     public int int8() {
-        return buffer[skip(1)] & 0xFF;
+        int at = position;
+        if (at == buffer.length) {
+            throw endsEarly();
+        }
+        position = at + 1;
+        return buffer[at] & 0xFF;
     }
 
     public boolean bool() {
@@ -39,23 +44,30 @@ public final class WireReader {
     }
 
     public int int32() {
-        int at = skip(Integer.BYTES);
-        return (buffer[at] << 24)
-                | ((buffer[at + 1] & 0xFF) << 16)
-                | ((buffer[at + 2] & 0xFF) << 8)
-                | (buffer[at + 3] & 0xFF);
+        return intAt(buffer, skip(Integer.BYTES));
     }
 
     public long int64() {
-        return ((long) int32() << 32) | (int32() & 0xFFFF_FFFFL);
+        int at = skip(Long.BYTES);
+        return ((long) intAt(buffer, at) << 32) | (intAt(buffer, at + Integer.BYTES) & 0xFFFF_FFFFL);
+    }
+
+    private static int intAt(byte[] in, int at) {
+        return (in[at + 3] & 0xFF) | ((in[at + 2] & 0xFF) << 8) | ((in[at + 1] & 0xFF) << 16) | (in[at] << 24);
     }
 
     public long varint() {
+        byte[] in = buffer;
+        int at = position;
         long value = 0;
         for (int shift = 0; shift < Long.SIZE; shift += 7) {
-            int next = int8();
+            if (at == in.length) {
+                throw endsEarly();
+            }
+            int next = in[at++];
             value |= (long) (next & 0x7F) << shift;
-            if (next < 0x80) {
+            if (next >= 0) {
+                position = at;
                 return value;
             }
         }
@@ -108,9 +120,16 @@ public final class WireReader {
 
     /** Steps over bytes, and returns the position of the first. */
     public int skip(int length) {
-        require(length <= buffer.length - position, "the input ends early");
-        position += length;
-        return position - length;
+        int at = position;
+        if (length > buffer.length - at) {
+            throw endsEarly();
+        }
+        position = at + length;
+        return at;
+    }
+
+    private static MalformedException endsEarly() {
+        return new MalformedException("the input ends early");
     }
 
     /** Steps over the next bytes if they are the same as these of another input, and says whether it did. */

@@ -1,6 +1,7 @@
 package dev.tidepool.wire;
 
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.function.BiConsumer;
@@ -36,28 +37,37 @@ public final class WireWriter {
 
     public WireWriter int32(int value) {
         reserve(Integer.BYTES);
-        byte[] out = buffer;
-        int at = size;
-        out[at] = (byte) (value >>> 24);
-        out[at + 1] = (byte) (value >>> 16);
-        out[at + 2] = (byte) (value >>> 8);
-        out[at + 3] = (byte) value;
-        size = at + Integer.BYTES;
+        putInt(buffer, size, value);
+        size += Integer.BYTES;
         return this;
     }
 
     public WireWriter int64(long value) {
-        return int32((int) (value >>> 32)).int32((int) value);
+        reserve(Long.BYTES);
+        putInt(buffer, size, (int) (value >>> 32));
+        putInt(buffer, size + Integer.BYTES, (int) value);
+        size += Long.BYTES;
+        return this;
+    }
+
+    private static void putInt(byte[] out, int at, int value) {
+        out[at + 3] = (byte) value;
+        out[at + 2] = (byte) (value >>> 8);
+        out[at + 1] = (byte) (value >>> 16);
+        out[at] = (byte) (value >>> 24);
     }
 
     /** Seven bits to a byte, so small non-negative numbers are short. */
     public WireWriter varint(long value) {
         reserve(MOST_VARINT_BYTES);
+        byte[] out = buffer;
+        int at = size;
         long rest = value;
         for (; (rest & ~0x7FL) != 0; rest >>>= 7) {
-            buffer[size++] = (byte) (rest | 0x80);
+            out[at++] = (byte) (rest | 0x80);
         }
-        buffer[size++] = (byte) rest;
+        out[at] = (byte) rest;
+        size = at + 1;
         return this;
     }
 
@@ -66,7 +76,8 @@ public final class WireWriter {
     }
 
     public WireWriter text(String value) {
-        return bytes(Bytes.utf8(value));
+        byte[] utf8 = value.getBytes(StandardCharsets.UTF_8);
+        return varint(utf8.length).raw(utf8, 0, utf8.length);
     }
 
     public WireWriter value(Writable value) {
@@ -80,6 +91,10 @@ public final class WireWriter {
             writer.accept(this, value);
         }
         return this;
+    }
+
+    public WireWriter optional(@Nullable Writable value) {
+        return value == null ? int8(0) : int8(1).value(value);
     }
 
     public <T> WireWriter list(Collection<T> values, BiConsumer<WireWriter, T> writer) {
@@ -116,6 +131,11 @@ public final class WireWriter {
 
     public void copyTo(ByteBuffer out) {
         out.put(buffer, 0, size);
+    }
+
+    /** The value's encoding. It takes the place of what the writer held, so that one writer can serve for many values. */
+    public byte[] encode(Writable value) {
+        return clear().value(value).toArray();
     }
 
     public byte[] toArray() {

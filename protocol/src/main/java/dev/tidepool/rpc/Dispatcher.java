@@ -1,5 +1,8 @@
 package dev.tidepool.rpc;
 
+import dev.tidepool.wire.WireWriter;
+import java.util.Objects;
+import java.util.stream.Stream;
 import dev.tidepool.env.Claims;
 import dev.tidepool.env.FaultHandler;
 import dev.tidepool.env.Invariant;
@@ -47,8 +50,11 @@ public final class Dispatcher {
 
     private final Scheduler scheduler;
     private final RandomGenerator random;
-    private final Map<Integer, Service<?, ?>> services = new HashMap<>();
-    private final Map<Priority, RequestCount.Counter> unknownMethods = new EnumMap<>(Priority.class);
+
+    /** By the code of the method, which is one byte. */
+    private final @Nullable Service<?, ?>[] services = new Service<?, ?>[256];
+
+    private final RequestCount.Counter[] unknownMethods = newCounters();
     private final Lane heartbeats = new Lane(MIB);
 
     /** Some 100,000 promotes: a storm is the job, and must queue. */
@@ -60,6 +66,7 @@ public final class Dispatcher {
     private final Lane[] lanes = {heartbeats, failovers, sequels, clients, background};
     private final Admission admission = new Admission();
     private final Runnable drain = this::drain;
+    final WireWriter scratch = new WireWriter();
     CredentialCheck credentials = claims -> null;
     private FaultHandler faults = FaultHandler.RETHROW;
     private boolean draining;
@@ -81,13 +88,13 @@ public final class Dispatcher {
     /** Serves requests that each concern one subject, such as a cell, which may not crowd out the others. */
     public <Q extends Writable, R extends Writable> void serveAbout(
             ToLongFunction<Q> subject, Method<Q, R> method, BiConsumer<Q, Responder<R>> handler) {
-        add(new Service<>(method, handler, subject, false, new EnumMap<>(Priority.class)));
+        add(new Service<>(method, handler, subject, false, newCounters()));
     }
 
     /** Serves requests that finish work already begun. They go before new client work, and are not shed with it. */
     public <Q extends Writable, R extends Writable> void serveSequels(
             Method<Q, R> method, BiConsumer<Q, Responder<R>> handler) {
-        add(new Service<>(method, handler, request -> Admission.NO_SUBJECT, true, new EnumMap<>(Priority.class)));
+        add(new Service<>(method, handler, request -> Admission.NO_SUBJECT, true, newCounters()));
     }
 
     /** For requests whose reading throws. */
@@ -120,28 +127,40 @@ public final class Dispatcher {
     /** Since the start, for each method and priority that has been asked for. */
     public List<RequestCount> counts() {
         var counts = new ArrayList<RequestCount>();
-        services.values()
-                .forEach(service -> service.counters()
-                        .forEach((priority, counter) ->
-                                counts.add(counter.read(service.method().name(), priority))));
-        unknownMethods.forEach((priority, counter) -> counts.add(counter.read("unknown", priority)));
+        Stream.of(services)
+                .filter(Objects::nonNull)
+                .forEach(service -> addCounts(service.method().name(), service.counters(), counts));
+        addCounts("unknown", unknownMethods, counts);
         return counts;
     }
 
+    private static void addCounts(String method, RequestCount.Counter[] counters, List<RequestCount> counts) {
+        for (Priority priority : Priority.ALL) {
+            if (counters[priority.code].received > 0) {
+                counts.add(counters[priority.code].read(method, priority));
+            }
+        }
+    }
+
+    /** One for each priority. */
+    private static RequestCount.Counter[] newCounters() {
+        return Stream.generate(RequestCount.Counter::new).limit(Priority.ALL.size()).toArray(RequestCount.Counter[]::new);
+    }
+
     private void add(Service<?, ?> service) {
-        Invariant.check(services.put(service.method().code(), service) == null, "a code is served twice");
+        Invariant.check(services[service.method().code()] == null, "a code is served twice");
+        services[service.method().code()] = service;
     }
 
     private void heard(Network.Caller caller, byte[] message) {
         heardSinceTurn++;
         var in = new WireReader(message);
         try {
-            Service<?, ?> service = services.get(in.int8());
+            Service<?, ?> service = services[in.int8()];
             Priority priority = in.oneOf(Priority.ALL);
             long exchange = in.int64();
             Denial denial = objectionTo(caller.claims(), service, priority);
-            RequestCount.Counter counter = (service == null ? unknownMethods : service.counters())
-                    .computeIfAbsent(priority, first -> new RequestCount.Counter());
+            RequestCount.Counter counter = (service == null ? unknownMethods : service.counters())[priority.code];
             counter.received++;
             failoversHeard += priority == Priority.FAILOVER && denial == null ? 1 : 0;
             if (denial != null) {
@@ -269,10 +288,11 @@ public final class Dispatcher {
         return served;
     }
 
+    @SuppressWarnings("ArrayRecordComponent") // Never compared.
     private record Service<Q extends Writable, R extends Writable>(
             Method<Q, R> method,
             BiConsumer<Q, Responder<R>> handler,
             ToLongFunction<Q> subject,
             boolean sequel,
-            Map<Priority, RequestCount.Counter> counters) {}
+            RequestCount.Counter[] counters) {}
 }

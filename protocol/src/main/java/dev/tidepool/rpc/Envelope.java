@@ -28,16 +28,16 @@ final class Envelope {
     static byte[] request(Method<?, ?> method, Priority priority, long exchange, Writable body) {
         return new WireWriter()
                 .int8(method.code())
-                .varint(Priority.ALL.indexOf(priority))
+                .varint(priority.code)
                 .int64(exchange)
                 .value(body)
                 .toArray();
     }
 
-    static byte[] reply(long exchange, Priority priority, int delayMs, int kind, Writable body) {
-        return new WireWriter()
+    static byte[] reply(WireWriter scratch, long exchange, Priority priority, int delayMs, int kind, Writable body) {
+        return scratch.clear()
                 .int64(exchange)
-                .varint(Priority.ALL.indexOf(priority))
+                .varint(priority.code)
                 .varint(delayMs)
                 .int8(kind)
                 .value(body)

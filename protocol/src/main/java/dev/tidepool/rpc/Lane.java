@@ -15,7 +15,7 @@ final class Lane {
     private final ArrayDeque<Job<?, ?>> jobs = new ArrayDeque<>();
 
     /** Of the jobs that came while there was a queue. A short one is gone before anything is sent again. */
-    private final Set<Long> fingerprints = new HashSet<>();
+    private final Fingerprints fingerprints = new Fingerprints();
 
     private int maxBytes;
     private int freeBytes;
@@ -48,7 +48,7 @@ final class Lane {
     }
 
     boolean holdsCopyOf(Job<?, ?> job) {
-        return !fingerprints.isEmpty() && fingerprints.contains(job.fingerprint());
+        return fingerprints.contains(job.fingerprint());
     }
 
     void add(Job<?, ?> job) {
@@ -62,9 +62,7 @@ final class Lane {
     Job<?, ?> take() {
         Job<?, ?> job = jobs.remove();
         freeBytes += JOB_BYTES + job.sizeBytes();
-        if (!fingerprints.isEmpty()) {
-            fingerprints.remove(job.fingerprint());
-        }
+        fingerprints.remove(job.fingerprint());
         return job;
     }
 

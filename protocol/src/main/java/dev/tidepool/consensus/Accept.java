@@ -23,6 +23,6 @@ public record Accept(
 
     @Override
     public void write(WireWriter out) {
-        out.int64(cell).varint(slot).value(vote).optional(carried, WireWriter::value);
+        out.int64(cell).varint(slot).value(vote).optional(carried);
     }
 }

@@ -88,10 +88,10 @@ public record AcceptorState(
 
     /** With the state given apart, so that a member can copy its stored encoding. */
     public void write(WireWriter out, @Nullable Writable encodedState) {
-        out.varint(slot + 1).optional(encodedState, WireWriter::value).optional(seat, WireWriter::value);
-        out.bool(suspect).value(promised).optional(vote, WireWriter::value);
+        out.varint(slot + 1).optional(encodedState).optional(seat);
+        out.bool(suspect).value(promised).optional(vote);
         if (unwitnessed || hearsay != null || castTakeover) {
-            out.bool(unwitnessed).optional(hearsay, WireWriter::value);
+            out.bool(unwitnessed).optional(hearsay);
         }
         if (castTakeover) {
             out.bool(true);

@@ -5,6 +5,7 @@ import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One attempt to decide a slot. It carries one value, since its random bits are drawn anew for each attempt.
@@ -53,6 +54,17 @@ public record Ballot(long round, long random) implements Comparable<Ballot>, Wri
         } else {
             out.int64(random);
         }
+    }
+
+    // A record's own goes through method handles, which only the optimizing compiler sees through.
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof Ballot that && round == that.round && random == that.random;
+    }
+
+    @Override
+    public int hashCode() {
+        return Long.hashCode(31 * round + random);
     }
 
     public boolean isNone() {

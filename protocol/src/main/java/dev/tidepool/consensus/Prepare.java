@@ -55,7 +55,7 @@ public record Prepare(
     @Override
     public void write(WireWriter out) {
         out.int64(cell).varint(knownSlot + 1).value(ballot).varint(lastEpoch);
-        out.optional(claimant, WireWriter::text).optional(carried, WireWriter::value);
+        out.optional(claimant, WireWriter::text).optional(carried);
         if (recordOnly) {
             out.bool(true);
         }

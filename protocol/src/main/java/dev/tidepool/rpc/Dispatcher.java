@@ -1,8 +1,5 @@
 package dev.tidepool.rpc;
 
-import dev.tidepool.wire.WireWriter;
-import java.util.Objects;
-import java.util.stream.Stream;
 import dev.tidepool.env.Claims;
 import dev.tidepool.env.FaultHandler;
 import dev.tidepool.env.Invariant;
@@ -10,16 +7,16 @@ import dev.tidepool.env.Network;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.wire.MalformedException;
 import dev.tidepool.wire.WireReader;
+import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.EnumMap;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The answering side of a node: queues requests by priority, refuses what it cannot serve soon, runs the rest. */
@@ -144,7 +141,9 @@ public final class Dispatcher {
 
     /** One for each priority. */
     private static RequestCount.Counter[] newCounters() {
-        return Stream.generate(RequestCount.Counter::new).limit(Priority.ALL.size()).toArray(RequestCount.Counter[]::new);
+        return Stream.generate(RequestCount.Counter::new)
+                .limit(Priority.ALL.size())
+                .toArray(RequestCount.Counter[]::new);
     }
 
     private void add(Service<?, ?> service) {

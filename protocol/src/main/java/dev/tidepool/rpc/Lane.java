@@ -2,8 +2,6 @@ package dev.tidepool.rpc;
 
 import dev.tidepool.env.Network;
 import java.util.ArrayDeque;
-import java.util.HashSet;
-import java.util.Set;
 
 /** A first-in, first-out queue of jobs, bounded by the memory that they hold. */
 final class Lane {

@@ -94,7 +94,8 @@ public final class Responder<R extends Writable> {
 
     private void send(int kind, Writable body) {
         if (exchange != Envelope.ONE_WAY) {
-            caller.reply(Envelope.reply(dispatcher.scratch, exchange, priority, dispatcher.delayMs(priority), kind, body));
+            caller.reply(
+                    Envelope.reply(dispatcher.scratch, exchange, priority, dispatcher.delayMs(priority), kind, body));
         }
     }
 }

@@ -28,6 +28,7 @@ public final class Acceptor {
 
     private final Store store;
     private final Replicas replicas;
+    private final Quarantine quarantine;
 
     /** Where the log holds the latest vote of any cell in each bucket. Sharing one can only delay an answer. */
     private final long[] votePositions = new long[VOTE_BUCKETS];
@@ -37,6 +38,7 @@ public final class Acceptor {
     public Acceptor(Store store, Replicas replicas) {
         this.store = store;
         this.replicas = replicas;
+        quarantine = replicas.quarantine();
     }
 
     /** Serves callers with the cluster key only. */
@@ -50,15 +52,29 @@ public final class Acceptor {
     }
 
     public Answer prepare(Prepare prepare, boolean forFailover) {
-        return replicas.quarantine().call(prepare.cell(), () -> promise(prepare, forFailover), Answer.QUARANTINED);
+        try {
+            return quarantine.holds(prepare.cell()) ? Answer.QUARANTINED : promise(prepare, forFailover);
+        } catch (RuntimeException | AssertionError fault) {
+            quarantine.add(prepare.cell(), fault);
+            return Answer.QUARANTINED;
+        }
     }
 
     public Answer accept(Accept accept, boolean forFailover) {
-        return replicas.quarantine().call(accept.cell(), () -> vote(accept, forFailover), Answer.QUARANTINED);
+        try {
+            return quarantine.holds(accept.cell()) ? Answer.QUARANTINED : vote(accept, forFailover);
+        } catch (RuntimeException | AssertionError fault) {
+            quarantine.add(accept.cell(), fault);
+            return Answer.QUARANTINED;
+        }
     }
 
     public void learn(Decision decision) {
-        replicas.quarantine().run(decision.cell(), () -> apply(decision));
+        try {
+            apply(decision);
+        } catch (RuntimeException | AssertionError fault) {
+            quarantine.add(decision.cell(), fault);
+        }
     }
 
     private Answer promise(Prepare prepare, boolean forFailover) {
@@ -126,7 +142,7 @@ public final class Acceptor {
     }
 
     private void apply(Decision decision) {
-        Replica replica = replicas.get(decision.cell());
+        Replica replica = quarantine.holds(decision.cell()) ? null : replicas.read(decision.cell());
         CellState state = replica == null ? null : replica.state();
         if (replica != null && state != null && state.slot() + 1 == decision.slot()) {
             CellState decided = decision.value().applyTo(state);

@@ -13,7 +13,6 @@ import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Nothing;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Responder;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the {@link Acceptor} to proposers, one cell to a request. */
@@ -39,7 +38,7 @@ final class AcceptorService {
     private void onPrepare(Prepare prepare, Responder<AcceptorState> responder) {
         Claims caller = responder.claims();
         if (caller != null) {
-            Ruling ruling = ruling(prepare.cell(), rules -> rules.on(prepare, caller));
+            Ruling ruling = ruling(prepare.cell(), prepare, caller, Permissions::on);
             if (ruling != Ruling.OBEY) {
                 onlyRead(ruling, prepare.asRead(), responder);
                 return;
@@ -57,7 +56,7 @@ final class AcceptorService {
     private void onAccept(Accept accept, Responder<AcceptorState> responder) {
         Claims caller = responder.claims();
         if (caller != null) {
-            Ruling ruling = ruling(accept.cell(), rules -> rules.on(accept, caller));
+            Ruling ruling = ruling(accept.cell(), accept, caller, Permissions::on);
             if (ruling != Ruling.OBEY) {
                 onlyRead(ruling, new Prepare(accept.cell(), accept.slot() - 1, Ballot.NONE, 0, null, null), responder);
                 return;
@@ -68,17 +67,22 @@ final class AcceptorService {
 
     private void onDecision(Decision decision, Responder<Nothing> responder) {
         Claims caller = responder.claims();
-        if (caller == null || ruling(decision.cell(), rules -> rules.on(decision, caller)) == Ruling.OBEY) {
+        if (caller == null || ruling(decision.cell(), decision, caller, Permissions::on) == Ruling.OBEY) {
             acceptor.learn(decision);
         }
     }
 
     /** A quarantined cell says that it is, when it is read. */
-    private Ruling ruling(long cell, Function<Permissions, Ruling> question) {
-        Permissions rules = permissions;
-        return rules == null
-                ? Ruling.FORBIDDEN
-                : replicas.quarantine().call(cell, () -> question.apply(rules), Ruling.READ);
+    private <Q> Ruling ruling(long cell, Q request, Claims caller, Rule<Q> rule) {
+        if (permissions == null) {
+            return Ruling.FORBIDDEN;
+        }
+        try {
+            return replicas.quarantine().holds(cell) ? Ruling.READ : rule.apply(permissions, request, caller);
+        } catch (RuntimeException | AssertionError fault) {
+            replicas.quarantine().add(cell, fault);
+            return Ruling.READ;
+        }
     }
 
     private void onlyRead(Ruling ruling, Prepare read, Responder<AcceptorState> responder) {
@@ -104,10 +108,18 @@ final class AcceptorService {
     }
 
     private void send(long cell, Answer answer, Responder<AcceptorState> responder) {
-        replicas.quarantine().run(cell, () -> responder.answerEncoded(answer));
+        try {
+            responder.answerEncoded(answer);
+        } catch (RuntimeException | AssertionError fault) {
+            replicas.quarantine().add(cell, fault);
+        }
     }
 
     private static boolean isFailover(Responder<AcceptorState> responder) {
         return responder.priority() == Priority.FAILOVER;
+    }
+
+    private interface Rule<Q> {
+        Ruling apply(Permissions permissions, Q request, Claims caller);
     }
 }

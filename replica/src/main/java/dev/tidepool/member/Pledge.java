@@ -31,6 +31,12 @@ public record Pledge(
         return new Pledge(in.varint(), Ballot.read(in), in.optional(Vote::read), in.hasMore() ? Vote.read(in) : null);
     }
 
+    /** The promise of a stored pledge if it is for this slot, without decoding its votes. */
+    static Ballot promisedIn(byte @Nullable [] row, long slot) {
+        WireReader in = row == null ? null : new WireReader(row);
+        return in != null && in.varint() == slot ? Ballot.read(in) : Ballot.NONE;
+    }
+
     Pledge promising(Ballot ballot) {
         return new Pledge(slot, ballot, vote, hearsay);
     }
@@ -62,7 +68,7 @@ public record Pledge(
 
     @Override
     public void write(WireWriter out) {
-        out.varint(slot).value(promised).optional(vote, WireWriter::value);
+        out.varint(slot).value(promised).optional(vote);
         if (hearsay != null) {
             out.value(hearsay);
         }

@@ -79,7 +79,8 @@ public final class Quarantine {
         }
     }
 
-    private void add(long cell, Throwable fault) {
+    /** For the paths of clients' requests, which catch their own faults so as to make no closure for each. */
+    void add(long cell, Throwable fault) {
         if (holds(cell)) {
             return;
         }

@@ -41,7 +41,7 @@ public record Replica(List<Grant> grants, @Nullable CellState state) implements 
 
     @Override
     public void write(WireWriter out) {
-        out.list(grants).optional(state, WireWriter::value);
+        out.list(grants).optional(state);
     }
 
     /** The seat with which the node votes on the next slot: one that the state names and the node holds. */

@@ -22,6 +22,7 @@ public final class ReplicaRow implements Writable {
     private final int seatsAt;
     private final @Nullable Seat seat;
     private final int nameAt;
+    private final boolean system;
     private final long epoch;
     private final int primaryAt;
 
@@ -33,14 +34,18 @@ public final class ReplicaRow implements Writable {
         seatsAt = in.position();
         Seat named = null;
         for (long left = in.varint(); left > 0; left--) {
-            int holder = in.int32();
-            int incarnation = in.int32();
-            int serial = (int) in.varint();
-            named = holder == node ? new Seat(node, incarnation, serial) : named;
+            if (in.int32() == node) {
+                named = new Seat(node, in.int32(), (int) in.varint());
+            } else {
+                in.skip(Integer.BYTES);
+                in.varint();
+            }
         }
         seat = named != null && isGranted(row, named) ? named : null;
         nameAt = in.position();
-        in.skipBytes();
+        int nameBytes = in.upTo(row.length);
+        int firstAt = in.skip(nameBytes);
+        system = nameBytes > 0 && row[firstAt] == CellState.SYSTEM_PREFIX.charAt(0);
         epoch = in.varint();
         primaryAt = in.position();
     }
@@ -72,6 +77,11 @@ public final class ReplicaRow implements Writable {
         return false;
     }
 
+    /** Rows are replaced and never changed, so the same array is the same row. */
+    boolean isReadFrom(byte @Nullable [] stored) {
+        return stored == row;
+    }
+
     public long slot() {
         return slot;
     }
@@ -101,8 +111,7 @@ public final class ReplicaRow implements Writable {
 
     /** As {@link CellState#isSystem}. */
     boolean isSystem() {
-        WireReader in = readerAt(nameAt);
-        return in.varint() > 0 && in.int8() == CellState.SYSTEM_PREFIX.charAt(0);
+        return system;
     }
 
     long epoch() {

@@ -1,5 +1,6 @@
 package dev.tidepool.member;
 
+import dev.tidepool.wire.WireWriter;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.consensus.Ballot;
 import dev.tidepool.env.Invariant;
@@ -29,9 +30,13 @@ public final class Replicas {
     private final List<Listener> listeners = new ArrayList<>();
     private final Quarantine quarantine = new Quarantine(this::probe, this::nameOf);
     private final Bars bars = new Bars();
+    private final WireWriter scratch = new WireWriter();
     private BooleanSupplier abstains = () -> false;
 
     private @Nullable LongConsumer onPledge;
+
+    /** A request's permission and its answer need the same row. */
+    private @Nullable ReplicaRow lastRow;
 
     /** With no witnesses: only the store's mark speaks for the disk. */
     public Replicas(int node, Store store) {
@@ -116,7 +121,7 @@ public final class Replicas {
     }
 
     private @Nullable String nameOf(long cell) {
-        ReplicaRow row = ReplicaRow.of(store.get(Table.REPLICAS, cell), node);
+        ReplicaRow row = row(cell);
         return row == null ? null : row.name();
     }
 
@@ -159,12 +164,20 @@ public final class Replicas {
     /** As {@link #catchUp}, without decoding a state that stays as it is. Null if the node has no state. */
     @Nullable
     ReplicaRow row(long cell, @Nullable CellState decided, boolean forFailover) {
-        ReplicaRow row = ReplicaRow.of(store.get(Table.REPLICAS, cell), node);
+        ReplicaRow row = row(cell);
         if (decided == null || (row != null && row.slot() >= decided.slot())) {
             return row;
         }
         catchUp(cell, decided, forFailover);
-        return ReplicaRow.of(store.get(Table.REPLICAS, cell), node);
+        return row(cell);
+    }
+
+    private @Nullable ReplicaRow row(long cell) {
+        byte[] bytes = store.get(Table.REPLICAS, cell);
+        if (lastRow == null || !lastRow.isReadFrom(bytes)) {
+            lastRow = ReplicaRow.of(bytes, node);
+        }
+        return lastRow;
     }
 
     void refuseForRoom(Responder<?> responder) {
@@ -214,15 +227,19 @@ public final class Replicas {
         if (old != null) {
             write(Table.PLEDGES, decided.cell(), keptPromise);
         }
-        for (Listener listener : listeners) {
-            quarantine.run(decided.cell(), () -> listener.learned(before, after));
+        for (int i = 0; i < listeners.size(); i++) {
+            try {
+                listeners.get(i).learned(before, after);
+            } catch (RuntimeException | AssertionError fault) {
+                quarantine.add(decided.cell(), fault);
+            }
         }
         return after;
     }
 
     /** A promote that found the slot taken keeps its promise for the next, or a busy primary could starve it. */
     private byte @Nullable [] promiseKept(CellState old, CellState decided) {
-        Ballot promised = pledge(old).promised();
+        Ballot promised = Pledge.promisedIn(store.get(Table.PLEDGES, old.cell()), old.slot() + 1);
         return promised.isUrgent() && decided.record().epoch() == old.record().epoch()
                 ? new Pledge(decided.slot() + 1, promised, null).encode()
                 : null;
@@ -265,7 +282,7 @@ public final class Replicas {
         Invariant.check(
                 old == null || (state != null && (state.canFollow(old) || state.equals(old))),
                 "a member's slot or epoch went back");
-        byte[] row = after.encode();
+        byte[] row = scratch.encode(after);
         boolean fits = row.length <= LogStore.MOST_VALUE_BYTES;
         if (fits) {
             write(Table.REPLICAS, cell, row);
@@ -275,7 +292,7 @@ public final class Replicas {
 
     void put(long cell, Pledge before, Pledge after) {
         after.checkFollows(before);
-        write(Table.PLEDGES, cell, after.encode());
+        write(Table.PLEDGES, cell, scratch.encode(after));
         LongConsumer listener = onPledge;
         if (listener != null) {
             quarantine.run(cell, () -> listener.accept(cell));
@@ -283,24 +300,28 @@ public final class Replicas {
     }
 
     void expose() {
-        orHalt(store::expose);
+        try {
+            store.expose();
+        } catch (RuntimeException | AssertionError fault) {
+            throw halt(fault);
+        }
     }
 
     /** Null removes the row. */
     private void write(Table table, long cell, byte @Nullable [] row) {
-        if (row != null) {
-            orHalt(() -> store.put(table, cell, row));
-        } else if (store.get(table, cell) != null) {
-            orHalt(() -> store.remove(table, cell));
+        try {
+            if (row != null) {
+                store.put(table, cell, row);
+            } else {
+                store.remove(table, cell);
+            }
+        } catch (RuntimeException | AssertionError fault) {
+            throw halt(fault);
         }
     }
 
     /** The tables and the log may now differ, for any cell. Nothing contains this error. */
-    private static void orHalt(Runnable change) {
-        try {
-            change.run();
-        } catch (RuntimeException | AssertionError fault) {
-            throw new InternalError("the store failed in the middle of a change", fault);
-        }
+    private static InternalError halt(Throwable fault) {
+        return new InternalError("the store failed in the middle of a change", fault);
     }
 }

@@ -69,8 +69,11 @@ public record Batch(List<Command> commands) implements Writable {
     }
 
     private static boolean isNew(Command command, Receipts earlier, List<Receipts.Receipt> inThisSlot) {
-        return !earlier.mayHaveDropped(command.stamp())
-                && earlier.find(command.id()) == null
-                && new Receipts(0, inThisSlot).find(command.id()) == null;
+        for (int i = 0; i < inThisSlot.size(); i++) {
+            if (inThisSlot.get(i).id() == command.id()) {
+                return false;
+            }
+        }
+        return !earlier.mayHaveDropped(command.stamp()) && earlier.find(command.id()) == null;
     }
 }

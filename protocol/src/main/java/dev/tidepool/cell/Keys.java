@@ -28,12 +28,12 @@ public final class Keys implements Writable {
     }
 
     public static Keys read(WireReader in) {
-        Bytes pairs = in.bytes();
-        for (WireReader walk = pairs.reader(); walk.hasMore(); ) {
+        byte[] pairs = in.byteArray();
+        for (var walk = new WireReader(pairs); walk.hasMore(); ) {
             skipField(walk);
             skipField(walk);
         }
-        return pairs.isEmpty() ? NONE : new Keys(pairs.toArray());
+        return pairs.length == 0 ? NONE : new Keys(pairs);
     }
 
     @Override

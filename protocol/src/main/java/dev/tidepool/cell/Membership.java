@@ -20,9 +20,11 @@ public record Membership(long generation, List<Seat> seats) implements Writable 
         if (seats.size() != Seat.PER_CELL) {
             throw new IllegalArgumentException("a cell has " + Seat.PER_CELL + " seats, not " + seats.size());
         }
-        for (int i = 1; i < seats.size(); i++) {
+        var nodes = new int[Seat.PER_CELL];
+        for (int i = 0; i < nodes.length; i++) {
+            nodes[i] = seats.get(i).node();
             for (int earlier = 0; earlier < i; earlier++) {
-                if (seats.get(i).node() == seats.get(earlier).node()) {
+                if (nodes[i] == nodes[earlier]) {
                     throw new IllegalArgumentException("a node holds two seats of one cell");
                 }
             }
@@ -35,11 +37,15 @@ public record Membership(long generation, List<Seat> seats) implements Writable 
 
     @Override
     public void write(WireWriter out) {
-        out.varint(generation).list(seats);
+        out.varint(generation).varint(Seat.PER_CELL);
+        for (int i = 0; i < Seat.PER_CELL; i++) {
+            seats.get(i).write(out);
+        }
     }
 
     public @Nullable Seat seatOf(int node) {
-        for (Seat seat : seats) {
+        for (int i = 0; i < Seat.PER_CELL; i++) {
+            Seat seat = seats.get(i);
             if (seat.node() == node) {
                 return seat;
             }

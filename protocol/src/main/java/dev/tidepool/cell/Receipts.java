@@ -3,17 +3,15 @@ package dev.tidepool.cell;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The results of a cell's latest commands, which make a command take effect at most once. A command that was applied
  * either has a receipt, or a stamp no higher than the horizon.
- *
- * @param horizon the highest stamp of any receipt that was dropped
  */
-public record Receipts(long horizon, List<Receipt> recent) {
+public final class Receipts {
     public static final Receipts NONE = new Receipts(0, List.of());
 
     /** At about 12 bytes each, a busy volume's state still fits one datagram. Older commands end as unknown. */
@@ -22,13 +20,59 @@ public record Receipts(long horizon, List<Receipt> recent) {
     /** Bounds the values read by the transactions of earlier slots. */
     static final int MAX_VALUE_BYTES = 8 * 1024;
 
+    private final long horizon;
+
+    // Every write decodes and encodes all receipts, so they have no object each. A run of like results shares one.
+    private final long[] ids;
+    private final long[] stamps;
+    private final Result[] results;
+
     /** What one command was answered. */
     public record Receipt(long id, long stamp, Result result) {}
 
+    public Receipts(long horizon, List<Receipt> recent) {
+        this(horizon, recent.size());
+        fill(0, recent);
+    }
+
+    private Receipts(long horizon, int count) {
+        this.horizon = horizon;
+        ids = new long[count];
+        stamps = new long[count];
+        results = new Result[count];
+    }
+
+    private void fill(int from, List<Receipt> receipts) {
+        for (int i = from; i < ids.length; i++) {
+            Receipt receipt = receipts.get(i - from);
+            ids[i] = receipt.id();
+            stamps[i] = receipt.stamp();
+            results[i] = receipt.result();
+        }
+    }
+
+    /** The highest stamp of any receipt that was dropped. */
+    public long horizon() {
+        return horizon;
+    }
+
+    /** The oldest first. */
+    public List<Receipt> recent() {
+        return oldest(ids.length);
+    }
+
+    private List<Receipt> oldest(int count) {
+        var receipts = new ArrayList<Receipt>(count);
+        for (int i = 0; i < count; i++) {
+            receipts.add(new Receipt(ids[i], stamps[i], results[i]));
+        }
+        return receipts;
+    }
+
     public @Nullable Result find(long id) {
-        for (Receipt receipt : recent) {
-            if (receipt.id() == id) {
-                return receipt.result();
+        for (int i = 0; i < ids.length; i++) {
+            if (ids[i] == id) {
+                return results[i];
             }
         }
         return null;
@@ -42,8 +86,8 @@ public record Receipts(long horizon, List<Receipt> recent) {
     /** A stamp for a new command, which lasts as long as the receipts of the commands that come after this state. */
     public long nextStamp() {
         long newest = horizon;
-        for (Receipt receipt : recent) {
-            newest = Math.max(newest, receipt.stamp());
+        for (long stamp : stamps) {
+            newest = Math.max(newest, stamp);
         }
         return newest + 1;
     }
@@ -51,14 +95,12 @@ public record Receipts(long horizon, List<Receipt> recent) {
     /** The earlier receipts that these have dropped, or null if others may have come and gone in between. */
     @Nullable
     List<Receipt> droppedSince(Receipts earlier) {
-        if (earlier.recent.isEmpty() || recent.isEmpty()) {
-            return earlier.recent.isEmpty() && horizon == earlier.horizon ? List.of() : null;
+        if (earlier.ids.length == 0 || ids.length == 0) {
+            return earlier.ids.length == 0 && horizon == earlier.horizon ? List.of() : null;
         }
-        Receipt oldest = recent.get(0);
-        for (int i = 0; i < earlier.recent.size(); i++) {
-            Receipt receipt = earlier.recent.get(i);
-            if (receipt.id() == oldest.id() && receipt.stamp() == oldest.stamp()) {
-                return earlier.recent.subList(0, i);
+        for (int i = 0; i < earlier.ids.length; i++) {
+            if (earlier.ids[i] == ids[0] && earlier.stamps[i] == stamps[0]) {
+                return earlier.oldest(i);
             }
         }
         return null;
@@ -70,45 +112,68 @@ public record Receipts(long horizon, List<Receipt> recent) {
             return this;
         }
         int valueBytes = 0;
-        for (Receipt receipt : recent) {
-            valueBytes += receipt.result().valueBytes();
+        for (Result result : results) {
+            valueBytes += result.valueBytes();
         }
         long raised = horizon;
         int first = 0;
-        while (first < recent.size()
-                && (recent.size() - first + added.size() > MAX_COUNT || valueBytes > MAX_VALUE_BYTES)) {
-            Receipt dropped = recent.get(first++);
-            raised = Math.max(raised, dropped.stamp());
-            valueBytes -= dropped.result().valueBytes();
+        while (first < ids.length && (ids.length - first + added.size() > MAX_COUNT || valueBytes > MAX_VALUE_BYTES)) {
+            raised = Math.max(raised, stamps[first]);
+            valueBytes -= results[first++].valueBytes();
         }
-        var kept = new ArrayList<>(recent.subList(first, recent.size()));
-        kept.addAll(added);
-        return new Receipts(raised, kept);
+        int kept = ids.length - first;
+        var next = new Receipts(raised, kept + added.size());
+        System.arraycopy(ids, first, next.ids, 0, kept);
+        System.arraycopy(stamps, first, next.stamps, 0, kept);
+        System.arraycopy(results, first, next.results, 0, kept);
+        next.fill(kept, added);
+        return next;
     }
 
     /** A receipt's record is left out if it is the current one, as nearly all are. */
+    @SuppressWarnings("ReferenceEquality") // An equal result that is another object is only encoded again.
     void write(WireWriter out, VolumeRecord current) {
-        out.varint(horizon).varint(recent.size());
-        for (Receipt receipt : recent) {
-            Result result = receipt.result();
-            out.int64(receipt.id())
-                    .varint(zigzag(receipt.stamp() - horizon))
-                    .varint(Verdict.ALL.indexOf(result.verdict()))
-                    .optional(result.record().equals(current) ? null : result.record(), WireWriter::value)
-                    .list(result.values(), WireWriter::bytes);
+        out.varint(horizon).varint(ids.length);
+        int resultFrom = 0;
+        int resultTo = 0;
+        for (int i = 0; i < ids.length; i++) {
+            out.int64(ids[i]).varint(zigzag(stamps[i] - horizon));
+            Result result = results[i];
+            if (i > 0 && result == results[i - 1]) {
+                out.repeat(resultFrom, resultTo);
+            } else {
+                resultFrom = out.size();
+                out.varint(Verdict.ALL.indexOf(result.verdict()))
+                        .optional(result.record().equals(current) ? null : result.record())
+                        .list(result.values(), WireWriter::bytes);
+                resultTo = out.size();
+            }
         }
     }
 
     static Receipts read(WireReader in, VolumeRecord current) {
         long horizon = in.varint();
-        List<Receipt> recent = in.list(each -> {
-            long id = each.int64();
-            long stamp = horizon + unzigzag(each.varint());
-            Verdict verdict = each.oneOf(Verdict.ALL);
-            VolumeRecord record = Objects.requireNonNullElse(each.optional(VolumeRecord::read), current);
-            return new Receipt(id, stamp, new Result(verdict, record, each.list(WireReader::bytes)));
-        });
-        return new Receipts(horizon, recent);
+        int count = in.count();
+        if (horizon == 0 && count == 0) {
+            return NONE;
+        }
+        var read = new Receipts(horizon, count);
+        int resultFrom = 0;
+        int resultTo = 0;
+        for (int i = 0; i < count; i++) {
+            read.ids[i] = in.int64();
+            read.stamps[i] = horizon + unzigzag(in.varint());
+            if (i > 0 && in.skipIfSame(in, resultFrom, resultTo)) {
+                read.results[i] = read.results[i - 1];
+            } else {
+                resultFrom = in.position();
+                Verdict verdict = in.oneOf(Verdict.ALL);
+                VolumeRecord record = in.bool() ? VolumeRecord.read(in) : current;
+                read.results[i] = new Result(verdict, record, in.list(WireReader::bytes));
+                resultTo = in.position();
+            }
+        }
+        return read;
     }
 
     private static long zigzag(long signed) {
@@ -117,5 +182,24 @@ public record Receipts(long horizon, List<Receipt> recent) {
 
     private static long unzigzag(long folded) {
         return (folded >>> 1) ^ -(folded & 1);
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof Receipts that
+                && horizon == that.horizon
+                && Arrays.equals(ids, that.ids)
+                && Arrays.equals(stamps, that.stamps)
+                && Arrays.equals(results, that.results);
+    }
+
+    @Override
+    public int hashCode() {
+        return 31 * Long.hashCode(horizon) + Arrays.hashCode(ids);
+    }
+
+    @Override
+    public String toString() {
+        return "Receipts[horizon=" + horizon + ", recent=" + recent() + "]";
     }
 }

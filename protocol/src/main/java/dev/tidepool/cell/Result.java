@@ -12,8 +12,8 @@ import java.util.List;
 public record Result(Verdict verdict, VolumeRecord record, List<Bytes> values) {
     public int valueBytes() {
         int bytes = 0;
-        for (Bytes value : values) {
-            bytes += 1 + value.size();
+        for (int i = values.size(); i-- > 0; ) {
+            bytes += 1 + values.get(i).size();
         }
         return bytes;
     }

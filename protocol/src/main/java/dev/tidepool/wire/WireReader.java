@@ -82,9 +82,15 @@ public final class WireReader {
     }
 
     public Bytes bytes() {
+        byte[] bytes = byteArray();
+        return bytes.length == 0 ? Bytes.EMPTY : Bytes.wrap(bytes);
+    }
+
+    /** As {@link #bytes}. */
+    public byte[] byteArray() {
         int length = upTo(buffer.length);
         int at = skip(length);
-        return length == 0 ? Bytes.EMPTY : Bytes.wrap(Arrays.copyOfRange(buffer, at, at + length));
+        return length == 0 ? Bytes.EMPTY.array : Arrays.copyOfRange(buffer, at, at + length);
     }
 
     public String text() {
@@ -106,8 +112,13 @@ public final class WireReader {
         return bool() ? reader.apply(this) : null;
     }
 
+    /** How many values follow, each of at least a byte. */
+    public int count() {
+        return upTo(buffer.length - position);
+    }
+
     public <T> List<T> list(Function<WireReader, T> reader) {
-        int count = upTo(buffer.length - position);
+        int count = count();
         if (count == 0) {
             return List.of();
         }

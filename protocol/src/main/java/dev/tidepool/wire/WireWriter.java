@@ -117,6 +117,11 @@ public final class WireWriter {
         return this;
     }
 
+    /** Appends again what it wrote between two earlier {@linkplain #size sizes}. */
+    public WireWriter repeat(int from, int to) {
+        return raw(buffer, from, to - from);
+    }
+
     public int size() {
         return size;
     }

@@ -1,6 +1,5 @@
 package dev.tidepool.member;
 
-import dev.tidepool.wire.WireWriter;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.consensus.Ballot;
 import dev.tidepool.env.Invariant;
@@ -10,6 +9,7 @@ import dev.tidepool.store.LogStore;
 import dev.tidepool.store.Store;
 import dev.tidepool.store.Table;
 import dev.tidepool.store.Trust;
+import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
 import java.util.ArrayList;
 import java.util.List;

@@ -7,11 +7,9 @@ import dev.tidepool.cell.Membership;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.VolumeRecord;
-import dev.tidepool.consensus.AcceptorState;
 import dev.tidepool.consensus.Consensus;
 import dev.tidepool.consensus.Install;
 import dev.tidepool.consensus.Offer;
-import dev.tidepool.consensus.Prepare;
 import dev.tidepool.consensus.Standing;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.member.Acceptor;
@@ -27,7 +25,6 @@ import dev.tidepool.testing.MemoryStore;
 import dev.tidepool.testing.SimHost;
 import dev.tidepool.testing.SimNetwork;
 import dev.tidepool.testing.SimScheduler;
-import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.Writable;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -73,23 +70,6 @@ final class OneCell {
         new DroppedReceipts(replicas, host).serve(dispatcher);
         disks.put(node, disk);
         hosts.put(node, host);
-    }
-
-    /** The node is as 0.3.0, which cannot read a prepare's last field. */
-    void downgrade(int node) {
-        SimHost host = network.start(node);
-        var dispatcher = new Dispatcher(host, host, random.split());
-        var acceptor = new Acceptor(disks.get(node), new Replicas(node, disks.get(node)));
-        var plain = new Method<>(Consensus.PREPARE.code(), "query", OneCell::readPlain, AcceptorState::read);
-        dispatcher.serve(plain, (prepare, to) -> to.answerEncoded(acceptor.prepare(prepare, true)));
-        dispatcher.serve(Consensus.ACCEPT, (accept, to) -> to.answerEncoded(acceptor.accept(accept, true)));
-        hosts.put(node, host);
-    }
-
-    private static Prepare readPlain(WireReader in) {
-        Prepare prepare = Prepare.read(in);
-        WireReader.require(!prepare.recordOnly(), "bytes are left over");
-        return prepare;
     }
 
     SimHost host(int node) {

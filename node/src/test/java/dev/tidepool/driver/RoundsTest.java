@@ -151,13 +151,6 @@ class RoundsTest {
         assertThat(roundTrips(cell.client(), new Action.Promote(survivor, 1))).isEqualTo(2);
     }
 
-    @ParameterizedTest
-    @CsvSource({"west, 2", "east, 3"})
-    void membersOfTheLastReleaseCostOneMoreRoundTrip(String survivor, int expected) {
-        IntStream.of(MEMBERS).forEach(cell::downgrade);
-        assertThat(roundTrips(cell.client(), new Action.Promote(survivor, 1))).isEqualTo(expected);
-    }
-
     @Test
     void aVoteThatWasHeardBeforeARestoreDoesNotCount() {
         MemoryStore old = cell.snapshot(1, Standing.INTACT);

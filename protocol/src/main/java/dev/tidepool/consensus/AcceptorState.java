@@ -48,11 +48,6 @@ public record AcceptorState(
         this(slot, state, seat, suspect, promised, vote, false, null, false);
     }
 
-    /** The weaker copy of an unwitnessed seat's answer, which a member of 0.4.0 sends as well. */
-    public AcceptorState asSuspect() {
-        return new AcceptorState(slot, state, seat, true, promised, vote);
-    }
-
     /** The most that the seat may have voted for. */
     public @Nullable Vote highestKnown() {
         return Vote.higher(vote, hearsay);

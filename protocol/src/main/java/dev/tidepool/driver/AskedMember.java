@@ -17,9 +17,6 @@ final class AskedMember {
 
     long carriedSlot = -1;
 
-    /** It runs a release that knows only the plain form of the request. */
-    boolean refusedForm;
-
     boolean hinted;
     boolean refusesCredential;
     long quietUntilNs;

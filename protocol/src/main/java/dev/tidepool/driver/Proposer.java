@@ -161,8 +161,7 @@ final class Proposer {
                 route,
                 Consensus.PREPARE,
                 priority,
-                (carried, plain) -> new Prepare(
-                        route.cell(), route.slot(), ballot, lastEpoch, claimant, carried, recordOnly && !plain),
+                carried -> new Prepare(route.cell(), route.slot(), ballot, lastEpoch, claimant, carried, recordOnly),
                 this);
         phase = new Preparing(call, ballot, lastEpoch, recordOnly);
         call.start(admission == null ? List.of() : rpc.congestion().spare(members(), Seat.MAJORITY, rpc.random()));
@@ -297,7 +296,7 @@ final class Proposer {
                 route,
                 Consensus.ACCEPT,
                 urgency,
-                (carried, plain) -> new Accept(route.cell(), before.slot() + 1, vote, carried),
+                carried -> new Accept(route.cell(), before.slot() + 1, vote, carried),
                 this);
         if (original && urgent && first != null && first.call().metQueue()) {
             cancelFallback();

@@ -43,7 +43,7 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
 
     /** Builds the request. */
     interface Question<Q> {
-        Q with(@Nullable CellState carried, boolean plain);
+        Q with(@Nullable CellState carried);
     }
 
     private final Rpc rpc;
@@ -92,7 +92,7 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
 
     /** The spared nodes are asked only if the others' replies are not enough. */
     void start(List<Integer> spared) {
-        byte[] request = exchange.encode(question.with(null, false));
+        byte[] request = exchange.encode(question.with(null));
         for (AskedMember member : members) {
             if (spared.isEmpty() || !spared.contains(member.node)) {
                 send(member, request);
@@ -237,9 +237,7 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
 
     private void keep(AskedMember member, AcceptorState reply) {
         AcceptorState earlier = member.reply;
-        boolean weakerCopy =
-                earlier != null && earlier.unwitnessed() && earlier.asSuspect().equals(reply);
-        if (earlier == null || (earlier.slot() <= reply.slot() && !weakerCopy)) {
+        if (earlier == null || earlier.slot() <= reply.slot()) {
             member.reply = reply;
             member.heardNs = rpc.scheduler().nowNs();
         }
@@ -259,15 +257,6 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
             }
         }
         replyLifeNs = dropped ? Math.min(2 * replyLifeNs, LONGEST_REPLY_LIFE_NS) : replyLifeNs;
-    }
-
-    @Override
-    public void notUnderstood(int node) {
-        AskedMember member = member(node);
-        if (successor == null && member != null && !member.refusedForm) {
-            member.refusedForm = true;
-            proposer.guard(() -> ask(member));
-        }
     }
 
     @Override
@@ -373,7 +362,7 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
     }
 
     private void ask(AskedMember member) {
-        send(member, exchange.encode(question.with(isBehind(member) ? route.state() : null, member.refusedForm)));
+        send(member, exchange.encode(question.with(isBehind(member) ? route.state() : null)));
     }
 
     private void send(AskedMember member, byte[] request) {

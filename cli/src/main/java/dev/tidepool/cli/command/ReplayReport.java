@@ -20,7 +20,9 @@ record ReplayReport(double createSeconds, long troubles, Map<String, OpReport> o
             @Nullable Long p50Us,
             @Nullable Long p99Us,
             @Nullable Long p999Us,
-            @Nullable Long maxUs) {}
+            @Nullable Long maxUs,
+            @Nullable Long p99UnsentUs,
+            @Nullable Long p99SentUs) {}
 
     static ReplayReport of(Summary summary, Recording result) {
         var ops = new LinkedHashMap<String, OpReport>();
@@ -37,7 +39,9 @@ record ReplayReport(double createSeconds, long troubles, Map<String, OpReport> o
                                 finite(waits, 50),
                                 finite(waits, 99),
                                 finite(waits, 99.9),
-                                finite(waits, 100)));
+                                finite(waits, 100),
+                                finite(waits.beforeSending(), 99),
+                                finite(waits.afterSending(), 99)));
             }
         }
         return new ReplayReport(result.creation().toMillis() / 1000.0, result.troubles(), ops);

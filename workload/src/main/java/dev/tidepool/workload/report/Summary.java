@@ -11,7 +11,7 @@ import java.util.stream.Collectors;
 
 /** A history's outcomes and waits by op. {@link #toString} is the table that commands print. */
 public final class Summary {
-    private static final String LINE = "%-8s %9s %9s %9s %8s %8s %9s %9s %9s %9s\n";
+    private static final String LINE = "%-8s %9s %9s %9s %8s %8s %9s %9s %9s %9s %11s %11s\n";
 
     private final Map<Op, Waits> byOp = new EnumMap<>(Op.class);
     private final Waits all;
@@ -34,7 +34,19 @@ public final class Summary {
     @Override
     public String toString() {
         var table = new StringBuilder(String.format(
-                LINE, "op", "count", "ok", "refused", "failed", "unknown", "p50 ms", "p99 ms", "p99.9 ms", "max ms"));
+                LINE,
+                "op",
+                "count",
+                "ok",
+                "refused",
+                "failed",
+                "unknown",
+                "p50 ms",
+                "p99 ms",
+                "p99.9 ms",
+                "max ms",
+                "p99 unsent",
+                "p99 sent"));
         byOp.forEach((op, waits) -> table.append(line(op.toString(), waits)));
         return table.append(line("all", all)).toString();
     }
@@ -51,6 +63,8 @@ public final class Summary {
                 Waits.formatMs(waits.percentileUs(50)),
                 Waits.formatMs(waits.percentileUs(99)),
                 Waits.formatMs(waits.percentileUs(99.9)),
-                Waits.formatMs(waits.percentileUs(100)));
+                Waits.formatMs(waits.percentileUs(100)),
+                Waits.formatMs(waits.beforeSending().percentileUs(99)),
+                Waits.formatMs(waits.afterSending().percentileUs(99)));
     }
 }

@@ -7,16 +7,32 @@ import java.math.RoundingMode;
 import java.util.Collection;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 
 /** The outcomes and exact wait percentiles of some operations. */
 public final class Waits {
+    private final Collection<HistoryRow> rows;
     private final long[] sortedUs;
     private final Map<Outcome, Long> outcomeCounts;
 
     public Waits(Collection<HistoryRow> rows) {
-        sortedUs = rows.stream().mapToLong(HistoryRow::waitUs).sorted().toArray();
+        this(rows, HistoryRow::waitUs);
+    }
+
+    private Waits(Collection<HistoryRow> rows, ToLongFunction<HistoryRow> partUs) {
+        this.rows = rows;
+        sortedUs = rows.stream().mapToLong(partUs).sorted().toArray();
         outcomeCounts = rows.stream().collect(Collectors.groupingBy(HistoryRow::outcome, Collectors.counting()));
+    }
+
+    /** The part of each wait that passed in the load generator, before the client was asked. */
+    public Waits beforeSending() {
+        return new Waits(rows, row -> row.startUs() - row.dueUs());
+    }
+
+    public Waits afterSending() {
+        return new Waits(rows, row -> row.outcome().isAnswer() ? row.endUs() - row.startUs() : HistoryRow.INFINITE_US);
     }
 
     public long count() {

@@ -22,6 +22,9 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
     /** A request is taken for lost only after this many times the delay that its nodes report, which may be growing. */
     private static final int QUEUE_MARGIN = 2;
 
+    /** A failover's request is taken for lost only after this many times what the slowest reply took. */
+    private static final int SLOWER_THAN_OTHERS = 3;
+
     /** Loss rarely takes nearly all replies, but the queues of a burst do, and asking again only lengthens them. */
     private static final int FEW_REPLIES = 3;
 
@@ -109,9 +112,13 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
         if (first.heard() > Seat.MAJORITY) {
             first.close();
         }
-        start(route.location().nodes().stream()
-                .filter(node -> first.replyOf(node) == null)
-                .toList());
+        byte[] request = exchange.encode(question.with(null));
+        for (AskedMember member : members) {
+            if (first.replyOf(member.node) != null) {
+                send(member, request);
+            }
+        }
+        awaitReplies();
     }
 
     private boolean askIfSpared(int node) {
@@ -311,6 +318,9 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
 
     private void askAgain() {
         long dueNs = Math.max(QUEUE_MARGIN * likelyDelayNs(), patienceNs());
+        if (priority == Priority.FAILOVER) {
+            dueNs = Math.max(dueNs, Math.min(SLOWER_THAN_OTHERS * slowestReplyNs(), 2 * SILENCE_NS));
+        }
         long earlyNs = dueNs - (rpc.scheduler().nowNs() - sentNs);
         if (earlyNs > 0) {
             timer = proposer.after(Math.min(earlyNs, Pacing.pauseNs(PATIENCE, rpc.random())), this::askAgain);
@@ -373,6 +383,17 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
     private long patienceNs() {
         int silences = priority == Priority.CLIENT ? Math.min(sends, MAX_SILENCES) : 1;
         return heard() < FEW_REPLIES ? silences * SILENCE_NS : 0;
+    }
+
+    /** Since the last send. A wait for a socket or a core is never reported, so this is the only sign of one. */
+    private long slowestReplyNs() {
+        long slowestNs = 0;
+        for (AskedMember member : members) {
+            if (member.reply != null) {
+                slowestNs = Math.max(slowestNs, member.heardNs - sentNs);
+            }
+        }
+        return slowestNs;
     }
 
     /** The longest queue among the members that have yet to reply. A shorter one may be that of a dead node. */

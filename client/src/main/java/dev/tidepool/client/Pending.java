@@ -2,13 +2,12 @@ package dev.tidepool.client;
 
 import dev.tidepool.driver.Effort;
 import java.time.Duration;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** One client's unfinished work. It bounds that work, and ends each piece exactly once. Any thread may use it. */
 final class Pending {
@@ -23,9 +22,13 @@ final class Pending {
     private static final Reply CLOSED = new Reply.NotApplied(Reply.Reason.CLIENT_CLOSED, Duration.ZERO, Effort.NONE);
     private static final Reply CUT_SHORT = new Reply.Unknown(Reply.Reason.CLIENT_CLOSED, Effort.NONE);
 
-    private final Set<Ticket> open = ConcurrentHashMap.newKeySet(1);
     private final ClientLoop loop;
-    private volatile boolean closed;
+
+    /** The open tickets are linked to each other, and guarded by this object's lock. */
+    private @Nullable Ticket newest;
+
+    private int open;
+    private boolean closed;
 
     Pending(ClientLoop loop) {
         this.loop = loop;
@@ -33,15 +36,10 @@ final class Pending {
 
     /** Runs {@code work} on the loop with a ticket, or else tells {@code unanswered} why not, now or later. */
     void admit(boolean failover, Consumer<Reply> unanswered, Consumer<Ticket> work) {
-        if (open.size() >= MAX_OPERATIONS + (failover ? FAILOVER_RESERVE : 0)) {
-            unanswered.accept(FULL);
-            return;
-        }
         var ticket = new Ticket(unanswered);
-        // Added before the flag is read: either close() sees the ticket, or this sees the flag.
-        open.add(ticket);
-        if (closed) {
-            ticket.end(CLOSED);
+        Reply refusal = enter(ticket, failover);
+        if (refusal != null) {
+            unanswered.accept(refusal);
             return;
         }
         try {
@@ -66,13 +64,55 @@ final class Pending {
     }
 
     void close() {
+        for (Ticket ticket = closeAndPeek(); ticket != null; ticket = closeAndPeek()) {
+            ticket.end(CUT_SHORT);
+        }
+    }
+
+    private synchronized @Nullable Ticket closeAndPeek() {
         closed = true;
-        open.forEach(ticket -> ticket.end(CUT_SHORT));
+        return newest;
+    }
+
+    /** Returns why the ticket is turned away, if it is. */
+    private synchronized @Nullable Reply enter(Ticket ticket, boolean failover) {
+        if (closed || open >= MAX_OPERATIONS + (failover ? FAILOVER_RESERVE : 0)) {
+            return closed ? CLOSED : FULL;
+        }
+        if (newest != null) {
+            newest.newer = ticket;
+        }
+        ticket.older = newest;
+        newest = ticket;
+        open++;
+        return null;
+    }
+
+    private synchronized boolean leave(Ticket ticket) {
+        if (ticket.ended) {
+            return false;
+        }
+        if (ticket.older != null) {
+            ticket.older.newer = ticket.newer;
+        }
+        if (ticket.newer != null) {
+            ticket.newer.older = ticket.older;
+        } else {
+            newest = ticket.older;
+        }
+        ticket.older = null;
+        ticket.newer = null;
+        ticket.ended = true;
+        open--;
+        return true;
     }
 
     /** The right to report on one piece of work. */
     final class Ticket {
         private final Consumer<Reply> listener;
+        private @Nullable Ticket older;
+        private @Nullable Ticket newer;
+        private boolean ended;
 
         private Ticket(Consumer<Reply> listener) {
             this.listener = listener;
@@ -80,7 +120,7 @@ final class Pending {
 
         /** Whether the caller is the first to end it, and so must report. */
         boolean claim() {
-            return open.remove(this);
+            return leave(this);
         }
 
         void end(Reply reply) {

@@ -126,6 +126,11 @@ public interface Action extends Writable {
         }
 
         @Override
+        public int sizeBytes() {
+            return Transaction.FRAMING_BYTES + Transaction.MAX_BYTES_PER_CHAR * (server.length() + secondary.length());
+        }
+
+        @Override
         public void write(WireWriter out) {
             out.int8(CODE).text(server).varint(epoch).text(secondary);
         }

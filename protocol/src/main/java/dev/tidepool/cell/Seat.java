@@ -3,6 +3,7 @@ package dev.tidepool.cell;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node's right to vote in one cell. The node grants it durably before any state names it, and never grants the same
@@ -16,6 +17,20 @@ public record Seat(int node, int incarnation, int serial) implements Writable {
 
     public static Seat read(WireReader in) {
         return new Seat(in.int32(), in.int32(), in.upTo(Integer.MAX_VALUE));
+    }
+
+    /** Written out, since a record's own is a chain of method handles that only the optimizing compiler flattens. */
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof Seat seat
+                && node == seat.node
+                && incarnation == seat.incarnation
+                && serial == seat.serial;
+    }
+
+    @Override
+    public int hashCode() {
+        return (node * 31 + incarnation) * 31 + serial;
     }
 
     @Override

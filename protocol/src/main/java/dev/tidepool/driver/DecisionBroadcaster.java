@@ -4,13 +4,12 @@ import dev.tidepool.cell.Batch;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.consensus.Consensus;
 import dev.tidepool.consensus.Decision;
+import dev.tidepool.env.LongMap;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 
 /**
  * Tells members what was decided. Nothing depends on that, since the votes say the same, so the announcements of a
@@ -22,7 +21,7 @@ final class DecisionBroadcaster {
     private static final long HOLD_NS = 12 * Scheduler.SECOND;
 
     private final Rpc rpc;
-    private final Map<Long, Held> held = new HashMap<>();
+    private final LongMap<Held> held = new LongMap<>();
 
     private record Held(List<Integer> members, Decision decision, Scheduler.Timer timer) {}
 
@@ -56,7 +55,7 @@ final class DecisionBroadcaster {
 
     /** Sends the cell's held decision, if any. Just before another request, it shares that one's packets. */
     void release(long cell, Priority priority) {
-        Held pending = held.isEmpty() ? null : held.remove(cell);
+        Held pending = held.remove(cell);
         if (pending != null) {
             pending.timer().cancel();
             rpc.tell(pending.members(), Consensus.DECIDE, priority, pending.decision());

@@ -3,12 +3,11 @@ package dev.tidepool.driver;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Location;
 import dev.tidepool.cell.VolumeRecord;
+import dev.tidepool.env.LongMap;
 import dev.tidepool.limiter.ClientLimiter;
 import dev.tidepool.limits.Pressure;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.function.Consumer;
 
 /** Runs requests against cells. Outcomes are delivered on the loop, never from within {@link #submit}. */
@@ -18,7 +17,7 @@ public final class Driver {
     final Locator locator;
     final ProtocolMode mode;
     private final ClientLimiter limiter;
-    private final Map<Long, Proposer> proposers = new HashMap<>();
+    private final LongMap<Proposer> proposers = new LongMap<>();
 
     /** Asked when a cell's members are not where its route says. */
     public interface Locator {
@@ -62,7 +61,7 @@ public final class Driver {
         return kept != null
                 && record != null
                 && record.epoch() == attach.epoch()
-                && !proposers.containsKey(route.cell())
+                && proposers.get(route.cell()) == null
                 && new BallotCustody(rpc.scheduler()).isUsable(kept)
                 && !rpc.shortages().worstAmong(route.location().nodes()).atLeast(Pressure.FULL);
     }

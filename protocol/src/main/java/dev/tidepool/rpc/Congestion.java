@@ -1,10 +1,9 @@
 package dev.tidepool.rpc;
 
+import dev.tidepool.env.LongMap;
 import dev.tidepool.env.Scheduler;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +25,7 @@ public final class Congestion {
     private static final double LEAST_WEIGHT = 0.25;
 
     private final Scheduler scheduler;
-    private final Map<Long, Report> reports = new HashMap<>();
+    private final LongMap<Report> reports = new LongMap<>();
     private int lastNode;
     private int queuedInARow;
     private long anyQueueUntilNs;
@@ -136,8 +135,9 @@ public final class Congestion {
         return report;
     }
 
+    @SuppressWarnings("EnumOrdinal") // It never leaves this class.
     private static long key(int node, Priority priority) {
-        return (long) node * Priority.ALL.size() + Priority.ALL.indexOf(priority);
+        return ((long) node << Byte.SIZE) | priority.ordinal();
     }
 
     private static final class Report {

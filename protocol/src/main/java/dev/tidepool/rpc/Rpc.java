@@ -2,6 +2,7 @@ package dev.tidepool.rpc;
 
 import dev.tidepool.env.Claims;
 import dev.tidepool.env.FaultHandler;
+import dev.tidepool.env.LongMap;
 import dev.tidepool.env.Network;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.limits.Shortage;
@@ -9,9 +10,7 @@ import dev.tidepool.limits.Shortages;
 import dev.tidepool.wire.MalformedException;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.Writable;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -20,14 +19,14 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** The asking side of one party. */
-public final class Rpc {
+public final class Rpc implements Network.ReplyListener {
     private final Network network;
     private final Scheduler scheduler;
     private final RandomGenerator random;
     private final Congestion congestion;
     private final Shortages shortages;
     private final Refusals refusals;
-    private final Map<Long, Exchange<?, ?>> open = new HashMap<>();
+    private final LongMap<Exchange<?, ?>> open = new LongMap<>();
     private FaultHandler faults = FaultHandler.RETHROW;
     private IntPredicate silent = node -> false;
 
@@ -38,7 +37,7 @@ public final class Rpc {
         this.congestion = new Congestion(scheduler);
         this.shortages = new Shortages(scheduler);
         this.refusals = new Refusals(scheduler);
-        network.onReply(this::heard);
+        network.onReply(this);
         network.onRejection(node -> refusals.heard(Denial.UNKNOWN_KEY));
     }
 
@@ -149,7 +148,8 @@ public final class Rpc {
         return exchange;
     }
 
-    private void heard(int node, byte[] reply) {
+    @Override
+    public void heard(int node, byte[] reply) {
         var in = new WireReader(reply);
         Runnable delivery;
         try {

@@ -37,9 +37,9 @@ final class Birthplaces {
     }
 
     List<Integer> membersOf(int volume) {
-        return Arrays.stream(nodes, volume * Seat.PER_CELL, (volume + 1) * Seat.PER_CELL)
-                .boxed()
-                .toList();
+        var members = new Integer[Seat.PER_CELL];
+        Arrays.setAll(members, seat -> nodes[volume * Seat.PER_CELL + seat]);
+        return List.of(members);
     }
 
     /** A row for each volume, with its members by name. */

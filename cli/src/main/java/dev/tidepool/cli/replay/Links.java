@@ -1,16 +1,19 @@
 package dev.tidepool.cli.replay;
 
+import dev.tidepool.env.LongMap;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.transport.LinkFilter;
 import dev.tidepool.workload.format.Fault;
 import dev.tidepool.workload.format.FaultAction;
 import dev.tidepool.workload.format.Node;
 import dev.tidepool.workload.format.Selection;
-import java.util.HashMap;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The cuts and delays in force. Where several cover one link, each drops its share of what the others let through,
@@ -20,8 +23,8 @@ final class Links {
     /** Over four hours, and within what a {@link FaultBoard} holds. */
     private static final int MAX_DELAY_MS = 16_000_000;
 
-    private final Map<Integer, Integer> nodeIndexes = new HashMap<>();
-    private volatile List<Fault> rules = List.of();
+    private final List<Integer> nodeIds;
+    private volatile InForce inForce = new InForce(List.of());
 
     /** What happens to the packets of one direction of one link. */
     record Damage(double dropPercent, int delayMs) {
@@ -42,18 +45,19 @@ final class Links {
     }
 
     Links(List<Node> nodes) {
-        nodes.forEach(node -> nodeIndexes.put(NodeInfo.idOf(node.name()), nodeIndexes.size()));
+        nodeIds = nodes.stream().map(node -> NodeInfo.idOf(node.name())).toList();
     }
 
     /** Returns the rules that are now in force. */
     List<Fault> add(Fault rule) {
-        List<Fault> more = Stream.concat(rules.stream(), Stream.of(rule)).toList();
-        rules = more;
+        List<Fault> more =
+                Stream.concat(inForce.rules.stream(), Stream.of(rule)).toList();
+        inForce = new InForce(more);
         return more;
     }
 
     void heal() {
-        rules = List.of();
+        inForce = new InForce(List.of());
     }
 
     static Damage damage(List<Fault> rules, End from, End to) {
@@ -69,20 +73,62 @@ final class Links {
 
     /** A storage server's view of the network. It covers both directions, since nodes cannot tell servers apart. */
     LinkFilter filterOf(int serverIndex) {
-        var server = new End(false, serverIndex);
-        return (peer, direction) -> {
-            List<Fault> current = rules;
-            Integer nodeIndex = current.isEmpty() ? null : nodeIndexes.get(peer);
-            if (nodeIndex == null) {
-                return LinkFilter.PASS;
+        return new LinkFilter() {
+            private @Nullable View view;
+
+            @Override
+            public int verdict(int peer, Direction direction) {
+                InForce current = inForce;
+                if (current.rules.isEmpty()) {
+                    return PASS;
+                }
+                if (view == null || view.of() != current) {
+                    view = current.viewOf(new End(false, serverIndex));
+                }
+                Damage damage = (direction == Direction.OUTBOUND ? view.toNodes() : view.fromNodes()).get(peer);
+                if (damage == null) {
+                    return PASS;
+                }
+                return ThreadLocalRandom.current().nextDouble(100) < damage.dropPercent() ? DROP : damage.delayMs();
             }
-            var node = new End(true, nodeIndex);
-            Damage damage = direction == LinkFilter.Direction.OUTBOUND
-                    ? damage(current, server, node)
-                    : damage(current, node, server);
-            return ThreadLocalRandom.current().nextDouble(100) < damage.dropPercent()
-                    ? LinkFilter.DROP
-                    : damage.delayMs();
         };
+    }
+
+    /** A server's damaged links, by node id. A packet costs one look-up in it, as that time counts as the wait. */
+    private record View(InForce of, LongMap<Damage> toNodes, LongMap<Damage> fromNodes) {}
+
+    /** The rules of one moment. Servers that are in the same selections share a view of them. */
+    private final class InForce {
+        private final List<Fault> rules;
+        private final Map<BitSet, View> views = new ConcurrentHashMap<>();
+
+        InForce(List<Fault> rules) {
+            this.rules = rules;
+        }
+
+        View viewOf(End server) {
+            var selections = new BitSet();
+            for (int i = 0; i < rules.size(); i++) {
+                selections.set(2 * i, server.isIn(rules.get(i).target()));
+                selections.set(2 * i + 1, server.isIn(rules.get(i).peer()));
+            }
+            View known = views.get(selections);
+            if (known != null) {
+                return known;
+            }
+            var view = new View(this, new LongMap<>(), new LongMap<>());
+            for (int i = 0; i < nodeIds.size(); i++) {
+                note(view.toNodes(), i, damage(rules, server, new End(true, i)));
+                note(view.fromNodes(), i, damage(rules, new End(true, i), server));
+            }
+            views.put(selections, view);
+            return view;
+        }
+
+        private void note(LongMap<Damage> damaged, int nodeIndex, Damage damage) {
+            if (damage.dropPercent() > 0 || damage.delayMs() > 0) {
+                damaged.put(nodeIds.get(nodeIndex), damage);
+            }
+        }
     }
 }

@@ -6,6 +6,7 @@ import dev.tidepool.cell.Verdict;
 import dev.tidepool.cli.console.CommandFailure;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.client.Reply;
+import dev.tidepool.client.TidepoolClient;
 import dev.tidepool.creation.Creation;
 import dev.tidepool.creation.NewVolume;
 import dev.tidepool.driver.Effort;
@@ -141,6 +142,7 @@ final class Player {
         private final Operation asked;
         private final int volume;
         private final int server;
+        private final TidepoolClient client;
         private long epoch;
         private long startUs;
         private boolean retried;
@@ -155,6 +157,7 @@ final class Player {
             this.asked = asked;
             volume = workload.volumes().indexOf(asked.volume());
             server = workload.fleet().serverIndex(asked.server());
+            client = servers.clientOf(server);
         }
 
         /** Servers share loops only here, so a promote does not wait behind the flood of others. */
@@ -199,7 +202,7 @@ final class Player {
                         servers.privilegedClientOf(server).create(wanted).thenAccept(creation -> end(creation, clock));
             } else {
                 var request = Request.of(actionOf(asked, epoch), Math.min(leftNs, Replay.TIMEOUT.toNanos()));
-                (privileged ? servers.privilegedClientOf(server) : servers.clientOf(server))
+                (privileged ? servers.privilegedClientOf(server) : client)
                         .submit(asked.volume(), request, reply -> end(reply, clock));
             }
         }

@@ -26,10 +26,10 @@ public final class Catalog {
             BooleanSupplier discoveryFrozen) {
         var map = new ShardMap(roster.view(), roster.self().site());
         var shards = new LocalShards(replicas, roster, map, driver, rpc.scheduler());
-        var pending = new PendingMoves(rpc.scheduler(), shards, map);
+        var pending = new PendingMoves(rpc.scheduler(), shards, map, dispatcher.waves());
         var freezer = new Freezer(discoveryFrozen, replicas, rpc.scheduler());
         client = new CatalogClient(rpc, map);
-        publisher = new Publisher(rpc, roster.view());
+        publisher = new Publisher(rpc, roster.view(), dispatcher.waves());
         new ShardService(shards, map, pending, freezer, rpc.random()).serve(dispatcher);
         dispatcher.serve(CatalogMethods.REFRESH, new RefreshService(client)::onRefresh);
     }

@@ -5,6 +5,8 @@ import dev.tidepool.cell.Amendment;
 import dev.tidepool.cell.CatalogEntry;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.Priority;
+import dev.tidepool.rpc.WaveGauge;
+import dev.tidepool.rpc.WavePause;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -30,12 +32,14 @@ final class PendingMoves {
     private final Scheduler scheduler;
     private final LocalShards shards;
     private final ShardMap map;
+    private final WavePause storm;
     private final Map<Integer, Map<String, Amendment.Move>> byShard = new LinkedHashMap<>();
     private final Map<Integer, Long> gatheringSinceNs = new HashMap<>();
     private int moves;
     private boolean writeDue;
 
-    PendingMoves(Scheduler scheduler, LocalShards shards, ShardMap map) {
+    PendingMoves(Scheduler scheduler, LocalShards shards, ShardMap map, WaveGauge waves) {
+        this.storm = WavePause.untilTheStormEnds(waves);
         this.map = map;
         this.scheduler = scheduler;
         this.shards = shards;
@@ -79,8 +83,9 @@ final class PendingMoves {
         }
         int number = byShard.keySet().iterator().next();
         long earlyNs = gatherNs(map) - (scheduler.nowNs() - Objects.requireNonNull(gatheringSinceNs.get(number)));
-        if (earlyNs > 0) {
-            scheduler.after(earlyNs, this::writeOldest);
+        long waitNs = earlyNs > 0 ? earlyNs : storm.leftNs();
+        if (waitNs > 0) {
+            scheduler.after(waitNs, this::writeOldest);
             return;
         }
         gatheringSinceNs.remove(number);

@@ -5,6 +5,8 @@ import dev.tidepool.cell.Amendment;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Rpc;
+import dev.tidepool.rpc.WaveGauge;
+import dev.tidepool.rpc.WavePause;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
@@ -30,12 +32,14 @@ final class Publisher {
     private static final long GIVE_UP_NS = 120 * Scheduler.SECOND;
 
     private final Scheduler scheduler;
+    private final WavePause storm;
     private final ShardMap map;
     private final CatalogClient catalog;
     private final Map<Integer, Outbox> byShard = new HashMap<>();
     private final ArrayDeque<Outbox> due = new ArrayDeque<>();
     private int waiting;
     private int calls;
+    private boolean paused;
 
     private record Item(Amendment.Move move, long deadlineNs, Consumer<Boolean> done) {}
 
@@ -49,7 +53,8 @@ final class Publisher {
         }
     }
 
-    Publisher(Rpc rpc, RosterView roster) {
+    Publisher(Rpc rpc, RosterView roster, WaveGauge waves) {
+        this.storm = WavePause.untilTheStormEnds(waves);
         this.scheduler = rpc.scheduler();
         this.map = new ShardMap(roster, null);
         this.catalog = new CatalogClient(rpc, map);
@@ -77,6 +82,14 @@ final class Publisher {
     }
 
     private void sendDue() {
+        if (!paused && !due.isEmpty()) {
+            paused = true;
+            storm.then(this::send);
+        }
+    }
+
+    private void send() {
+        paused = false;
         while (calls < MAX_CALLS && !due.isEmpty()) {
             Outbox outbox = due.remove();
             List<Amendment> moves = outbox.items.stream()

@@ -10,6 +10,7 @@ import dev.tidepool.rpc.Denial;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
+import dev.tidepool.rpc.WaveGauge;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -46,6 +47,7 @@ public final class Gossip {
 
     private final Rpc rpc;
     private final Scheduler scheduler;
+    private final WaveGauge waves;
     private final Topic topic;
     private final Ledger ledger;
     private final Peers peers;
@@ -69,6 +71,7 @@ public final class Gossip {
     public Gossip(Rpc rpc, Dispatcher dispatcher, Topic topic, Ledger ledger, Peers peers) {
         this.rpc = rpc;
         this.scheduler = rpc.scheduler();
+        this.waves = dispatcher.waves();
         this.topic = topic;
         this.ledger = ledger;
         this.peers = peers;
@@ -165,7 +168,8 @@ public final class Gossip {
     private void pushSoon() {
         if (!pushDue) {
             pushDue = true;
-            scheduler.after(batchNs, () -> {
+            // News of deaths cannot wait for a storm, since cells may have no slack. It can take fewer datagrams.
+            scheduler.after(waves.stormLeftNs() > 0 ? LONGEST_BATCH_NS : batchNs, () -> {
                 pushDue = false;
                 long mostNs = Math.min(LONGEST_BATCH_NS, peers.all().size() * BATCH_NS_PER_NODE);
                 batchNs = Math.max(BATCH_NS, Math.min(2 * batchNs, mostNs));

@@ -27,6 +27,7 @@ import dev.tidepool.repair.sync.Scrub;
 import dev.tidepool.roster.RosterListener;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Rpc;
+import dev.tidepool.rpc.WaveGauge;
 import dev.tidepool.store.Store;
 import java.util.function.Consumer;
 
@@ -47,6 +48,7 @@ public final class Repair {
     private final RosterView roster;
     private final ClusterViewTracker cluster;
     private final RepairQueue queue;
+    private final WaveGauge waves;
     private final Pacer pacer;
     private final Links links;
     private final TaskSelector selector;
@@ -65,10 +67,11 @@ public final class Repair {
      * What holds a node's repair back.
      *
      * @param slowdown how many times slower than on a calm node its own load makes it
+     * @param inStorm whether it expects more waves of failovers, for which most work pauses
      * @param slowNodes the nodes that it leaves alone for now, as they answer late or not at all
      * @param underWay the cells that it is working on
      */
-    public record Pace(double slowdown, long slowNodes, int underWay) {}
+    public record Pace(double slowdown, boolean inStorm, long slowNodes, int underWay) {}
 
     public Repair(Parts parts, RepairSettings settings) {
         this.settings = settings;
@@ -78,9 +81,10 @@ public final class Repair {
         replicas = parts.replicas();
         roster = parts.roster().view();
         cluster = new ClusterViewTracker(parts.roster(), parts.health(), replicas.trust(), scheduler);
+        waves = parts.dispatcher().waves();
         queue = new RepairQueue(scheduler, settings);
-        pacer = new Pacer(scheduler, parts.health().load(), parts.dispatcher()::failoversHeard);
-        links = new Links(rpc, roster, parts.health(), replicas);
+        pacer = new Pacer(scheduler, parts.health().load(), waves);
+        links = new Links(rpc, roster, parts.health(), replicas, waves);
         var planner = new Planner(roster);
         var driver = new CellDriver(parts.driver(), replicas);
         var locations = new LocationPublisher(replicas.node(), parts.catalog(), scheduler, cluster, queue);
@@ -134,10 +138,10 @@ public final class Repair {
         return scanner.counts().inNeed();
     }
 
-    /** Runs the task once none of this node's cells waits for a swap, or after {@code mostNs} at the latest. */
+    /** Runs the task once none of this node's cells waits for a swap, or after {@code mostNs}, but not in a storm. */
     public void whenSettled(long mostNs, Runnable task) {
         if (mostNs <= 0 || (scanner.upToDate() && cellsInNeed() == 0)) {
-            task.run();
+            pacer.whenCalm(task);
         } else {
             scheduler.after(SETTLED_CHECK_NS, () -> whenSettled(mostNs - SETTLED_CHECK_NS, task));
         }
@@ -149,7 +153,7 @@ public final class Repair {
     }
 
     public Pace pace() {
-        return new Pace(pacer.slowdown(), links.slowNodes(), tasks.open());
+        return new Pace(pacer.slowdown(), waves.stormLeftNs() > 0, links.slowNodes(), tasks.open());
     }
 
     public Census census() {
@@ -184,8 +188,14 @@ public final class Repair {
             selector.standBack();
             return;
         }
-        boolean free = scanner.upToDate() && !roster.repairStopped() && !queue.hasFirstTries(RepairTask::urgent);
-        if (free && selector.stepInAfter(STEP_IN_NS)) {
+        // Drivers that wait for a storm have not stalled, but none waits with a cell that has no slack.
+        boolean paused = pacer.waitForWavesNs(RepairTask.MEND_ONE) > 0;
+        boolean free = scanner.upToDate()
+                && !roster.repairStopped()
+                && !queue.hasFirstTries(paused ? RepairTask::endangered : RepairTask::urgent);
+        if (paused && scanner.counts().endangered() == 0) {
+            selector.standBack();
+        } else if (free && selector.stepInAfter(STEP_IN_NS)) {
             scanner.request(false);
         }
         if (selector.mayStepInFurther()) {
@@ -200,12 +210,12 @@ public final class Repair {
         }
 
         @Override
-        public boolean beginWave() {
+        public boolean beginGroup() {
             return links.cork();
         }
 
         @Override
-        public void endWave() {
+        public void endGroup() {
             links.uncork();
         }
 

@@ -49,6 +49,7 @@ class BatchingTest {
             Outcome outcome = pool.await(
                     done -> driver.submit(route, Request.of(new Action.Promote(secondary, 1), SECOND), done));
             assertThat(outcome).isInstanceOf(Outcome.Answered.class);
+            pool.clock.runFor(SECOND / 125); // Any faster would be a wave, which repair waits for.
         }
         long before = requests(pool, "accept");
         pool.kill(pool.id(5));

@@ -38,11 +38,11 @@ class RaceTest {
     }
 
     @Test
-    void aNodeThatDiesInAStormIsReplacedWithinFourSeconds() {
+    void aNodeThatDiesInAStormIsReplacedWithinFifteenSeconds() {
         var pool = new Pool(3, 12, 6, 1, 8_600);
         storm(pool);
         pool.kill(pool.id(5));
-        pool.becomesWholeWithin(4 * SECOND);
+        pool.becomesWholeWithin(15 * SECOND);
     }
 
     @Test
@@ -50,7 +50,7 @@ class RaceTest {
         var pool = new Pool(4, 12, 6, 1, 8_000);
         storm(pool);
         reboot(pool, List.copyOf(pool.running.keySet()));
-        pool.becomesWholeWithin(3 * SECOND);
+        pool.within(3 * SECOND, pool::whole);
     }
 
     @Test

@@ -61,6 +61,7 @@ public final class Dispatcher {
     private final Lane clients = new Lane(8 * MIB);
     private final Lane background = new Lane(8 * MIB);
     private final Lane[] lanes = {heartbeats, failovers, sequels, clients, background};
+    private final WaveGauge waves;
     private final Admission admission = new Admission();
     private final Runnable drain = this::drain;
     final WireWriter scratch = new WireWriter();
@@ -68,12 +69,12 @@ public final class Dispatcher {
     private FaultHandler faults = FaultHandler.RETHROW;
     private boolean draining;
     private int heardSinceTurn;
-    private long failoversHeard;
     private int backgroundBytesLeft;
 
     public Dispatcher(Network network, Scheduler scheduler, RandomGenerator random) {
         this.scheduler = scheduler;
         this.random = random;
+        waves = new WaveGauge(scheduler);
         network.onRequest(this::heard);
     }
 
@@ -111,9 +112,8 @@ public final class Dispatcher {
         }
     }
 
-    /** How many failover requests have come since the start. */
-    public long failoversHeard() {
-        return failoversHeard;
+    public WaveGauge waves() {
+        return waves;
     }
 
     /** For work that no request starts, and that should make way all the same. */
@@ -161,7 +161,9 @@ public final class Dispatcher {
             Denial denial = objectionTo(caller.claims(), service, priority);
             RequestCount.Counter counter = (service == null ? unknownMethods : service.counters())[priority.code];
             counter.received++;
-            failoversHeard += priority == Priority.FAILOVER && denial == null ? 1 : 0;
+            if (priority == Priority.FAILOVER && denial == null) {
+                waves.heardFailover();
+            }
             if (denial != null) {
                 new Responder<Nothing>(this, caller, priority, exchange, counter).deny(denial);
             } else if (service == null) {

@@ -2,6 +2,7 @@ package dev.tidepool.rpc;
 
 import dev.tidepool.env.Claims;
 import dev.tidepool.env.Network;
+import dev.tidepool.env.Scheduler;
 import dev.tidepool.limits.Shortage;
 import dev.tidepool.wire.Writable;
 import java.util.Objects;
@@ -61,6 +62,13 @@ public final class Responder<R extends Writable> {
     public void tellOf(@Nullable Shortage shortage) {
         if (shortage != null) {
             send(Envelope.SHORTAGE, shortage);
+        }
+    }
+
+    /** Asks for no new work for this long, unless that is 0. The reply is still to be sent. */
+    public void askForRest(long restNs) {
+        if (restNs > 0) {
+            send(Envelope.BUSY, out -> out.varint(Math.min(restNs / Scheduler.MS, Dispatcher.MAX_HINT_MS)));
         }
     }
 

@@ -9,6 +9,7 @@ import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
+import dev.tidepool.rpc.WaveGauge;
 import dev.tidepool.wire.Writable;
 import java.util.Collections;
 import java.util.List;
@@ -18,8 +19,10 @@ import java.util.function.Consumer;
 final class BatchRpc {
     private final Rpc rpc;
     private final RosterView roster;
+    private final WaveGauge waves;
 
-    BatchRpc(Rpc rpc, RosterView roster) {
+    BatchRpc(Rpc rpc, RosterView roster, WaveGauge waves) {
+        this.waves = waves;
         this.rpc = rpc;
         this.roster = roster;
     }
@@ -32,12 +35,17 @@ final class BatchRpc {
     /** {@code heard} gets the answers to the first so many steps, perhaps twice. The result stops listening. */
     Runnable send(int node, List<Step> steps, Consumer<List<Step.Answer>> heard) {
         if (carriesConsensus()) {
-            return send(
-                    node,
-                    StepBatch.METHOD,
-                    Priority.BACKGROUND,
-                    new StepBatch(steps),
-                    (from, reply) -> heard.accept(reply.answers()));
+            return send(node, StepBatch.METHOD, Priority.BACKGROUND, new StepBatch(steps), new Rpc.Listener<>() {
+                @Override
+                public void answered(int from, StepBatch.Answers reply) {
+                    heard.accept(reply.answers());
+                }
+
+                @Override
+                public void busy(int from, long retryAfterNs) {
+                    waves.heardOfStorm(retryAfterNs);
+                }
+            });
         }
         return !steps.isEmpty() && steps.get(0) instanceof Step.OfferSeat first
                 ? sendOffers(node, steps, first.hasNoSlack(), heard)

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The steps that wait for one node. One batch is under way at a time, so the slower the node, the fuller its batches. */
 final class Link {
-    /** A few waves. */
+    /** A few groups of cells. */
     private static final int ROOMY_STEPS = 256;
 
     /** Steps past this are refused. Those that nobody needs any more count until the next batch. */

@@ -10,6 +10,7 @@ import dev.tidepool.member.Replicas;
 import dev.tidepool.roster.RosterListener;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Rpc;
+import dev.tidepool.rpc.WaveGauge;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.HashMap;
@@ -21,7 +22,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A driver's links to all nodes. They send together, and the next steps are held until the answers are in. So a wave
+ * A driver's links to all nodes. They send together, and the next steps are held until the answers are in. So a group
  * of cells stays in step, and costs each node one message for each phase.
  */
 public final class Links {
@@ -50,12 +51,12 @@ public final class Links {
         void reported(int node, Install.Holding holding);
     }
 
-    public Links(Rpc rpc, RosterView roster, Health health, Replicas replicas) {
+    public Links(Rpc rpc, RosterView roster, Health health, Replicas replicas, WaveGauge waves) {
         this.rpc = rpc;
         this.health = health;
         this.replicas = replicas;
         scheduler = rpc.scheduler();
-        batches = new BatchRpc(rpc, roster);
+        batches = new BatchRpc(rpc, roster, waves);
         health.onChange(node -> {
             Link link = byNode.get(node);
             if (link != null) {

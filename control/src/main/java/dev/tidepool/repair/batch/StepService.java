@@ -23,7 +23,11 @@ public final class StepService {
     }
 
     public void serve(Dispatcher dispatcher) {
-        dispatcher.serve(StepBatch.METHOD, replicas.unlessFaulty(this::onBatch));
+        dispatcher.serve(StepBatch.METHOD, replicas.unlessFaulty((batch, responder) -> {
+            // Swaps under way are finished, as an open slot would cost a failover more. The driver starts no new ones.
+            responder.askForRest(dispatcher.waves().stormLeftNs());
+            onBatch(batch, responder);
+        }));
     }
 
     private void onBatch(StepBatch batch, Responder<StepBatch.Answers> responder) {

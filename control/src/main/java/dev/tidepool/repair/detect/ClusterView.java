@@ -148,6 +148,13 @@ public final class ClusterView {
         return changesSince(earlier).stream().anyMatch(Change::callsForSwaps);
     }
 
+    /** At most so many of a cell's members can have ceased to be healthy. */
+    long nodesWorsenedSince(ClusterView earlier) {
+        return changesSince(earlier).stream()
+                .filter(change -> change.worsens() || change.callsForSwaps())
+                .count();
+    }
+
     /** Whether some nodes that were up are now held, and nothing else has changed. */
     public boolean onlyHoldsMoreThan(ClusterView earlier) {
         List<Change> changes = changesSince(earlier);

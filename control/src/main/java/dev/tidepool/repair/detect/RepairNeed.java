@@ -38,7 +38,7 @@ public final class RepairNeed {
     }
 
     /** The seats that need no swap. */
-    private int healthy() {
+    int healthy() {
         return count(SeatHealth.HEALTHY) + count(SeatHealth.DRAINING);
     }
 

@@ -7,6 +7,7 @@ import dev.tidepool.member.Replica;
 import dev.tidepool.member.ReplicaRow;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.repair.schedule.Pacer;
+import dev.tidepool.repair.schedule.RepairTask;
 import dev.tidepool.store.Store;
 import dev.tidepool.store.Table;
 import java.util.HashMap;
@@ -52,6 +53,7 @@ public final class ReplicaScanner implements Replicas.Listener {
     private boolean passWanted;
     private boolean movesWanted;
     private boolean swapsExpected;
+    private boolean mayWaitForWaves;
 
     public ReplicaScanner(
             Replicas replicas,
@@ -90,6 +92,12 @@ public final class ReplicaScanner implements Replicas.Listener {
         passWanted = true;
         movesWanted |= lookForMoves;
         swapsExpected = cluster.now().callsForSwapsSince(counts.view);
+        mayWaitForWaves = !counts.mayBeEndangeredIn(cluster.now());
+        if (pass != null && pass.afterWaves != null) {
+            pass.afterWaves.cancel(); // What it has counted is out of date, and the new one may not be able to wait.
+            movesWanted |= pass.lookForMoves;
+            pass = null;
+        }
         if (pass == null) {
             // A pass that follows a change among the nodes must be quick, so moves are left to one after it.
             boolean moves = movesWanted && upToDate();
@@ -128,6 +136,7 @@ public final class ReplicaScanner implements Replicas.Listener {
         private boolean lookForMoves;
         private final Map<Long, Replica> atStart = new HashMap<>();
         private long cursor;
+        private Scheduler.@Nullable Timer afterWaves;
 
         Pass(RowCounts next, boolean lookForMoves) {
             this.next = next;
@@ -146,6 +155,13 @@ public final class ReplicaScanner implements Replicas.Listener {
             if (lookForMoves && !next.view.equals(cluster.now())) {
                 lookForMoves = false; // The next pass may find cells in need, and must not wait for this one.
                 movesWanted = true;
+            }
+            // A pass for moves stands in the way of one that is wanted after it.
+            RepairTask sought = lookForMoves && !passWanted ? RepairTask.REBALANCE : RepairTask.MEND_ONE;
+            long waitNs = mayWaitForWaves ? pacer.waitForWavesNs(sought) : 0;
+            afterWaves = waitNs > 0 ? scheduler.after(waitNs, this::slice) : null;
+            if (afterWaves != null) {
+                return;
             }
             long size = Math.max(1, store.size(Table.REPLICAS));
             boolean gentle = !swapsExpected && counts.inNeed() == 0 && next.inNeed() == 0;

@@ -5,6 +5,7 @@ import dev.tidepool.cell.Seat;
 import dev.tidepool.health.CellHealth;
 import dev.tidepool.member.Replica;
 import dev.tidepool.repair.detect.ClusterView.SeatHealth;
+import dev.tidepool.repair.schedule.RepairTask;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -19,8 +20,10 @@ public final class RowCounts {
     private final long[] cellsByHealthyMembers = new long[Seat.PER_CELL + 1];
     private final Map<Integer, Long> stuckCellsByAwaitedNode = new TreeMap<>();
 
+    private final long[] seatsByMissing = new long[Seat.PER_CELL + 1];
     private long seats;
     private long inNeed;
+    private long endangered;
 
     RowCounts(int self, ClusterView view) {
         this.self = self;
@@ -37,7 +40,10 @@ public final class RowCounts {
 
     void count(RepairNeed needs, int weight) {
         seats += weight;
-        inNeed += needs.task() == null ? 0 : weight;
+        seatsByMissing[Seat.PER_CELL - needs.healthy()] += weight;
+        RepairTask need = needs.task();
+        inNeed += need == null ? 0 : weight;
+        endangered += need != null && need.endangered() ? weight : 0;
         // The first in line drives the cell's swaps, so it is the least likely to have missed one.
         if (needs.turnOf(self) == 0) {
             CellHealth health = needs.health();
@@ -56,6 +62,22 @@ public final class RowCounts {
     /** The cells that need a swap, whoever's turn it is. */
     public long inNeed() {
         return inNeed;
+    }
+
+    /** Those of them that have no slack. */
+    public long endangered() {
+        return endangered;
+    }
+
+    /** False only if no cell can by now have lost all its slack and be in need of a swap. */
+    boolean mayBeEndangeredIn(ClusterView now) {
+        int mostMissing = Seat.PER_CELL;
+        while (mostMissing > 0 && seatsByMissing[mostMissing] == 0) {
+            mostMissing--;
+        }
+        int fullSlack = Seat.PER_CELL - Seat.MAJORITY;
+        boolean mayNeedSwaps = inNeed > 0 || mostMissing > fullSlack || now.callsForSwapsSince(view);
+        return mayNeedSwaps && mostMissing + now.nodesWorsenedSince(view) >= fullSlack;
     }
 
     public List<Long> cellsByHealthyMembers() {

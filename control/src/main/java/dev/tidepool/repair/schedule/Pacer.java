@@ -2,9 +2,13 @@ package dev.tidepool.repair.schedule;
 
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.health.LoadGauge;
-import java.util.function.LongSupplier;
+import dev.tidepool.rpc.WaveGauge;
+import dev.tidepool.rpc.WavePause;
 
-/** Sets the pace of all of a node's background work from its load. See journal/cheap-repair.md. */
+/**
+ * Sets the pace of a node's background work: slower under load, and paused in waves of failovers. See
+ * journal/cheap-repair.md and journal/failovers-first.md.
+ */
 public final class Pacer {
     /** An idle loop sleeps in whole milliseconds, so its timers run about this late. */
     private static final double CALM_NS = Scheduler.MS / 2.0;
@@ -14,11 +18,6 @@ public final class Pacer {
 
     /** For cells that lack two members or more. The load may be a neighbour's, and a lost cell is worse than a queue. */
     private static final double MOST_SLOWDOWN_IF_AT_RISK = 100;
-
-    /** Requests. A storm brings ten times as many to the nodes nearest the dead rack. */
-    private static final double CALM_FAILOVERS_PER_SECOND = 500;
-
-    private static final long SAMPLE_NS = 200 * Scheduler.MS;
 
     /** The pause for each cell, at a weight of 1 on a calm node. */
     private static final double CELL_NS = 2.0 * Scheduler.MS;
@@ -32,15 +31,14 @@ public final class Pacer {
 
     private final Scheduler scheduler;
     private final LoadGauge load;
-    private final LongSupplier failoversHeard;
-    private long sampledAtNs;
-    private long heardAtSample;
-    private double failoversPerSecond;
+    private final WavePause mending;
+    private final WavePause chores;
 
-    public Pacer(Scheduler scheduler, LoadGauge load, LongSupplier failoversHeard) {
-        this.failoversHeard = failoversHeard;
+    public Pacer(Scheduler scheduler, LoadGauge load, WaveGauge waves) {
         this.scheduler = scheduler;
         this.load = load;
+        mending = WavePause.untilTheStormEnds(waves);
+        chores = WavePause.untilAllIsCalm(waves);
     }
 
     /** 1 on a calm node. It is steep, so that work settles at a short queue whatever the machine can do. */
@@ -49,9 +47,28 @@ public final class Pacer {
         return Math.max(1, Math.min(excess * excess, MOST_SLOWDOWN));
     }
 
+    /** How long the task, or the search for it, must now wait for waves of failovers to pass. */
+    public long waitForWavesNs(RepairTask task) {
+        return switch (task) {
+            case MEND_NO_SLACK, MEND_IN_DOUBT -> 0;
+            case MEND_TWO, MEND_ONE, DRAIN, RENEW -> mending.leftNs();
+            case FOLLOW_UP, FOLLOW, REBALANCE, RETIRE, SCRUB, RESTORE_SHORTCUTS -> chores.leftNs();
+        };
+    }
+
     /** Runs the next piece of some long work, after the pause that it costs at this load, or the least pause. */
     public void pause(long leastNs, long costNs, Runnable next) {
         after(Math.max(leastNs, (long) (costNs * slowdown())), next);
+    }
+
+    /** Runs the task now, or once repair has sat out the storm. */
+    public void afterStorm(Runnable task) {
+        mending.then(task);
+    }
+
+    /** Runs a chore now, or well after the storm. */
+    public void whenCalm(Runnable chore) {
+        chores.then(chore);
     }
 
     /** A timer that also feeds the gauge, which is thus freshest while there is work to pace. */
@@ -63,25 +80,12 @@ public final class Pacer {
         });
     }
 
-    /** The pause that pays for a wave. It comes before the wave, so that a node's first wave is paced too. */
+    /** The pause that pays for a group of cells. It comes before them, so that a node's first group is paced too. */
     long pauseNs(RepairTask task, int cells) {
         double slowdown = task.weight() > RepairTask.MEND_ONE.weight()
                 ? Math.min(slowdown(), MOST_SLOWDOWN_IF_AT_RISK)
-                : Math.max(slowdown(), slowdownForFailovers());
+                : slowdown();
         return (long) (cells * CELL_NS / task.weight() * slowdown);
-    }
-
-    /** A failover is delayed by each wave that it meets, on the disk too, long before any timer runs late. */
-    private double slowdownForFailovers() {
-        long ageNs = scheduler.nowNs() - sampledAtNs;
-        if (ageNs >= SAMPLE_NS) {
-            long heard = failoversHeard.getAsLong();
-            failoversPerSecond = (double) (heard - heardAtSample) * Scheduler.SECOND / ageNs;
-            heardAtSample = heard;
-            sampledAtNs += ageNs;
-        }
-        double excess = failoversPerSecond / CALM_FAILOVERS_PER_SECOND;
-        return Math.min(excess * excess, MOST_SLOWDOWN);
     }
 
     static long spreadNs(RepairTask task) {

@@ -9,16 +9,16 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Starts the tasks that are due in waves, most pressing first. A wave is large, so that its cells share messages, and
- * quick, so that few requests meet a cell in mid-swap. The pacer sets the pauses between waves. With nothing waiting
+ * Starts the tasks that are due in groups, most pressing first. A group is large, so that its cells share messages, and
+ * quick, so that few requests meet a cell in mid-swap. The pacer sets the pauses between groups. With nothing waiting
  * there is no timer.
  */
 public final class RepairScheduler {
     private static final long TICK_NS = 20 * Scheduler.MS;
-    private static final int WAVE_CELLS = 64;
+    private static final int GROUP_CELLS = 64;
 
     /** Many entries turn out to need nothing. */
-    private static final int WAVE_LOOKS = 4 * WAVE_CELLS;
+    private static final int GROUP_LOOKS = 4 * GROUP_CELLS;
 
     /** A fraction of a millisecond, after which the loop serves clients again. */
     private static final int TURN_LOOKS = 16;
@@ -38,20 +38,20 @@ public final class RepairScheduler {
     private final Map<RepairTask, Pace> paces = new EnumMap<>(RepairTask.class);
     private Scheduler.@Nullable Timer timer;
     private long wakeNs;
-    private boolean inWave;
+    private boolean inGroup;
 
     /** Does tasks. */
     public interface Handler {
         /** Whether an operator has stopped repair. Its end is told to {@link #resume}. */
         boolean stopped();
 
-        /** Returns false if the last wave is still on its way. Otherwise holds messages until {@link #endWave}. */
-        boolean beginWave();
+        /** Returns false if the last group is still on its way. Otherwise holds messages until {@link #endGroup}. */
+        boolean beginGroup();
 
         /** Returns false if there is nothing to do. Otherwise runs {@code done} once, later. */
         boolean start(RepairTask task, long cell, Runnable done);
 
-        void endWave();
+        void endGroup();
     }
 
     public RepairScheduler(
@@ -94,29 +94,34 @@ public final class RepairScheduler {
         boolean weakerCellsWait = false;
         for (Pace pace : paces.values()) {
             RepairTask task = pace.task;
-            if (!inWave && !(task.urgent() && weakerCellsWait) && pace.allowsWave() && handler.beginWave()) {
-                inWave = true;
-                pace.waveBegan();
-                continueWave(pace, pace.room(), WAVE_LOOKS);
+            long stormNs = pace.waitForWavesNs();
+            if (stormNs == 0
+                    && !inGroup
+                    && !(task.urgent() && weakerCellsWait)
+                    && pace.allowsGroup()
+                    && handler.beginGroup()) {
+                inGroup = true;
+                pace.groupBegan();
+                continueGroup(pace, pace.room(), GROUP_LOOKS);
             }
             weakerCellsWait |= queue.firstTries(task) > 0;
             if (queue.dueInNs(task) != Long.MAX_VALUE) {
-                wakeIn(queue.dueInNs(task));
+                wakeIn(Math.max(queue.dueInNs(task), stormNs));
             }
         }
     }
 
-    private void continueWave(Pace pace, int cells, int looks) {
+    private void continueGroup(Pace pace, int cells, int looks) {
         int left = cells;
         for (int look = 0; look < TURN_LOOKS && left > 0 && queue.dueInNs(pace.task) <= 0; look++) {
             left -= start(pace, queue.take(pace.task)) ? 1 : 0;
         }
         if (left > 0 && looks > TURN_LOOKS && queue.dueInNs(pace.task) <= 0) {
             int cellsLeft = left;
-            scheduler.after(0, () -> continueWave(pace, cellsLeft, looks - TURN_LOOKS));
+            scheduler.after(0, () -> continueGroup(pace, cellsLeft, looks - TURN_LOOKS));
         } else {
-            inWave = false;
-            handler.endWave();
+            inGroup = false;
+            handler.endGroup();
         }
     }
 
@@ -136,11 +141,13 @@ public final class RepairScheduler {
         return started;
     }
 
-    /** When one task's next wave may go. Tasks do not wait for each other's pauses, so none starves. */
+    /** When one task's next group may go. Tasks do not wait for each other's pauses, so none starves. */
     private final class Pace {
         final RepairTask task;
         int open;
-        private long lastWaveNs = scheduler.nowNs();
+        private long lastGroupNs = scheduler.nowNs();
+
+        private long stormEndsNs = lastGroupNs;
 
         /** From 0 to 1, so that drivers do not fall into step. */
         private double luck = random.nextDouble();
@@ -150,24 +157,31 @@ public final class RepairScheduler {
         }
 
         int room() {
-            return Math.min(WAVE_CELLS, (task.changesSeats() ? MAX_OPEN_SWAPS : MAX_OPEN_OTHERS) - open);
+            return Math.min(GROUP_CELLS, (task.changesSeats() ? MAX_OPEN_SWAPS : MAX_OPEN_OTHERS) - open);
         }
 
-        boolean allowsWave() {
+        long waitForWavesNs() {
+            long waitNs = queue.dueInNs(task) > 0 ? 0 : pacer.waitForWavesNs(task);
+            stormEndsNs = waitNs > 0 ? scheduler.nowNs() + waitNs : stormEndsNs;
+            return waitNs;
+        }
+
+        boolean allowsGroup() {
             long dueInNs = queue.dueInNs(task);
             if (dueInNs > 0 || room() == 0) {
                 return false;
             }
-            long overdueNs = -dueInNs;
-            long pausedNs = Math.min(overdueNs, scheduler.nowNs() - lastWaveNs);
+            // All nodes see a storm end at once, so what waited for it is spread out like new work.
+            long overdueNs = Math.min(-dueInNs, scheduler.nowNs() - stormEndsNs);
+            long pausedNs = Math.min(overdueNs, scheduler.nowNs() - lastGroupNs);
             long spreadLeftNs = queue.hasRetryDue(task) ? 0 : Pacer.spreadNs(task) - overdueNs + pausedNs;
-            int waves = 1 + queue.firstTries(task) / WAVE_CELLS;
-            long meanPauseNs = Math.max(spreadLeftNs / (waves + 1), pacer.pauseNs(task, queue.countDue(task, room())));
+            int groups = 1 + queue.firstTries(task) / GROUP_CELLS;
+            long meanPauseNs = Math.max(spreadLeftNs / (groups + 1), pacer.pauseNs(task, queue.countDue(task, room())));
             return pausedNs >= 2 * luck * meanPauseNs;
         }
 
-        void waveBegan() {
-            lastWaveNs = scheduler.nowNs();
+        void groupBegan() {
+            lastGroupNs = scheduler.nowNs();
             luck = random.nextDouble();
         }
     }

@@ -118,7 +118,7 @@ public final class CatchUp {
 
         @Override
         public void pause(Runnable nextSlice) {
-            pacer.pause(SLICE_PAUSE_NS, SLICE_COST_NS, nextSlice);
+            pacer.pause(SLICE_PAUSE_NS, SLICE_COST_NS, () -> pacer.afterStorm(nextSlice));
         }
     }
 }

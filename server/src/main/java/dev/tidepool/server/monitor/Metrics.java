@@ -209,6 +209,10 @@ final class Metrics {
                 "repair_slowdown",
                 "How many times slower this node's own load makes its repair.",
                 reading.pace().slowdown());
+        out.flag(
+                "failover_storm",
+                "Whether it has lately met a wave of failovers, so that its background work pauses.",
+                reading.pace().inStorm());
         out.gauge(
                 "repair_slow_nodes",
                 "The nodes that its repair leaves alone, as they answer late or not at all.",

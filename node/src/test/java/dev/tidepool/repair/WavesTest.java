@@ -1,0 +1,121 @@
+package dev.tidepool.repair;
+
+import static dev.tidepool.env.Scheduler.MS;
+import static dev.tidepool.env.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidepool.cell.Action;
+import dev.tidepool.driver.Driver;
+import dev.tidepool.driver.Request;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Background work gives way to waves of failovers, and is not starved by them. A node has 5,000 seats. */
+class WavesTest {
+    private final Pool pool = new Pool(1, 12, 12, 1, 8_600);
+    private final Driver client = new Driver(pool.client, (lost, priority) -> {});
+
+    @Test
+    void repairSitsOutAStormAndItsLulls() {
+        pool.kill(pool.id(5));
+        for (long atMs : List.of(300, 4_900, 6_000, 9_800)) {
+            pool.clock.after(atMs * MS, () -> wave(volume -> true));
+        }
+        pool.clock.runFor(10 * SECOND);
+        assertThat(pool.census().swapped()).isZero();
+        assertThat(pool.at(pool.id(0)).node().repair().pace().inStorm()).isTrue();
+        pool.becomesWholeWithin(4 * SECOND);
+    }
+
+    @Test
+    void wavesThatGoOnStarveNeitherADeathsRepairNorASecondOnes() {
+        keepWaving(volume -> true);
+        pool.clock.runFor(3 * SECOND);
+        pool.kill(pool.id(5));
+        long diedNs = pool.clock.nowNs();
+        pool.within(15 * SECOND, () -> pool.census().swapped() > 1_000);
+        pool.kill(pool.id(6));
+        long secondDiedNs = pool.clock.nowNs();
+        pool.within(15 * SECOND - (secondDiedNs - diedNs), () -> noCellHas(pool.id(5)));
+        pool.within(15 * SECOND - (pool.clock.nowNs() - secondDiedNs), pool::whole);
+    }
+
+    @Test
+    void aCellWithFourMembersNeverWaits() {
+        keepWaving(volume -> true);
+        List<Integer> dead = List.of(pool.id(2), pool.id(5), pool.id(8));
+        for (int node : dead) {
+            pool.kill(node);
+            pool.clock.runFor(node == dead.get(2) ? 0 : 3 * SECOND);
+        }
+        assertThat(volumes(volume -> pool.members(volume).containsAll(dead))).isNotEmpty();
+        pool.within(
+                3_500 * MS,
+                () -> volumes(volume -> pool.members(volume).containsAll(dead)).isEmpty());
+        assertThat(noCellHas(dead.get(0)))
+                .as("cells with slack were mended too")
+                .isFalse();
+    }
+
+    @Test
+    void aDriverThatMeetsNoWaveLearnsOfItFromTheNodesThatDo() {
+        int aside = pool.id(0);
+        keepWaving(volume -> !pool.routes.get(volume).location().nodes().contains(aside));
+        pool.kill(pool.id(5));
+        pool.clock.runFor(9 * SECOND);
+        long swappedInStorm = pool.at(aside).node().repair().census().swapped();
+        pool.becomesWholeWithin(6 * SECOND);
+        assertThat(swappedInStorm)
+                .isLessThan(pool.at(aside).node().repair().census().swapped() / 3);
+    }
+
+    @Test
+    void aFewFailoversDelayNoRepair() {
+        for (int volume = 0; volume < 300; volume++) {
+            int promoted = volume;
+            pool.clock.after(volume * 16L * MS, () -> promote(promoted));
+        }
+        pool.kill(pool.id(5));
+        pool.becomesWholeWithin(5 * SECOND);
+    }
+
+    @Test
+    void aMoveAfterAnAttachWaitsButNotForEver() {
+        keepWaving(volume -> volume > 0);
+        List<Integer> before = pool.members(0);
+        String elsewhere = IntStream.range(0, 12)
+                .filter(rack -> !before.contains(pool.id(rack)))
+                .mapToObj(rack -> "s" + rack)
+                .findFirst()
+                .orElseThrow();
+        pool.answer(0, new Action.Promote("s1", 1));
+        pool.answer(0, new Action.Attach("s1", 2, elsewhere));
+        pool.clock.runFor(30 * SECOND);
+        assertThat(pool.members(0)).isEqualTo(before);
+        pool.within(60 * SECOND, () -> !pool.members(0).equals(before));
+    }
+
+    private void keepWaving(IntPredicate which) {
+        wave(which);
+        pool.clock.after(SECOND, () -> keepWaving(which));
+    }
+
+    private void wave(IntPredicate which) {
+        volumes(which).stream().limit(200).forEach(this::promote);
+    }
+
+    private void promote(int volume) {
+        var promote = new Action.Promote("s" + (volume + 1) % 12, 1);
+        client.submit(pool.routes.get(volume), Request.of(promote, SECOND), outcome -> {});
+    }
+
+    private boolean noCellHas(int node) {
+        return volumes(volume -> pool.members(volume).contains(node)).isEmpty();
+    }
+
+    private List<Integer> volumes(IntPredicate which) {
+        return IntStream.range(0, pool.routes.size()).filter(which).boxed().toList();
+    }
+}

@@ -1,0 +1,54 @@
+package dev.tidepool.rpc;
+
+import dev.tidepool.env.Scheduler;
+
+/** Knows when a node last met a wave of failovers. Its background work keeps away by a {@link WavePause}. */
+public final class WaveGauge {
+    /** The longest lull between two waves of one storm. */
+    static final long LULL_NS = 5 * Scheduler.SECOND;
+
+    /** Up to 100 requests a second are no wave. */
+    private static final long CALM_GAP_NS = 10 * Scheduler.MS;
+
+    /** So many beyond that rate are one. A single server's death brings a node fewer. */
+    private static final int BURST = 32;
+
+    private static final long LONG_AGO_NS = 3_600 * Scheduler.SECOND;
+
+    final Scheduler scheduler;
+
+    /** When the requests so far would have ended, had they come at the calm rate. */
+    private long calmAtNs;
+
+    private long waveAtNs;
+
+    public WaveGauge(Scheduler scheduler) {
+        this.scheduler = scheduler;
+        calmAtNs = scheduler.nowNs();
+        waveAtNs = calmAtNs - LONG_AGO_NS;
+    }
+
+    public void heardFailover() {
+        long nowNs = scheduler.nowNs();
+        long aheadNs = Math.max(0, calmAtNs - nowNs);
+        if (aheadNs >= BURST * CALM_GAP_NS) {
+            waveAtNs = nowNs;
+        } else {
+            calmAtNs = nowNs + aheadNs + CALM_GAP_NS;
+        }
+    }
+
+    /** Takes on another node's {@link #stormLeftNs}. Its waves may pass this node by, while this one's work lands on it. */
+    public void heardOfStorm(long leftNs) {
+        waveAtNs += Math.max(0, agoNs() - (LULL_NS - Math.min(leftNs, LULL_NS)));
+    }
+
+    /** How much longer the next wave of a storm is expected, or 0. */
+    public long stormLeftNs() {
+        return Math.max(0, LULL_NS - agoNs());
+    }
+
+    long agoNs() {
+        return scheduler.nowNs() - waveAtNs;
+    }
+}

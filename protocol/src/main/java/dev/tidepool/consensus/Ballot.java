@@ -88,17 +88,6 @@ public record Ballot(long round, long random) implements Comparable<Ballot>, Wri
         return compareTo(other) > 0;
     }
 
-    /** Written out, since a record's own is a chain of method handles that only the optimizing compiler flattens. */
-    @Override
-    public boolean equals(@Nullable Object other) {
-        return other instanceof Ballot ballot && round == ballot.round && random == ballot.random;
-    }
-
-    @Override
-    public int hashCode() {
-        return Long.hashCode(31 * round + random);
-    }
-
     @Override
     public int compareTo(Ballot other) {
         return round != other.round ? Long.compare(round, other.round) : Long.compare(random, other.random);

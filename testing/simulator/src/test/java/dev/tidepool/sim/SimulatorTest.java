@@ -47,6 +47,7 @@ class SimulatorTest {
                 "disaster: a drain",
                 "disk: TRUSTED",
                 "disk: UNWITNESSED",
+                "an outline from an unwitnessed seat",
                 "disk: SUSPECT",
                 "disk: OLD",
                 "fleet: over 32 nodes on shared cores",

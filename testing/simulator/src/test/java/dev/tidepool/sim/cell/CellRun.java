@@ -61,6 +61,7 @@ public final class CellRun implements Nemesis.Targets {
         for (int left = 2 + world.random.nextInt(5); left > 0; left--) {
             traffic.add(newClient());
         }
+        traffic.perhapsEnlarge(List.of(Cell.ID));
         planMoves();
         planClientTrouble();
         var nemesis = new Nemesis(world, cell.machines, this, world.anyScale(stormNs / 50, stormNs / 2));

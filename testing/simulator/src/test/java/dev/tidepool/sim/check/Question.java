@@ -64,6 +64,12 @@ public record Question(
         return unworded(new Transaction(List.of(), TWINS, writes));
     }
 
+    /** Sets a key that no other question reads. */
+    static Question writeUnread(String key, String value) {
+        return unworded(new Transaction(
+                List.of(), List.of(), List.of(new Transaction.Write(Bytes.utf8(key), Bytes.utf8(value)))));
+    }
+
     /** A write that must commit, and then reads of all that a history has words for. */
     public static List<Question> closing(String uniqueValue) {
         var questions = new ArrayList<>(List.of(writeTwins(uniqueValue), READ));

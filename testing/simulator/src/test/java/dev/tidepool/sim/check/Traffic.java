@@ -23,6 +23,13 @@ public final class Traffic {
     /** Two of these overfill a volume, and a few reads of them push out its receipts. */
     private static final int LARGEST_PADDING = 4_200;
 
+    /** Enough for members to answer a promote or an attach with an outline. */
+    private static final int SMALL_PUTS = 70;
+
+    private static final int PUTS_AT_ONCE = 14;
+    private static final int MOST_ENLARGED = 4;
+    private static final long PUT_TIMEOUT_NS = 10 * Scheduler.SECOND;
+
     private final World world;
     private final Chronicle chronicle;
     private final Testimony testimony;
@@ -68,6 +75,31 @@ public final class Traffic {
 
     public void add(Client client) {
         clients.add(client);
+    }
+
+    /** In some runs, gives volumes a large state before the faults begin. */
+    public void perhapsEnlarge(List<Long> cells) {
+        if (world.chance(0.35)) {
+            world.reach("volumes with a large state");
+            world.pick(MOST_ENLARGED, cells).forEach(this::enlarge);
+        }
+    }
+
+    private void enlarge(long cell) {
+        Client client = clients.get(0);
+        var outcomes = new ArrayList<Outcome>();
+        for (int put = 1; put <= SMALL_PUTS; put++) {
+            Question question = Question.writeUnread("small" + put, fresh());
+            Consumer<Outcome> told = testimony.open(cell, question)::told;
+            client.submit(
+                    chronicle.states(cell).get(0),
+                    Request.of(question.action(), PUT_TIMEOUT_NS),
+                    told.andThen(outcomes::add));
+            if (put % PUTS_AT_ONCE == 0) {
+                int sent = put;
+                world.runUntil(() -> outcomes.size() == sent, PUT_TIMEOUT_NS);
+            }
+        }
     }
 
     /** Asks about one of the cells once in each gap, on average. */

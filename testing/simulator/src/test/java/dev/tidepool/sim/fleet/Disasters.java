@@ -27,6 +27,9 @@ final class Disasters {
     /** How long after a fault has ended every witness has saved a fresh tick. */
     private static final long HEARD_AGAIN_NS = 3 * Scheduler.SECOND;
 
+    /** Longer than the time between two ticks. */
+    private static final long DARK_NS = 3 * Scheduler.SECOND / 2;
+
     private static final List<String> SWAP_STEPS = List.of("offer", "prepare", "accept", "decision", "install");
 
     final Set<Integer> lost = new HashSet<>();
@@ -48,11 +51,12 @@ final class Disasters {
     /** None lasts longer than this. */
     void strike(long longestNs) {
         long durationNs = world.anyScale(longestNs / 10, longestNs);
-        switch (world.random.nextInt(7)) {
+        switch (world.random.nextInt(8)) {
             case 0, 1, 2 -> dieTwice(durationNs);
             case 3 -> silence(world.chance(0.7) ? Site::rack : Site::zone, durationNs);
             case 4 -> drain();
             case 5 -> freezeDiscovery(durationNs);
+            case 6 -> cutNetworkThenPower(durationNs);
             default -> cutAllPower(durationNs);
         }
     }
@@ -187,6 +191,19 @@ final class Disasters {
         world.reach("disaster: stale discovery");
         cluster.discoveryFrozen = true;
         world.clock.after(durationNs, () -> cluster.discoveryFrozen = false);
+    }
+
+    /** No witness hears the nodes' last ticks, so they return with seats that count for less. */
+    private void cutNetworkThenPower(long durationNs) {
+        world.reach("disaster: all lose their network, then their power");
+        troubleFor(DARK_NS);
+        Runnable reconnect = world.wires.cut(cluster::isNode, cluster::isNode);
+        world.clock.after(DARK_NS, () -> {
+            if (!ended) {
+                cutAllPower(durationNs / 4);
+            }
+            reconnect.run();
+        });
     }
 
     private void cutAllPower(long durationNs) {

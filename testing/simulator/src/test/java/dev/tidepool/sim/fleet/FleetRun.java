@@ -117,6 +117,7 @@ public final class FleetRun implements Nemesis.Targets {
             traffic.add((volume, request, done) -> library.submit(volume.name(), request, done));
         }
         traffic.add(cluster::submitThroughNode);
+        traffic.perhapsEnlarge(cells);
     }
 
     private boolean isReady(Machine machine) {

@@ -25,7 +25,7 @@ class RolloutTest {
     /** Its arguments: java, a class path, the cluster file, a file for notes, a verb, and then the step's machines. */
     private static final String STEP = """
             java=$1 classes=$2 cluster=$3 notes=$4 verb=$5; shift 5
-            tidepool() { "$java" -XX:TieredStopAtLevel=1 -cp "$classes" dev.tidepool.cli.Tidepool "$@" --cluster "$cluster"; }
+            tidepool() { "$java" --enable-native-access=ALL-UNNAMED -XX:TieredStopAtLevel=1 -cp "$classes" dev.tidepool.cli.Tidepool "$@" --cluster "$cluster"; }
             echo "$TIDEPOOL_ROLLOUT $*" >>"$notes"
             [ "$verb" = restart-first ] && [ "$1" != m4 ] && exit 3
             for machine; do

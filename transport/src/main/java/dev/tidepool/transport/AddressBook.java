@@ -1,5 +1,6 @@
 package dev.tidepool.transport;
 
+import dev.tidepool.transport.system.Endpoint;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
@@ -102,7 +103,7 @@ public final class AddressBook implements AutoCloseable {
         return true;
     }
 
-    public @Nullable InetSocketAddress get(int node) {
+    public @Nullable Endpoint get(int node) {
         Entry entry = entries.get(node);
         if (entry == null || banned.contains(node)) {
             return null;
@@ -154,7 +155,7 @@ public final class AddressBook implements AutoCloseable {
         final String text;
         final boolean named;
         final AtomicBoolean awaited = new AtomicBoolean(true);
-        volatile @Nullable InetSocketAddress address;
+        volatile @Nullable Endpoint address;
         volatile boolean notFound;
         private volatile long lookedUpNs;
 
@@ -172,7 +173,7 @@ public final class AddressBook implements AutoCloseable {
             lookedUpNs = clockNs.getAsLong();
             awaited.set(false);
             if (!found.isUnresolved()) {
-                address = found;
+                address = Endpoint.of(found);
             }
             notFound = address == null;
         }

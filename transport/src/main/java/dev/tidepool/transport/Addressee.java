@@ -1,14 +1,41 @@
 package dev.tidepool.transport;
 
-import java.net.InetSocketAddress;
+import dev.tidepool.env.Claims;
+import dev.tidepool.env.Network;
+import dev.tidepool.transport.system.Endpoint;
+import org.jspecify.annotations.Nullable;
 
-/** All that it takes to send a packet: who sends it, under which header and key, and to where. */
-record Addressee(Party from, Header header, SessionKey key, InetSocketAddress to) {
+/**
+ * All that it takes to send a packet: who sends it, under which header and key, and to where. With the header of a
+ * reply, it is the caller as a node sees it.
+ */
+record Addressee(Party from, Header header, SessionKey key, Endpoint to) implements Network.Caller {
     Addressee asFragment() {
         return new Addressee(from, header.asFragment(), key, to);
     }
 
+    /** A key belongs to one session, key id and credential. */
     boolean sharesPacketWith(Addressee other) {
-        return header.equals(other.header) && to.equals(other.to);
+        return header.destination() == other.header.destination()
+                && header.sender() == other.header.sender()
+                && header.reply() == other.header.reply()
+                && key.high() == other.key.high()
+                && key.low() == other.key.low()
+                && to.isSameAs(other.to);
+    }
+
+    @Override
+    public long id() {
+        return header.session();
+    }
+
+    @Override
+    public @Nullable Claims claims() {
+        return header.claims();
+    }
+
+    @Override
+    public void reply(byte[] reply) {
+        from.transport.send(this, reply);
     }
 }

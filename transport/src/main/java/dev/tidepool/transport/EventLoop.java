@@ -2,11 +2,10 @@ package dev.tidepool.transport;
 
 import dev.tidepool.env.Invariant;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.transport.system.NativeLibraries;
+import dev.tidepool.transport.system.Poller;
+import dev.tidepool.transport.system.UdpSocket;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.channels.SelectableChannel;
-import java.nio.channels.SelectionKey;
-import java.nio.channels.Selector;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,7 +52,7 @@ public final class EventLoop implements Scheduler, Executor, AutoCloseable {
     private final List<Source> sources = new ArrayList<>();
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
     private final Consumer<Throwable> onFailure;
-    private final Selector selector;
+    private final Poller poller;
     private final Thread thread;
     private long flushedNs;
     private volatile boolean sleeping;
@@ -61,13 +60,14 @@ public final class EventLoop implements Scheduler, Executor, AutoCloseable {
 
     private EventLoop(String name, Consumer<Throwable> onFailure) throws IOException {
         this.onFailure = onFailure;
-        this.selector = Selector.open();
+        this.poller = new Poller();
         this.thread = new Thread(this::run, name);
         thread.setDaemon(true);
     }
 
     /** Starts a loop. If anything on it throws, the loop ends for good and {@code onFailure} is told why. */
     public static EventLoop start(String name, Consumer<Throwable> onFailure) throws IOException {
+        NativeLibraries.require();
         var loop = new EventLoop(name, onFailure);
         loop.thread.start();
         return loop;
@@ -112,7 +112,7 @@ public final class EventLoop implements Scheduler, Executor, AutoCloseable {
         }
         if (sleeping) {
             sleeping = false;
-            selector.wakeup();
+            poller.wake();
         }
     }
 
@@ -153,26 +153,22 @@ public final class EventLoop implements Scheduler, Executor, AutoCloseable {
     @Override
     public void close() {
         closing = true;
-        selector.wakeup();
+        poller.wake();
         if (!isCurrent()) {
             stopped.join();
         }
     }
 
-    void register(SelectableChannel channel, Source source) {
+    void register(UdpSocket socket, Source source) {
         runAndWait(() -> {
-            try {
-                channel.configureBlocking(false).register(selector, SelectionKey.OP_READ);
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
+            poller.watch(socket);
             sources.add(source);
         });
     }
 
-    /** Called after each packet that a source has delivered. */
-    void heardPacket() {
-        moderation.heardPacket();
+    /** Called after each batch that a source has delivered. */
+    void heardPackets(int count) {
+        moderation.heardPackets(count);
         flushIfOverdue();
     }
 
@@ -183,9 +179,9 @@ public final class EventLoop implements Scheduler, Executor, AutoCloseable {
         }
     }
 
-    @SuppressWarnings("try") // The resource only closes the channels.
+    @SuppressWarnings("try") // The resource only closes the sockets.
     private void run() {
-        try (AutoCloseable channels = this::closeChannels) {
+        try (AutoCloseable sockets = this::closeSockets) {
             while (!closing) {
                 if (!turn()) {
                     sleep();
@@ -246,18 +242,16 @@ public final class EventLoop implements Scheduler, Executor, AutoCloseable {
             if (nap) {
                 LockSupport.parkNanos(Math.min(leftNs, Moderation.NAP_NS));
             } else {
-                // Rounded up, since a timeout of 0 ms means for ever.
-                selector.select(key -> {}, (leftNs - 1) / MS + 1);
+                // Rounded up, so that timers that are close together share a wake-up.
+                poller.sleep((leftNs - 1) / MS + 1);
             }
         }
         sleeping = false;
     }
 
-    private void closeChannels() throws IOException {
-        for (SelectionKey key : selector.keys()) {
-            key.channel().close();
-        }
-        selector.close();
+    private void closeSockets() {
+        sources.forEach(Source::close);
+        poller.close();
     }
 
     /** A socket, as the loop sees it. */
@@ -266,5 +260,7 @@ public final class EventLoop implements Scheduler, Executor, AutoCloseable {
         boolean read() throws IOException;
 
         void flush();
+
+        void close();
     }
 }

@@ -23,8 +23,11 @@ import org.jspecify.annotations.Nullable;
 final class Fragments {
     private static final int PREFIX_BYTES = 2 * Long.BYTES + Integer.BYTES + Short.BYTES;
 
-    /** In the index of a small fragment. It makes 0.3.0 drop the fragment as one that does not fit. */
-    private static final int SMALL_FLAG = 0x8000;
+    /** How much of a message each fragment but the last holds. */
+    static final int PIECE_BYTES = Header.MAX_PAYLOAD_BYTES - PREFIX_BYTES;
+
+    /** Always set in the index. Without it, 0.4.0 would expect the longer pieces of 0.3.0. */
+    private static final int INDEX_FLAG = 0x8000;
 
     /** Sixteen of the largest messages. Beyond it, the one that has gone longest without a fragment is given up. */
     static final int MAX_HELD_BYTES = 16 * Network.MAX_MESSAGE_BYTES;
@@ -35,25 +38,7 @@ final class Fragments {
     private final Map<Key, Partial> partials = new LinkedHashMap<>(16, 0.75f, true);
     private int heldBytes;
 
-    /** How much of a message each fragment but the last holds. */
-    enum Size {
-        SMALL(Header.MAX_SENT_PAYLOAD_BYTES - PREFIX_BYTES),
-        OLD(Header.MAX_PAYLOAD_BYTES - PREFIX_BYTES);
-
-        final int bytes;
-
-        Size(int bytes) {
-            this.bytes = bytes;
-        }
-    }
-
-    static Size sizeOf(ByteBuffer payload) {
-        boolean small = payload.remaining() > PREFIX_BYTES
-                && (payload.getShort(payload.position() + PREFIX_BYTES - Short.BYTES) & SMALL_FLAG) != 0;
-        return small ? Size.SMALL : Size.OLD;
-    }
-
-    static List<byte[]> split(byte[] message, Size size) {
+    static List<byte[]> split(byte[] message) {
         byte[] hash;
         try {
             hash = MessageDigest.getInstance("SHA-256").digest(message);
@@ -61,12 +46,12 @@ final class Fragments {
             throw new IllegalStateException(e);
         }
         var payloads = new ArrayList<byte[]>();
-        for (int at = 0; at < message.length; at += size.bytes) {
-            int length = Math.min(size.bytes, message.length - at);
+        for (int at = 0; at < message.length; at += PIECE_BYTES) {
+            int length = Math.min(PIECE_BYTES, message.length - at);
             payloads.add(ByteBuffer.allocate(PREFIX_BYTES + length)
                     .put(hash, 0, 2 * Long.BYTES)
                     .putInt(message.length)
-                    .putShort((short) (payloads.size() | (size == Size.SMALL ? SMALL_FLAG : 0)))
+                    .putShort((short) (payloads.size() | INDEX_FLAG))
                     .put(message, at, length)
                     .array());
         }
@@ -78,12 +63,12 @@ final class Fragments {
         if (payload.remaining() <= PREFIX_BYTES) {
             throw new MalformedException("a fragment is empty");
         }
-        Size size = sizeOf(payload);
-        var key = new Key(header, size, payload.getLong(), payload.getLong(), payload.getInt());
-        int index = payload.getShort() & (SMALL_FLAG - 1);
-        if (key.length <= 0
+        var key = new Key(header, payload.getLong(), payload.getLong(), payload.getInt());
+        int index = Short.toUnsignedInt(payload.getShort()) - INDEX_FLAG;
+        if (index < 0
+                || key.length <= 0
                 || key.length > Network.MAX_MESSAGE_BYTES
-                || payload.remaining() != Math.min(size.bytes, key.length - index * size.bytes)) {
+                || payload.remaining() != Math.min(PIECE_BYTES, key.length - index * PIECE_BYTES)) {
             throw new MalformedException("a fragment does not fit its message");
         }
         Partial partial = partials.computeIfAbsent(key, unused -> new Partial());
@@ -115,7 +100,7 @@ final class Fragments {
         }
     }
 
-    private record Key(Header header, Size size, long hashHigh, long hashLow, int length) {}
+    private record Key(Header header, long hashHigh, long hashLow, int length) {}
 
     private static final class Partial {
         final SortedMap<Integer, byte[]> pieces = new TreeMap<>();
@@ -130,12 +115,12 @@ final class Fragments {
                 return 0;
             }
             bytes += copy.length;
-            return Size.OLD.bytes;
+            return Header.MAX_PACKET_BYTES;
         }
 
         /** A short last piece counts in full, which also bounds how many messages are held. */
         int cost() {
-            return pieces.size() * Size.OLD.bytes;
+            return pieces.size() * Header.MAX_PACKET_BYTES;
         }
     }
 }

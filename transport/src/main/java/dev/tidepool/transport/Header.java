@@ -1,6 +1,7 @@
 package dev.tidepool.transport;
 
 import dev.tidepool.env.Claims;
+import dev.tidepool.transport.system.AesGcm;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,17 +28,13 @@ record Header(
         int destination,
         @Nullable Claims claims) {
     static final int NONCE_AT = 19;
-    static final int NONCE_BYTES = 12;
-    static final int BYTES = NONCE_AT + NONCE_BYTES;
-    static final int TAG_BYTES = 16;
+    static final int BYTES = NONCE_AT + AesGcm.NONCE_BYTES;
+    static final int TAG_BYTES = AesGcm.TAG_BYTES;
 
-    /** The most that is read, and that 0.3.0 sends: a 1,500-byte MTU less the headers of IPv6 and UDP. */
-    static final int MAX_PACKET_BYTES = 1_452;
+    /** With the headers of IPv6 and UDP it fits the least MTU, of 1,280. */
+    static final int MAX_PACKET_BYTES = 1_232;
 
-    static final int MAX_PAYLOAD_BYTES = MAX_PACKET_BYTES - BYTES - TAG_BYTES;
-
-    /** With it, a packet and the headers of IPv6 and UDP fit the least MTU, of 1,280. */
-    static final int MAX_SENT_PAYLOAD_BYTES = 1_232 - BYTES - Claims.BYTES - TAG_BYTES;
+    static final int MAX_PAYLOAD_BYTES = MAX_PACKET_BYTES - BYTES - Claims.BYTES - TAG_BYTES;
 
     private static final byte VERSION = 1;
     private static final int REPLY = 1;
@@ -52,67 +49,69 @@ record Header(
         this(reply, fragment, keyId, session, sender, destination, null);
     }
 
-    /** Where the payload starts in a packet whose header is written or checked. */
-    static int bytesIn(byte[] packet) {
-        return (packet[1] & CLAIMS) == 0 ? BYTES : BYTES + Claims.BYTES;
+    static boolean isRejection(ByteBuffer data, int at) {
+        return data.get(at + 1) == (REPLY | REJECTION);
     }
 
-    static boolean isReply(byte[] packet) {
-        return (packet[1] & REPLY) != 0;
-    }
-
-    static boolean isRejection(ByteBuffer packet) {
-        return packet.get(1) == (REPLY | REJECTION);
-    }
-
-    /** Returns null unless the bytes up to the limit can be a packet of this version. */
-    static @Nullable Header read(ByteBuffer packet) {
-        if (packet.limit() < BYTES + TAG_BYTES || packet.limit() > MAX_PACKET_BYTES || packet.get(0) != VERSION) {
+    /** Returns null unless these bytes can be a packet of this version. */
+    static @Nullable Header read(ByteBuffer data, int at, int length) {
+        if (length < BYTES + TAG_BYTES || length > MAX_PACKET_BYTES) {
             return null;
         }
-        int flags = packet.get(1);
+        int start = data.getInt(at);
+        int flags = (start >>> 16) & 0xFF;
+        int sender = data.getInt(at + 11);
         // Only a client's request has claims, so a credential cannot pose as a node.
-        boolean claimed = (flags & ~FRAGMENT) == CLAIMS
-                && packet.getInt(11) == Party.CLIENT
-                && packet.limit() >= BYTES + Claims.BYTES + TAG_BYTES
-                && packet.getLong(BYTES + Long.BYTES) != Claims.NO_TERMS;
-        if ((flags & ~(REPLY | FRAGMENT)) != 0 && !claimed && !isRejection(packet)) {
+        long terms =
+                (flags & ~FRAGMENT) == CLAIMS && sender == Party.CLIENT && length >= BYTES + Claims.BYTES + TAG_BYTES
+                        ? data.getLong(at + BYTES + Long.BYTES)
+                        : Claims.NO_TERMS;
+        boolean known = (flags & ~(REPLY | FRAGMENT)) == 0 || terms != Claims.NO_TERMS || flags == (REPLY | REJECTION);
+        if (start >>> 24 != VERSION || !known) {
             return null;
         }
         return new Header(
                 (flags & REPLY) != 0,
                 (flags & FRAGMENT) != 0,
-                packet.get(2) & 0xFF,
-                packet.getLong(3),
-                packet.getInt(11),
-                packet.getInt(15),
-                claimed ? new Claims(packet.getLong(BYTES), packet.getLong(BYTES + Long.BYTES)) : null);
+                (start >>> 8) & 0xFF,
+                data.getLong(at + 3),
+                sender,
+                data.getInt(at + 15),
+                terms == Claims.NO_TERMS ? null : new Claims(data.getLong(at + BYTES), terms));
     }
 
     /** The part of a packet's nonce that its sender counts up. */
-    static long counter(ByteBuffer packet) {
-        return packet.getLong(BYTES - Long.BYTES);
+    static long counter(ByteBuffer data, int at) {
+        return data.getLong(at + BYTES - Long.BYTES);
     }
 
-    void write(ByteBuffer packet, int noncePrefix, long counter) {
+    /** How many bytes of a packet come before its payload. */
+    int bytes() {
+        return reply || claims == null ? BYTES : BYTES + Claims.BYTES;
+    }
+
+    /** Returns where the payload starts. */
+    int write(ByteBuffer data, int at, int noncePrefix, long counter) {
         Claims sent = reply ? null : claims;
-        packet.put(VERSION)
-                .put((byte) ((reply ? REPLY : 0) | (fragment ? FRAGMENT : 0) | (sent == null ? 0 : CLAIMS)))
-                .put((byte) keyId)
-                .putLong(session)
-                .putInt(sender)
-                .putInt(destination)
-                .putInt(noncePrefix)
-                .putLong(counter);
+        int flags = (reply ? REPLY : 0) | (fragment ? FRAGMENT : 0) | (sent == null ? 0 : CLAIMS);
+        data.putInt(at, (VERSION << 24) | (flags << 16) | (keyId << 8))
+                .putLong(at + 3, session)
+                .putLong(at + 11, ((long) sender << 32) | Integer.toUnsignedLong(destination))
+                .putInt(at + NONCE_AT, noncePrefix)
+                .putLong(at + BYTES - Long.BYTES, counter);
         if (sent != null) {
-            packet.putLong(sent.holder()).putLong(sent.terms());
+            data.putLong(at + BYTES, sent.holder()).putLong(at + BYTES + Long.BYTES, sent.terms());
         }
+        return at + bytes();
     }
 
-    /** Writes the whole packet that rejects this request. It is no longer than any request, so it amplifies nothing. */
-    void writeRejection(ByteBuffer packet) {
-        ofReply().write(packet, 0, 0);
-        packet.put(new byte[TAG_BYTES]).put(1, (byte) (REPLY | REJECTION));
+    /**
+     * Writes the whole packet that rejects this request, and returns its length. It is no longer than any request, so
+     * it amplifies nothing.
+     */
+    int writeRejection(ByteBuffer data, int at) {
+        data.put(ofReply().write(data, at, 0, 0), new byte[TAG_BYTES]).put(at + 1, (byte) (REPLY | REJECTION));
+        return BYTES + TAG_BYTES;
     }
 
     Header asFragment() {

@@ -11,24 +11,12 @@ public final class Hmac {
     private Hmac() {}
 
     public static byte[] of(byte[] key, byte[] message) {
-        return keyed(key).doFinal(message);
-    }
-
-    static Mac keyed(byte[] key) {
         try {
-            return rekeyed(Mac.getInstance(ALGORITHM), key);
+            Mac mac = Mac.getInstance(ALGORITHM);
+            mac.init(new SecretKeySpec(key, ALGORITHM));
+            return mac.doFinal(message);
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException("every JDK has " + ALGORITHM, e);
-        }
-    }
-
-    /** Spares the search for a provider. */
-    static Mac rekeyed(Mac mac, byte[] key) {
-        try {
-            mac.init(new SecretKeySpec(key, ALGORITHM));
-            return mac;
-        } catch (GeneralSecurityException e) {
-            throw new IllegalStateException(e);
         }
     }
 }

@@ -4,6 +4,8 @@ import dev.tidepool.env.Claims;
 import dev.tidepool.env.Invariant;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.transport.Traffic.Count;
+import dev.tidepool.transport.system.Endpoint;
+import dev.tidepool.transport.system.NativeBuffer;
 import dev.tidepool.wire.MalformedException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
@@ -23,11 +25,9 @@ final class Inbox {
     private final Sealer sealer;
     private final Traffic traffic;
     private final Detours detours;
-    private final OldPeers oldPeers;
     private final Map<Long, Party> requesters = new HashMap<>();
     private final SessionTable callers = new SessionTable();
     private final Fragments fragments = new Fragments();
-    private final byte[] payload = new byte[Header.MAX_PACKET_BYTES];
     private final long[] lastRequestNsByKey = new long[KeyRing.MAX_ID + 1];
     private @Nullable Party node;
 
@@ -37,8 +37,7 @@ final class Inbox {
     /** Hears of each client's request that could not be authenticated. Its claims may be made up. */
     BiConsumer<@Nullable Claims, InetSocketAddress> onRejection = (claims, source) -> {};
 
-    Inbox(Scheduler scheduler, Sealer sealer, Traffic traffic, Detours detours, OldPeers oldPeers) {
-        this.oldPeers = oldPeers;
+    Inbox(Scheduler scheduler, Sealer sealer, Traffic traffic, Detours detours) {
         this.scheduler = scheduler;
         this.sealer = sealer;
         this.traffic = traffic;
@@ -67,10 +66,9 @@ final class Inbox {
         requesters.remove(session);
     }
 
-    /** Takes any bytes at all, from the start of a heap buffer to its limit. */
-    @SuppressWarnings("ByteBufferBackingArray") // The buffer is never a slice.
-    void accept(ByteBuffer packet, InetSocketAddress source) {
-        Header header = Header.read(packet);
+    /** Takes any bytes at all, and opens them where they lie. */
+    void accept(NativeBuffer data, int at, int length, Endpoint source) {
+        Header header = Header.read(data.bytes, at, length);
         if (header == null) {
             traffic.add(Count.MALFORMED);
             return;
@@ -80,63 +78,100 @@ final class Inbox {
             traffic.add(Count.MISDIRECTED);
             return;
         }
-        if (Header.isRejection(packet)) {
+        if (header.reply() && Header.isRejection(data.bytes, at)) {
             party.rejectedBy(header.sender());
             return;
         }
-        Claims claims = header.claims();
-        SessionKey key = header.reply()
-                ? party.keyFor(header.session(), header.keyId())
-                : sealer.keyOf(header.session(), header.keyId(), claims, callers.keyOf(header.session(), claims));
-        int length = key == null ? -1 : sealer.open(key, packet.array(), packet.limit(), payload);
-        if (key == null || length < 0) {
-            traffic.add(Count.UNAUTHENTIC);
-            if (!header.reply()) {
-                party.reject(header, source);
-            }
-            if (!header.reply() && header.sender() == Party.CLIENT) {
-                onRejection.accept(claims, source);
-            }
-            return;
-        }
-        if (!header.reply() && !callers.admit(header.session(), claims, key, Header.counter(packet))) {
-            traffic.add(Count.REPLAYED);
-            if (callers.isBehindWindow(header.session(), claims, Header.counter(packet))) {
-                party.refuseAsTooOld(header, key, source);
-            }
-            return;
-        }
-        if (header.reply() && length == 0) {
+        int from = at + header.bytes();
+        int to = at + length - Header.TAG_BYTES;
+        SessionKey key = header.reply() ? party.keyFor(header.session(), header.keyId()) : keyOfCaller(header);
+        if (key == null || !sealer.open(key, data, at, from, to - from)) {
+            unauthentic(party, header, source);
+        } else if (header.reply() && from == to) {
             party.fellBehindIn(header.session());
-            return;
-        }
-        if (!header.reply() && (claims == null || isGood.test(claims))) {
-            lastRequestNsByKey[header.keyId()] = scheduler.nowNs();
-        }
-        int verdict = Detours.verdict(party, header.sender(), LinkFilter.Direction.INBOUND);
-        if (verdict == LinkFilter.PASS) {
-            deliver(party, header, key, source, ByteBuffer.wrap(payload, 0, length));
-        } else {
-            detours.divert(
-                    verdict, payload, length, held -> deliver(party, header, key, source, ByteBuffer.wrap(held)));
+        } else if (header.reply() || admit(party, header, key, source, Header.counter(data.bytes, at))) {
+            filter(party, header, key, source, data.bytes, from, to);
         }
     }
 
-    private void deliver(Party party, Header header, SessionKey key, InetSocketAddress source, ByteBuffer opened) {
-        oldPeers.heard(
-                header,
-                header.fragment() ? Fragments.sizeOf(opened) == Fragments.Size.OLD : !Outbox.skipMarker(opened));
-        while (opened.hasRemaining()) {
-            byte[] message;
-            try {
-                message = header.fragment() ? fragments.join(header, opened, scheduler.nowNs()) : Outbox.unpack(opened);
-            } catch (MalformedException e) {
-                traffic.add(Count.MALFORMED);
-                return;
+    private @Nullable SessionKey keyOfCaller(Header request) {
+        SessionKey cached = callers.keyOf(request.session(), request.claims());
+        return sealer.keyOf(request.session(), request.keyId(), request.claims(), cached);
+    }
+
+    private void unauthentic(Party party, Header header, Endpoint source) {
+        traffic.add(Count.UNAUTHENTIC);
+        if (!header.reply()) {
+            party.reject(header, source);
+            if (header.sender() == Party.CLIENT) {
+                onRejection.accept(header.claims(), source.toSocketAddress());
             }
+        }
+    }
+
+    /** Returns whether an authentic request is new. */
+    private boolean admit(Party party, Header request, SessionKey key, Endpoint source, long counter) {
+        Claims claims = request.claims();
+        if (!callers.admit(request.session(), claims, key, counter)) {
+            traffic.add(Count.REPLAYED);
+            if (callers.isBehindWindow(request.session(), claims, counter)) {
+                party.refuseAsTooOld(request, key, source);
+            }
+            return false;
+        }
+        if (claims == null || isGood.test(claims)) {
+            lastRequestNsByKey[request.keyId()] = scheduler.nowNs();
+        }
+        return true;
+    }
+
+    private void filter(
+            Party party, Header header, SessionKey key, Endpoint source, ByteBuffer data, int from, int to) {
+        int verdict = Detours.verdict(party, header.sender(), LinkFilter.Direction.INBOUND);
+        if (verdict == LinkFilter.PASS) {
+            deliver(party, header, key, source, data, from, to);
+            return;
+        }
+        var payload = new byte[to - from];
+        data.get(from, payload);
+        detours.divert(
+                verdict,
+                payload,
+                payload.length,
+                held -> deliver(party, header, key, source, ByteBuffer.wrap(held), 0, held.length));
+    }
+
+    private void deliver(
+            Party party, Header header, SessionKey key, Endpoint source, ByteBuffer data, int from, int to) {
+        if (header.fragment()) {
+            byte[] message = join(header, data.slice(from, to - from));
             if (message != null) {
                 party.deliver(header, key, source, message);
             }
+            return;
+        }
+        // Each message follows its length. An empty first one is only a mark; see Outbox.
+        for (int at = from; at < to; ) {
+            int length = to - at < Short.BYTES ? -1 : data.getShort(at);
+            if (length < 0 || length > to - at - Short.BYTES) {
+                traffic.add(Count.MALFORMED);
+                return;
+            }
+            if (length > 0 || at > from) {
+                var message = new byte[length];
+                data.get(at + Short.BYTES, message, 0, length);
+                party.deliver(header, key, source, message);
+            }
+            at += Short.BYTES + length;
+        }
+    }
+
+    private byte @Nullable [] join(Header header, ByteBuffer fragment) {
+        try {
+            return fragments.join(header, fragment, scheduler.nowNs());
+        } catch (MalformedException e) {
+            traffic.add(Count.MALFORMED);
+            return null;
         }
     }
 }

@@ -1,11 +1,6 @@
 package dev.tidepool.transport;
 
-import dev.tidepool.env.Invariant;
-import java.io.FileInputStream;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
+import dev.tidepool.transport.system.Entropy;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 
@@ -15,24 +10,14 @@ import java.util.random.RandomGenerator;
  * has such a buffer. A draw neither blocks nor allocates. One thread at a time.
  */
 public final class KernelRandom implements RandomGenerator {
-    /** A stream and not a channel, which one interrupted thread would close for all. */
-    private static final InputStream KERNEL = open();
-
     /** A number from a smaller range than this (18 minutes, in ns) is a pause or a choice, and may repeat. */
     private static final long LEAST_ID_RANGE = 1L << 40;
 
-    private final byte[] bytes = new byte[Long.BYTES];
-    private final ByteBuffer view = ByteBuffer.wrap(bytes);
     private final SplittableRandom jitter = new SplittableRandom(nextLong());
 
     @Override
     public long nextLong() {
-        try {
-            Invariant.check(KERNEL.read(bytes) == bytes.length, "the kernel gave too few random bytes");
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-        return view.getLong(0);
+        return Entropy.nextLong();
     }
 
     @Override
@@ -43,13 +28,5 @@ public final class KernelRandom implements RandomGenerator {
     @Override
     public int nextInt(int bound) {
         return jitter.nextInt(bound);
-    }
-
-    private static InputStream open() {
-        try {
-            return new FileInputStream("/dev/urandom");
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
     }
 }

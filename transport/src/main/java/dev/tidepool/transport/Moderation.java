@@ -19,8 +19,8 @@ final class Moderation {
     private int heardInWindow;
     private boolean wasThick;
 
-    void heardPacket() {
-        heardInWindow++;
+    void heardPackets(int count) {
+        heardInWindow += count;
     }
 
     boolean isThick(long nowNs) {

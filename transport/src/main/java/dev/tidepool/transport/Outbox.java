@@ -1,114 +1,94 @@
 package dev.tidepool.transport;
 
-import dev.tidepool.wire.MalformedException;
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
-/** Packs the messages of one turn into as few payloads as their routes allow. Loop thread only. */
+/**
+ * Packs the messages of one turn into as few payloads as their routes allow. A payload starts with an empty message,
+ * without which 0.4.0 would take this peer for 0.3.0. Loop thread only.
+ */
 final class Outbox {
     /** What is left of a payload after the empty first message and this one's length. */
-    static final int MAX_WHOLE_BYTES = Header.MAX_SENT_PAYLOAD_BYTES - 2 * Short.BYTES;
+    static final int MAX_WHOLE_BYTES = Header.MAX_PAYLOAD_BYTES - 2 * Short.BYTES;
 
-    /** When one more is needed, all are sent. Few enough to search one by one. */
-    private static final int MAX_OPEN_PACKETS = 128;
+    /** When one more is needed, all are sent. */
+    private static final int MAX_OPEN_PACKETS = 127;
+
+    private static final int INDEX_BITS = 8;
 
     private final Sink sink;
-    private final OldPeers oldPeers;
-    private final long[] hashes = new long[MAX_OPEN_PACKETS];
-    private final List<Addressee> routes = new ArrayList<>(MAX_OPEN_PACKETS);
-    private final List<ByteBuffer> payloads = new ArrayList<>();
 
-    Outbox(Sink sink, OldPeers oldPeers) {
+    /** An open hash table of each route's place, plus one. */
+    private final byte[] index = new byte[1 << INDEX_BITS];
+
+    private final Addressee[] routes = new Addressee[MAX_OPEN_PACKETS];
+    private final byte[][] payloads = new byte[MAX_OPEN_PACKETS][];
+    private final int[] lengths = new int[MAX_OPEN_PACKETS];
+    private int open;
+
+    Outbox(Sink sink) {
         this.sink = sink;
-        this.oldPeers = oldPeers;
     }
 
     void add(Addressee addressee, byte[] message) {
         if (message.length > MAX_WHOLE_BYTES) {
             flush();
-            boolean isOld = oldPeers.isOld(addressee.header());
-            sendFragments(addressee, message, isOld ? Fragments.Size.OLD : Fragments.Size.SMALL);
-            if (oldPeers.mayBeOld(addressee.header())) {
-                sendFragments(addressee, message, Fragments.Size.OLD);
-            }
+            sendFragments(addressee.asFragment(), Fragments.split(message));
             return;
         }
         int place = placeOf(addressee);
-        ByteBuffer payload = payloads.get(place);
-        if (payload.remaining() < Short.BYTES + message.length) {
+        byte[] payload = payloads[place];
+        if (lengths[place] + Short.BYTES + message.length > payload.length) {
             sink.beginBurst(1);
-            send(place);
+            sink.send(routes[place], payload, lengths[place]);
             sink.endBurst();
+            lengths[place] = Short.BYTES;
         }
-        // Requests always have it, so that a node that is upgraded finds out.
-        if (payload.position() == 0 && !(addressee.header().reply() && oldPeers.isOld(addressee.header()))) {
-            payload.putShort((short) 0);
-        }
-        payload.putShort((short) message.length).put(message);
+        int at = lengths[place];
+        payload[at] = (byte) (message.length >>> Byte.SIZE);
+        payload[at + 1] = (byte) message.length;
+        System.arraycopy(message, 0, payload, at + Short.BYTES, message.length);
+        lengths[place] = at + Short.BYTES + message.length;
     }
 
-    private void sendFragments(Addressee addressee, byte[] message, Fragments.Size size) {
-        Addressee inPieces = addressee.asFragment();
-        List<byte[]> pieces = Fragments.split(message, size);
+    private void sendFragments(Addressee addressee, List<byte[]> pieces) {
         sink.beginBurst(pieces.size());
-        pieces.forEach(payload -> sink.send(inPieces, payload, payload.length));
+        pieces.forEach(payload -> sink.send(addressee, payload, payload.length));
         sink.endBurst();
     }
 
     void flush() {
-        if (routes.isEmpty()) {
+        if (open == 0) {
             return;
         }
-        sink.beginBurst(routes.size());
-        for (int place = 0; place < routes.size(); place++) {
-            send(place);
+        sink.beginBurst(open);
+        for (int place = 0; place < open; place++) {
+            sink.send(routes[place], payloads[place], lengths[place]);
         }
         sink.endBurst();
-        routes.clear();
+        Arrays.fill(index, (byte) 0);
+        open = 0;
     }
 
-    /** Steps over a payload's empty first message, and returns whether it has one. See {@link OldPeers}. */
-    static boolean skipMarker(ByteBuffer payload) {
-        boolean marked = payload.remaining() >= Short.BYTES && payload.getShort(payload.position()) == 0;
-        payload.position(payload.position() + (marked ? Short.BYTES : 0));
-        return marked;
-    }
-
-    /** Takes the next message out of a payload that {@link #add} packed. */
-    static byte[] unpack(ByteBuffer payload) {
-        int length = payload.remaining() < Short.BYTES ? -1 : payload.getShort();
-        if (length < 0 || length > payload.remaining()) {
-            throw new MalformedException("a message runs past its packet");
-        }
-        var message = new byte[length];
-        payload.get(message);
-        return message;
-    }
-
+    /** Sessions and node ids are random, so they need no hashing. */
     private int placeOf(Addressee addressee) {
-        long hash = addressee.header().session() ^ addressee.header().destination();
-        for (int place = routes.size() - 1; place >= 0; place--) {
-            if (hashes[place] == hash && routes.get(place).sharesPacketWith(addressee)) {
-                return place;
+        int slot = ((int) addressee.header().session() ^ addressee.header().destination()) & (index.length - 1);
+        for (; index[slot] != 0; slot = (slot + 1) & (index.length - 1)) {
+            if (routes[index[slot] - 1].sharesPacketWith(addressee)) {
+                return index[slot] - 1;
             }
         }
-        if (routes.size() == MAX_OPEN_PACKETS) {
+        if (open == MAX_OPEN_PACKETS) {
             flush();
+            return placeOf(addressee);
         }
-        if (routes.size() == payloads.size()) {
-            payloads.add(ByteBuffer.allocate(Header.MAX_SENT_PAYLOAD_BYTES));
+        if (payloads[open] == null) {
+            payloads[open] = new byte[Header.MAX_PAYLOAD_BYTES];
         }
-        hashes[routes.size()] = hash;
-        routes.add(addressee);
-        return routes.size() - 1;
-    }
-
-    @SuppressWarnings("ByteBufferBackingArray") // The buffer is never a slice.
-    private void send(int place) {
-        ByteBuffer payload = payloads.get(place);
-        sink.send(routes.get(place), payload.array(), payload.position());
-        payload.clear();
+        routes[open] = addressee;
+        lengths[open] = Short.BYTES;
+        index[slot] = (byte) (open + 1);
+        return open++;
     }
 
     /** Takes finished payloads, in bursts. */

@@ -5,7 +5,8 @@ import dev.tidepool.env.Network;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.transport.Traffic.Count;
-import java.net.InetSocketAddress;
+import dev.tidepool.transport.system.Endpoint;
+import dev.tidepool.transport.system.Entropy;
 import java.util.Objects;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -19,8 +20,7 @@ public final class Party implements Network {
 
     final int node;
     final @Nullable LinkFilter filter;
-
-    private final Transport transport;
+    final Transport transport;
 
     // Everyone who answers a session seals under its key. Each counts from a random point among 2^96 nonces.
     private long counter;
@@ -45,10 +45,9 @@ public final class Party implements Network {
         this.transport = transport;
         this.node = node;
         this.filter = filter;
-        var random = new KernelRandom(); // Not the socket's, which belongs to the loop.
-        this.session = random.nextLong();
+        this.session = Entropy.nextLong();
         this.formerSession = session;
-        this.counter = random.nextLong();
+        this.counter = Entropy.nextLong();
     }
 
     @Override
@@ -57,7 +56,7 @@ public final class Party implements Network {
             transport.loop().soon(() -> requests.heard(new Self(), request));
             return;
         }
-        InetSocketAddress address = transport.addresses().get(destination);
+        Endpoint address = transport.addresses().get(destination);
         if (address == null) {
             transport.traffic().add(Count.UNADDRESSED);
             return;
@@ -141,19 +140,19 @@ public final class Party implements Network {
             transport.inbox.withdraw(formerSession);
         }
         formerSession = session;
-        session = transport.random.nextLong();
+        session = Entropy.nextLong();
         formerKey = key;
         key = null;
         transport.inbox.enrol(session, this);
     }
 
     /** Tells the sender of a request that its packet was too old. A reply that holds no message says so. */
-    void refuseAsTooOld(Header request, SessionKey sealedWith, InetSocketAddress source) {
+    void refuseAsTooOld(Header request, SessionKey sealedWith, Endpoint source) {
         transport.sendEmpty(new Addressee(this, request.ofReply(), sealedWith, source));
     }
 
     /** Tells a caller why it will get no answer, so that it can tell its user. */
-    void reject(Header request, InetSocketAddress source) {
+    void reject(Header request, Endpoint source) {
         transport.sendRejection(request, source);
     }
 
@@ -166,7 +165,7 @@ public final class Party implements Network {
         return counter++;
     }
 
-    void deliver(Header header, SessionKey sealedWith, InetSocketAddress source, byte[] message) {
+    void deliver(Header header, SessionKey sealedWith, Endpoint source, byte[] message) {
         if (header.reply()) {
             replies.heard(header.sender(), message);
         } else {
@@ -174,24 +173,7 @@ public final class Party implements Network {
             if (claims != null && Method.isForControlPlane(message)) {
                 transport.onHolder.accept(claims, header.keyId());
             }
-            requests.heard(new Remote(new Addressee(this, header.ofReply(), sealedWith, source)), message);
-        }
-    }
-
-    private record Remote(Addressee back) implements Caller {
-        @Override
-        public long id() {
-            return back.header().session();
-        }
-
-        @Override
-        public @Nullable Claims claims() {
-            return back.header().claims();
-        }
-
-        @Override
-        public void reply(byte[] reply) {
-            back.from().transport.send(back, reply);
+            requests.heard(new Addressee(this, header.ofReply(), sealedWith, source), message);
         }
     }
 

@@ -1,29 +1,30 @@
 package dev.tidepool.transport;
 
 import dev.tidepool.env.Claims;
-import java.nio.ByteBuffer;
-import java.security.GeneralSecurityException;
-import java.util.HashMap;
-import java.util.Map;
-import javax.crypto.AEADBadTagException;
-import javax.crypto.Cipher;
-import javax.crypto.Mac;
-import javax.crypto.spec.GCMParameterSpec;
+import dev.tidepool.transport.system.AesGcm;
+import dev.tidepool.transport.system.HmacSha256;
+import dev.tidepool.transport.system.NativeBuffer;
+import dev.tidepool.wire.Bytes;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Derives session keys, and seals and opens packets with AES-GCM. One thread at a time. */
 final class Sealer {
-    /** About the sessions that a load generator's loop has in flight. Any other process has a session or two. */
-    private static final int OWN_CIPHERS = 256;
+    /** Stand in the context of a credential until a caller's take their place. */
+    private static final Claims SOME_CLAIMS = new Claims(0, 1);
 
-    private final long clusterId;
-    private final Cipher forCallers = newCipher();
+    // Places in the scratch memory. The first two hold what a session's key and a credential's secret are derived from.
+    private static final int SESSION_CONTEXT = 0;
+    private static final int SESSION_CONTEXT_BYTES = 2 * Long.BYTES;
+    private static final int CREDENTIAL_CONTEXT = SESSION_CONTEXT + SESSION_CONTEXT_BYTES;
+    private static final int CREDENTIAL_CONTEXT_BYTES = Credential.context(0, SOME_CLAIMS).length;
+    private static final int SECRET = CREDENTIAL_CONTEXT + CREDENTIAL_CONTEXT_BYTES;
+    private static final int CLAIMS = SECRET - Claims.BYTES;
 
-    /** By key, since changing a cipher's key costs more than a packet does, and seven replies come under one. */
-    private final @Nullable Cipher[] forOwnSessions = new Cipher[OWN_CIPHERS];
-
-    private final Map<Integer, Mac> derivers = new HashMap<>();
-    private final Mac ofCredential = Hmac.keyed(new byte[1]);
+    private final NativeBuffer scratch = new NativeBuffer(SECRET + HmacSha256.BYTES);
+    private final AesGcm cipher = new AesGcm();
+    private final @Nullable HmacSha256[] ofClusterKeys = new HmacSha256[KeyRing.MAX_ID + 1];
+    private final HmacSha256 ofCredential = new HmacSha256();
     private int activeKeyId;
     private int ringsSeen;
 
@@ -34,20 +35,14 @@ final class Sealer {
 
     /** With no ring, it has keys only for credentials. */
     Sealer(long clusterId) {
-        this.clusterId = clusterId;
-    }
-
-    private static Cipher newCipher() {
-        try {
-            return Cipher.getInstance("AES/GCM/NoPadding");
-        } catch (GeneralSecurityException e) {
-            throw new IllegalStateException(e);
-        }
+        scratch.bytes
+                .putLong(SESSION_CONTEXT, clusterId)
+                .put(CREDENTIAL_CONTEXT, Credential.context(clusterId, SOME_CLAIMS));
     }
 
     void use(KeyRing ring) {
-        derivers.clear();
-        ring.keys().forEach((id, key) -> derivers.put(id, Hmac.keyed(key.toArray())));
+        Arrays.fill(ofClusterKeys, null);
+        ring.keys().forEach((id, key) -> ofClusterKeys[id] = keyed(new HmacSha256(), key));
         activeKeyId = ring.activeId();
         ringsSeen++;
     }
@@ -73,70 +68,49 @@ final class Sealer {
         if (cached != null && cached.origin() == origin(keyId)) {
             return cached;
         }
-        Mac mac = derivers.get(keyId);
+        HmacSha256 mac = ofClusterKeys[keyId];
         if (mac == null) {
             return null;
         }
-        return derive(
-                claims == null ? mac : Hmac.rekeyed(ofCredential, mac.doFinal(Credential.context(clusterId, claims))),
-                session,
-                keyId);
+        if (claims == null) {
+            return derive(mac, session, keyId);
+        }
+        scratch.bytes.putLong(CLAIMS, claims.holder()).putLong(CLAIMS + Long.BYTES, claims.terms());
+        mac.sign(scratch, CREDENTIAL_CONTEXT, CREDENTIAL_CONTEXT_BYTES, SECRET);
+        ofCredential.setKey(scratch, SECRET);
+        return derive(ofCredential, session, keyId);
     }
 
     SessionKey keyOf(long session, Credential own) {
-        return derive(Hmac.rekeyed(ofCredential, own.secret().toArray()), session, own.keyId());
+        return derive(keyed(ofCredential, own.secret()), session, own.keyId());
     }
 
-    private SessionKey derive(Mac mac, long session, int keyId) {
-        byte[] context = ByteBuffer.allocate(2 * Long.BYTES)
-                .putLong(clusterId)
-                .putLong(session)
-                .array();
-        var derived = ByteBuffer.wrap(mac.doFinal(context));
-        return new SessionKey(derived.getLong(), derived.getLong(), origin(keyId));
+    private HmacSha256 keyed(HmacSha256 mac, Bytes key) {
+        scratch.bytes.put(SECRET, key.toArray());
+        mac.setKey(scratch, SECRET);
+        return mac;
     }
 
-    /** Seals the payload in behind the header that {@code packet} starts with, and returns the packet's length. */
-    int seal(SessionKey key, byte[] payload, int payloadBytes, byte[] packet) {
-        try {
-            Cipher cipher = begin(Cipher.ENCRYPT_MODE, key, packet);
-            int at = Header.bytesIn(packet);
-            return at + cipher.doFinal(payload, 0, payloadBytes, packet, at);
-        } catch (GeneralSecurityException e) {
-            throw new IllegalStateException(e);
-        }
+    private SessionKey derive(HmacSha256 mac, long session, int keyId) {
+        scratch.bytes.putLong(SESSION_CONTEXT + Long.BYTES, session);
+        mac.sign(scratch, SESSION_CONTEXT, SESSION_CONTEXT_BYTES, SECRET);
+        return new SessionKey(scratch.bytes.getLong(SECRET), scratch.bytes.getLong(SECRET + Long.BYTES), origin(keyId));
     }
 
-    /** Fills in the payload and returns its length, or -1 if the seal is broken. */
-    int open(SessionKey key, byte[] packet, int packetBytes, byte[] payload) {
-        try {
-            Cipher cipher = begin(Cipher.DECRYPT_MODE, key, packet);
-            int at = Header.bytesIn(packet);
-            return cipher.doFinal(packet, at, packetBytes - at, payload, 0);
-        } catch (AEADBadTagException e) {
-            return -1;
-        } catch (GeneralSecurityException e) {
-            throw new IllegalStateException(e);
-        }
+    /** Seals the payload of the packet that starts at {@code at} where it lies, and puts the tag behind it. */
+    void seal(SessionKey key, NativeBuffer data, int at, int payloadAt, int payloadBytes) {
+        begin(key, data, at);
+        cipher.seal(data, payloadAt, payloadBytes);
     }
 
-    private Cipher begin(int mode, SessionKey key, byte[] packet) throws GeneralSecurityException {
-        boolean ownSession = Header.isReply(packet) == (mode == Cipher.DECRYPT_MODE);
-        Cipher cipher = ownSession ? ownCipher(key) : forCallers;
-        var nonce = new GCMParameterSpec(Header.TAG_BYTES * Byte.SIZE, packet, Header.NONCE_AT, Header.NONCE_BYTES);
-        cipher.init(mode, key, nonce);
-        // The nonce and the claims need no place here: with others the tag is wrong anyway.
-        cipher.updateAAD(packet, 0, Header.NONCE_AT);
-        return cipher;
+    /** Opens a payload where it lies. Returns false if the seal is broken. */
+    boolean open(SessionKey key, NativeBuffer data, int at, int payloadAt, int payloadBytes) {
+        begin(key, data, at);
+        return cipher.open(data, payloadAt, payloadBytes);
     }
 
-    private Cipher ownCipher(SessionKey key) {
-        int slot = Long.hashCode(key.low()) & (OWN_CIPHERS - 1);
-        Cipher cipher = forOwnSessions[slot];
-        if (cipher == null) {
-            cipher = newCipher();
-            forOwnSessions[slot] = cipher;
-        }
-        return cipher;
+    /** The tag need not cover the nonce and the claims: with others it is wrong anyway. */
+    private void begin(SessionKey key, NativeBuffer data, int at) {
+        cipher.begin(key.high(), key.low(), data, at, at + Header.NONCE_AT);
     }
 }

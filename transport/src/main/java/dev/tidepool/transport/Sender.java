@@ -1,21 +1,32 @@
 package dev.tidepool.transport;
 
-import java.util.random.RandomGenerator;
+import dev.tidepool.transport.Traffic.Count;
+import dev.tidepool.transport.system.Datagrams;
+import dev.tidepool.transport.system.Endpoint;
+import dev.tidepool.transport.system.Entropy;
+import dev.tidepool.transport.system.UdpSocket;
+import org.jspecify.annotations.Nullable;
 
-/** Gives each payload its nonce, and sends it from the loop or the {@link ReplyThread}. Loop thread only. */
+/** Seals payloads into batches, and sends each from the loop or the {@link ReplyThread}. Loop thread only. */
 final class Sender implements Outbox.Sink {
-    private final PacketWriter writer;
-    private final ReplyThread replyThread;
+    private final UdpSocket socket;
+    private final Sealer sealer;
+    private final Traffic traffic;
     private final Detours detours;
-    private final RandomGenerator random;
+    private final ReplyThread replyThread = new ReplyThread(this::emit);
+    private final Datagrams own = Transport.newBatch();
+
+    /** On its way to the reply thread. */
+    private @Nullable Datagrams replies;
+
     private int noncePrefix;
     private boolean handsOverReplies;
 
-    Sender(PacketWriter writer, ReplyThread replyThread, Detours detours, RandomGenerator random) {
-        this.writer = writer;
-        this.replyThread = replyThread;
+    Sender(UdpSocket socket, Sealer sealer, Traffic traffic, Detours detours) {
+        this.socket = socket;
+        this.sealer = sealer;
+        this.traffic = traffic;
         this.detours = detours;
-        this.random = random;
     }
 
     /**
@@ -24,29 +35,80 @@ final class Sender implements Outbox.Sink {
      */
     @Override
     public void beginBurst(int payloads) {
-        noncePrefix = random.nextInt();
-        handsOverReplies = payloads >= ReplyThread.LEAST_BURST && replyThread.hasRoom();
+        noncePrefix = (int) Entropy.nextLong();
+        handsOverReplies = payloads >= ReplyThread.LEAST_BURST;
     }
 
     @Override
     public void send(Addressee addressee, byte[] payload, int length) {
-        Party from = addressee.from();
-        int verdict = Detours.verdict(from, addressee.header().destination(), LinkFilter.Direction.OUTBOUND);
-        if (verdict != LinkFilter.PASS) {
-            detours.divert(
-                    verdict,
-                    payload,
-                    length,
-                    held -> writer.write(addressee, random.nextInt(), from.nextCounter(), held, held.length));
-        } else if (handsOverReplies && addressee.header().reply()) {
-            replyThread.add(addressee, noncePrefix, from.nextCounter(), payload, length);
+        int verdict =
+                Detours.verdict(addressee.from(), addressee.header().destination(), LinkFilter.Direction.OUTBOUND);
+        if (verdict == LinkFilter.PASS) {
+            add(addressee, payload, length);
         } else {
-            writer.write(addressee, noncePrefix, from.nextCounter(), payload, length);
+            detours.divert(verdict, payload, length, held -> {
+                beginBurst(1);
+                add(addressee, held, held.length);
+                endBurst();
+            });
         }
     }
 
     @Override
     public void endBurst() {
-        replyThread.flush();
+        handOver();
+        emit(own);
+    }
+
+    /** Not during a burst. */
+    void sendRejection(Header request, Endpoint source) {
+        own.add(request.writeRejection(own.data.bytes, own.startOf(0)), source);
+        emit(own);
+    }
+
+    /** Returns once nothing will use the socket again. */
+    void close() {
+        replyThread.close();
+    }
+
+    private void add(Addressee addressee, byte[] payload, int length) {
+        Header header = addressee.header();
+        Datagrams batch = batchFor(header);
+        int at = batch.startOf(batch.size());
+        int payloadAt =
+                header.write(batch.data.bytes, at, noncePrefix, addressee.from().nextCounter());
+        batch.data.bytes.put(payloadAt, payload, 0, length);
+        sealer.seal(addressee.key(), batch.data, at, payloadAt, length);
+        batch.add(payloadAt + length + Header.TAG_BYTES - at, addressee.to());
+        if (batch.isFull()) {
+            endBurst();
+        }
+    }
+
+    private Datagrams batchFor(Header header) {
+        if (!handsOverReplies || !header.reply()) {
+            return own;
+        }
+        if (replies == null) {
+            replies = replyThread.emptyBatch();
+        }
+        return replies == null ? own : replies;
+    }
+
+    private void handOver() {
+        if (replies != null) {
+            replyThread.send(replies);
+            replies = null;
+        }
+    }
+
+    /** On either thread. No route to one node is a loss like any other. */
+    private void emit(Datagrams batch) {
+        int size = batch.size();
+        int sent = socket.send(batch);
+        traffic.add(Count.SENT, sent);
+        if (sent < size) {
+            traffic.add(Count.UNSENT, size - sent);
+        }
     }
 }

@@ -17,6 +17,10 @@ public final class Traffic {
         counts.incrementAndGet(index(count));
     }
 
+    void add(Count count, int packets) {
+        counts.addAndGet(index(count), packets);
+    }
+
     @SuppressWarnings("EnumOrdinal") // Never leaves this process.
     private static int index(Count count) {
         return count.ordinal();

@@ -4,13 +4,11 @@ import dev.tidepool.env.Claims;
 import dev.tidepool.env.Network;
 import dev.tidepool.topology.Words;
 import dev.tidepool.transport.Traffic.Count;
+import dev.tidepool.transport.system.Datagrams;
+import dev.tidepool.transport.system.Endpoint;
+import dev.tidepool.transport.system.UdpSocket;
 import java.io.IOException;
-import java.net.Inet4Address;
 import java.net.InetSocketAddress;
-import java.net.StandardProtocolFamily;
-import java.net.StandardSocketOptions;
-import java.nio.ByteBuffer;
-import java.nio.channels.DatagramChannel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -34,26 +32,25 @@ public final class Transport {
     /** Clients hear only what they asked for, and read it all before they ask for more or take silence for loss. */
     private static final int REPLIES_PER_TURN = 8_192;
 
+    /** More in one system call gain nothing, and cost each socket memory. */
+    private static final int PACKETS_PER_CALL = 32;
+
+    /** The spare bytes reveal an overlong packet, and keep each on cache lines of its own. */
+    private static final int SLOT_BYTES = 1_280;
+
     private static final byte[] NOTHING = {};
 
     final Sealer sealer;
     final Inbox inbox;
     final Rejections rejections;
-    final KernelRandom random = new KernelRandom();
 
     private final EventLoop loop;
-    private final DatagramChannel channel;
-    private final InetSocketAddress localAddress;
-    private final int receiveBufferBytes;
+    private final UdpSocket socket;
     private final AddressBook addresses;
     private final Traffic traffic = new Traffic();
-    private final PacketWriter writer;
     private final Sender sender;
     private final Outbox outbox;
-
-    // The kernel wants direct memory, and the cipher is fastest on arrays. The spare byte reveals an overlong packet.
-    private final ByteBuffer direct = ByteBuffer.allocateDirect(Header.MAX_PACKET_BYTES + 1);
-    private final ByteBuffer incoming = ByteBuffer.allocate(Header.MAX_PACKET_BYTES + 1);
+    private final Datagrams incoming = newBatch();
 
     /** What parties without one of their own ask under. Null if the socket has the cluster's keys. */
     @Nullable
@@ -61,23 +58,17 @@ public final class Transport {
 
     ObjIntConsumer<Claims> onHolder = (claims, keyId) -> {};
 
-    private Transport(EventLoop loop, DatagramChannel channel, AccessFile cluster, AddressBook addresses)
-            throws IOException {
+    private Transport(EventLoop loop, UdpSocket socket, AccessFile cluster, AddressBook addresses) {
         this.loop = loop;
-        this.channel = channel;
-        this.localAddress = (InetSocketAddress) channel.getLocalAddress();
-        this.receiveBufferBytes = channel.getOption(StandardSocketOptions.SO_RCVBUF);
+        this.socket = socket;
         this.addresses = addresses;
         this.sealer = new Sealer(cluster.clusterId());
         take(cluster);
         this.rejections = new Rejections(loop);
         var detours = new Detours(loop, traffic);
-        var oldPeers = new OldPeers(loop::nowNs);
-        this.inbox = new Inbox(loop, sealer, traffic, detours, oldPeers);
-        var replyThread = new ReplyThread(new PacketWriter(channel, new Sealer(cluster.clusterId()), traffic));
-        this.writer = new PacketWriter(channel, sealer, traffic);
-        this.sender = new Sender(writer, replyThread, detours, random);
-        this.outbox = new Outbox(sender, oldPeers);
+        this.inbox = new Inbox(loop, sealer, traffic, detours);
+        this.sender = new Sender(socket, sealer, traffic, detours);
+        this.outbox = new Outbox(sender);
     }
 
     /** Binds a socket. Clients pass {@code new InetSocketAddress(0)}. Sockets may share an address book. */
@@ -86,21 +77,24 @@ public final class Transport {
         if (bind.isUnresolved()) {
             throw new IOException("cannot listen on " + bind.getHostString() + ": unknown host");
         }
-        // On a socket of both families, each IPv4 packet passes through the kernel's IPv6 code first.
-        boolean onlyIpv4 =
-                bind.getAddress() instanceof Inet4Address && !bind.getAddress().isAnyLocalAddress();
-        DatagramChannel channel = onlyIpv4 ? DatagramChannel.open(StandardProtocolFamily.INET) : DatagramChannel.open();
+        UdpSocket socket;
         try {
-            channel.setOption(StandardSocketOptions.SO_RCVBUF, SOCKET_BUFFER_BYTES)
-                    .setOption(StandardSocketOptions.SO_SNDBUF, SOCKET_BUFFER_BYTES)
-                    .bind(bind);
+            socket = new UdpSocket(bind, SOCKET_BUFFER_BYTES);
         } catch (IOException e) {
-            channel.close();
             throw new IOException("cannot listen on " + bind + ": " + e.getMessage(), e);
         }
-        var transport = new Transport(loop, channel, cluster, addresses);
-        loop.register(channel, transport.new Pump());
-        return transport;
+        try {
+            var transport = new Transport(loop, socket, cluster, addresses);
+            loop.register(socket, transport.new Pump());
+            return transport;
+        } catch (RuntimeException e) {
+            socket.close();
+            throw e;
+        }
+    }
+
+    static Datagrams newBatch() {
+        return new Datagrams(PACKETS_PER_CALL, SLOT_BYTES);
     }
 
     /** A new party that only asks. */
@@ -184,12 +178,12 @@ public final class Transport {
     }
 
     public InetSocketAddress localAddress() {
-        return localAddress;
+        return socket.localAddress();
     }
 
     /** What the kernel granted of {@link #SOCKET_BUFFER_BYTES}. */
     public int receiveBufferBytes() {
-        return receiveBufferBytes;
+        return socket.receiveBufferBytes();
     }
 
     void send(Addressee addressee, byte[] message) {
@@ -206,22 +200,26 @@ public final class Transport {
         sender.endBurst();
     }
 
-    void sendRejection(Header request, InetSocketAddress source) {
-        writer.writeRejection(request, source);
+    void sendRejection(Header request, Endpoint source) {
+        sender.sendRejection(request, source);
     }
 
     private final class Pump implements EventLoop.Source {
         @Override
         public boolean read() throws IOException {
             int most = inbox.servesNode() ? PACKETS_PER_TURN : REPLIES_PER_TURN;
-            for (int i = 0; i < most; i++) {
-                var source = (InetSocketAddress) channel.receive(direct.clear());
-                if (source == null) {
+            for (int read = 0; read < most; read += PACKETS_PER_CALL) {
+                socket.receive(incoming);
+                traffic.add(Count.RECEIVED, incoming.size());
+                for (int i = 0; i < incoming.size(); i++) {
+                    inbox.accept(incoming.data, incoming.startOf(i), incoming.receivedLength(i), incoming.source(i));
+                }
+                if (incoming.size() > 0) {
+                    loop.heardPackets(incoming.size());
+                }
+                if (!incoming.isFull()) {
                     return false;
                 }
-                traffic.add(Count.RECEIVED);
-                inbox.accept(incoming.clear().put(direct.flip()).flip(), source);
-                loop.heardPacket();
             }
             return true;
         }
@@ -229,6 +227,12 @@ public final class Transport {
         @Override
         public void flush() {
             outbox.flush();
+        }
+
+        @Override
+        public void close() {
+            sender.close();
+            socket.close();
         }
     }
 }

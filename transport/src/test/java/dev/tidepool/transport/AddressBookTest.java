@@ -3,6 +3,7 @@ package dev.tidepool.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.transport.system.Endpoint;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -57,7 +58,8 @@ class AddressBookTest {
     }
 
     private static void awaitPortOfFirst(AddressBook book, int port) throws InterruptedException {
-        while (!new InetSocketAddress(InetAddress.getLoopbackAddress(), port).equals(book.get(1))) {
+        while (!Endpoint.of(new InetSocketAddress(InetAddress.getLoopbackAddress(), port))
+                .equals(book.get(1))) {
             Thread.sleep(1);
         }
     }

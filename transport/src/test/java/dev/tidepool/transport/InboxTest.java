@@ -1,11 +1,15 @@
 package dev.tidepool.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidepool.env.Claims;
 import dev.tidepool.env.Network;
 import dev.tidepool.env.Role;
 import dev.tidepool.transport.Traffic.Count;
+import dev.tidepool.transport.system.Endpoint;
+import dev.tidepool.transport.system.NativeBuffer;
+import dev.tidepool.wire.Bytes;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -16,6 +20,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import javax.crypto.AEADBadTagException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -29,7 +34,7 @@ class InboxTest {
 
     private final ClusterFile cluster =
             ClusterFile.generate(1, true, List.of(new ClusterFile.Seed("n", "127.0.0.1:1")));
-    private final Sealer sealer = new Sealer(cluster.clusterId(), cluster.keys());
+    private final NativeBuffer received = new NativeBuffer(2 * Header.MAX_PACKET_BYTES);
     private final SplittableRandom random = new SplittableRandom(1);
     private final List<byte[]> heard = new ArrayList<>();
     private final List<Optional<Claims>> heardFrom = new ArrayList<>();
@@ -81,7 +86,7 @@ class InboxTest {
         for (int i = 0; i < 20_000; i++) {
             byte[] noise = noise(Header.MAX_PACKET_BYTES + 1);
             if (noise.length > Header.BYTES && random.nextBoolean()) {
-                REQUEST.write(ByteBuffer.wrap(noise), 0, i);
+                REQUEST.write(ByteBuffer.wrap(noise), 0, 0, i);
             }
             accept(noise);
         }
@@ -108,7 +113,7 @@ class InboxTest {
         for (int i = 0; i < 40; i++) {
             var message = new byte[Network.MAX_MESSAGE_BYTES];
             message[0] = (byte) i;
-            Fragments.split(message, Fragments.Size.SMALL).stream()
+            Fragments.split(message).stream()
                     .skip(1)
                     .forEach(piece -> fragments.join(REQUEST, ByteBuffer.wrap(piece), 0));
         }
@@ -148,8 +153,8 @@ class InboxTest {
 
         assertThat(heardFrom).containsExactly(Optional.of(west.claims()), Optional.empty());
         for (byte[] packet : List.of(ofWest, ofOperator)) {
-            assertThat(sealer.open(sealer.keyOf(42, east), packet, packet.length, new byte[100]))
-                    .isNegative();
+            assertThatThrownBy(() -> ReferencePackets.open(packet, keyOf(east.secret())))
+                    .isInstanceOf(AEADBadTagException.class);
         }
     }
 
@@ -158,7 +163,7 @@ class InboxTest {
     }
 
     private byte[] sealAs(Credential credential, Header header, long counter) {
-        return seal(header, counter, ONE_MESSAGE, sealer.keyOf(header.session(), credential));
+        return ReferencePackets.seal(header, counter, ONE_MESSAGE, keyOf(credential.secret()));
     }
 
     private byte[] noise(int mostBytes) {
@@ -168,17 +173,17 @@ class InboxTest {
     }
 
     private byte[] seal(Header header, long counter, byte[] payload) {
-        return seal(header, counter, payload, sealer.keyOf(header.session(), header.keyId(), null));
+        return ReferencePackets.seal(
+                header, counter, payload, keyOf(cluster.keys().activeKey()));
     }
 
-    private byte[] seal(Header header, long counter, byte[] payload, SessionKey key) {
-        var packet = ByteBuffer.allocate(Header.MAX_PACKET_BYTES);
-        header.write(packet, 0, counter);
-        return Arrays.copyOf(packet.array(), sealer.seal(key, payload, payload.length, packet.array()));
+    private byte[] keyOf(Bytes secret) {
+        return ReferencePackets.sessionKey(secret, cluster.clusterId(), REQUEST.session());
     }
 
     /** The loop has no traffic of its own, so this thread can stand in for it. */
     private void accept(byte[] packet) {
-        transport.inbox.accept(ByteBuffer.wrap(packet), LOOPBACK);
+        received.bytes.put(5, packet);
+        transport.inbox.accept(received, 5, packet.length, Endpoint.of(transport.localAddress()));
     }
 }

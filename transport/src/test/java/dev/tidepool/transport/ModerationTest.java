@@ -31,9 +31,7 @@ class ModerationTest {
     private int thickMs(int durationMs, int packetsPerMs) {
         int thick = 0;
         for (int ms = 0; ms < durationMs; ms++) {
-            for (int i = 0; i < packetsPerMs; i++) {
-                moderation.heardPacket();
-            }
+            moderation.heardPackets(packetsPerMs);
             nowNs += MS;
             thick += moderation.isThick(nowNs) ? 1 : 0;
         }

@@ -3,10 +3,9 @@ package dev.tidepool.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.env.Claims;
-import dev.tidepool.env.Scheduler;
+import dev.tidepool.transport.system.Endpoint;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -18,14 +17,11 @@ class OutboxTest implements Outbox.Sink {
     /** The least MTU, less the headers of IPv6 and UDP. */
     private static final int MOST_PACKET_BYTES = 1_280 - 40 - 8;
 
-    private long nowNs;
     private final List<byte[]> sent = new ArrayList<>();
-    private final OldPeers oldPeers = new OldPeers(() -> nowNs);
-    private final Outbox outbox = new Outbox(this, oldPeers);
+    private final Outbox outbox = new Outbox(this);
 
     @Test
     void everyPacketFitsTheLeastMtu() {
-        oldPeers.heard(REQUEST.ofReply(), false);
         for (int size = 1; size < 4_000; size++) {
             add(REQUEST, size);
             add(REQUEST.ofReply(), size);
@@ -38,38 +34,28 @@ class OutboxTest implements Outbox.Sink {
     }
 
     @Test
-    void oldCallerIsAnsweredInItsOwnForm() {
-        oldPeers.heard(REQUEST, true);
-        add(REQUEST.ofReply(), 10);
+    void eachRouteGetsOnePayloadThatStartsWithAnEmptyMessage() {
+        for (int i = 0; i < 300; i++) {
+            add(new Header(false, false, 1, 256L * (i % 100), Party.CLIENT, 7), 1);
+        }
         outbox.flush();
-        assertThat(sent.remove(0)).hasSize(Short.BYTES + 10);
-        assertThat(sizesOfALargeMessage(REQUEST.ofReply())).containsExactly(Fragments.Size.OLD);
+        assertThat(sent)
+                .hasSize(100)
+                .allSatisfy(payload -> assertThat(payload).containsExactly(0, 0, 0, 1, 0, 0, 1, 0, 0, 1, 0));
     }
 
     @Test
-    void silentNodeIsSentBothFormsUntilItShowsItsVersion() {
-        assertThat(sizesOfALargeMessage(REQUEST)).containsExactly(Fragments.Size.SMALL);
-        nowNs += Scheduler.SECOND;
-        assertThat(sizesOfALargeMessage(REQUEST)).containsExactly(Fragments.Size.SMALL, Fragments.Size.OLD);
-        oldPeers.heard(REQUEST.ofReply(), true);
-        assertThat(sizesOfALargeMessage(REQUEST)).containsExactly(Fragments.Size.OLD);
-        oldPeers.heard(REQUEST.ofReply(), false);
-        assertThat(sizesOfALargeMessage(REQUEST)).containsExactly(Fragments.Size.SMALL);
-    }
-
-    private List<Fragments.Size> sizesOfALargeMessage(Header header) {
-        sent.clear();
-        add(header, 5_000);
-        return sent.stream()
-                .map(ByteBuffer::wrap)
-                .map(Fragments::sizeOf)
-                .distinct()
-                .toList();
+    void noMessageIsLostHoweverManyRoutesATurnHas() {
+        for (int session = 0; session < 1_000; session++) {
+            add(new Header(false, false, 1, session, Party.CLIENT, 7), 1);
+        }
+        outbox.flush();
+        assertThat(sent).hasSize(1_000);
     }
 
     private void add(Header header, int size) {
-        var to = new InetSocketAddress(InetAddress.getLoopbackAddress(), 1);
-        outbox.add(new Addressee(null, header, null, to), new byte[size]);
+        var to = Endpoint.of(new InetSocketAddress(InetAddress.getLoopbackAddress(), 1));
+        outbox.add(new Addressee(null, header, new SessionKey(header.session(), 0, 0), to), new byte[size]);
     }
 
     @Override

@@ -3,16 +3,23 @@ package dev.tidepool.transport;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.tidepool.env.Network;
 import dev.tidepool.env.Role;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.transport.Traffic.Count;
 import java.io.IOException;
+import java.net.DatagramPacket;
+import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.NetworkInterface;
+import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -61,11 +68,74 @@ class TransportTest {
     void messagesOfEverySizeComeBackWhole() throws Exception {
         Party client = listening(clients.client(null));
         int edge = Outbox.MAX_WHOLE_BYTES;
-        for (int size : new int[] {0, 1, edge, edge + 1, 2 * Fragments.Size.SMALL.bytes, 50_000}) {
+        for (int size : new int[] {0, 1, edge, edge + 1, 2 * Fragments.PIECE_BYTES, 50_000}) {
             var message = new byte[size];
             new SplittableRandom(size).nextBytes(message);
             loop.execute(() -> client.send(NODE, message));
             assertThat(replies.take()).isEqualTo(message);
+        }
+    }
+
+    @Test
+    void packetsAreThoseThatTheManualDescribes() throws Exception {
+        Credential credential = credentialUntil(60).credential();
+        Party client = listening(clients.client(null, credential));
+        try (var peer = new DatagramSocket(ANY_PORT)) {
+            book.put(NODE, "127.0.0.1:" + peer.getLocalPort());
+            loop.execute(() -> client.send(NODE, new byte[] {4, 5}));
+            var heard = new DatagramPacket(new byte[2_000], 2_000);
+            peer.receive(heard);
+            byte[] request = Arrays.copyOf(heard.getData(), heard.getLength());
+            long session = ByteBuffer.wrap(request).getLong(3);
+            byte[] key = ReferencePackets.sessionKey(credential.secret(), cluster.clusterId(), session);
+            assertThat(ReferencePackets.open(request, key)).containsExactly(0, 0, 0, 2, 4, 5);
+
+            var header = new Header(true, false, credential.keyId(), session, NODE, Party.CLIENT);
+            heard.setData(ReferencePackets.seal(header, 1, new byte[] {0, 0, 0, 1, 6}, key));
+            peer.send(heard);
+            assertThat(replies.take()).containsExactly(6);
+        }
+    }
+
+    @Test
+    void socketOnTheWildcardAddressAsksNodesOfBothFamilies() throws Exception {
+        InetAddress six = AddressBook.resolve("[::1]:0").getAddress();
+        assumeTrue(NetworkInterface.getByInetAddress(six) != null, "the machine has IPv6");
+        Party client = listening(
+                Transport.open(loop, new InetSocketAddress(0), cluster, book).client(null));
+        loop.execute(() -> client.send(NODE, new byte[] {4}));
+        assertThat(replies.take()).containsExactly(4);
+
+        Transport other = Transport.open(loop, new InetSocketAddress(six, 0), cluster, book);
+        other.node(NODE, null).onRequest(Network.Caller::reply);
+        book.put(NODE, "[::1]:" + other.localAddress().getPort());
+        loop.execute(() -> client.send(NODE, new byte[] {6}));
+        assertThat(replies.take()).containsExactly(6);
+        assertThat(other.localAddress().getAddress()).isEqualTo(six);
+    }
+
+    @Test
+    void packetThatTheKernelRefusesHoldsUpNoOtherOfItsBatch() throws Exception {
+        book.put(NODE + 1, "[::1]:1"); // The socket has IPv4 alone.
+        List<Party> parties = List.of(listening(clients.client(null)), listening(clients.client(null)));
+        loop.execute(() -> parties.forEach(party -> {
+            party.send(NODE + 1, new byte[] {1});
+            party.send(NODE, new byte[] {2});
+        }));
+        assertThat(List.of(replies.take(), replies.take())).allMatch(reply -> reply[0] == 2);
+        assertThat(clients.traffic().get(Count.UNSENT)).isEqualTo(2);
+    }
+
+    @Test
+    void portIsTakenUntilItsLoopIsClosed() throws Exception {
+        try (EventLoop next = EventLoop.start("next", failures::add)) {
+            assertThatThrownBy(() -> Transport.open(next, server.localAddress(), cluster, book))
+                    .isInstanceOf(IOException.class)
+                    .hasMessageStartingWith("cannot listen on /127.0.0.1:");
+            loop.close();
+            assertThat(Transport.open(next, server.localAddress(), cluster, book)
+                            .localAddress())
+                    .isEqualTo(server.localAddress());
         }
     }
 
@@ -203,7 +273,8 @@ class TransportTest {
         while (book.get(9) == null) {
             Thread.sleep(5);
         }
-        assertThat(book.get(9).getAddress().isLoopbackAddress()).isTrue();
+        assertThat(book.get(9).toSocketAddress().getAddress().isLoopbackAddress())
+                .isTrue();
     }
 
     private Party listening(Party party) {

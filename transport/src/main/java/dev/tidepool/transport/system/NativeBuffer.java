@@ -1,0 +1,38 @@
+package dev.tidepool.transport.system;
+
+import com.kenai.jffi.MemoryIO;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Objects;
+
+/** Memory that Java and C both see. */
+public final class NativeBuffer {
+    /** For absolute reads and writes only. */
+    public final ByteBuffer bytes;
+
+    private final long address;
+    private final int size;
+
+    /** Its numbers are big-endian, as on the wire. */
+    public NativeBuffer(int size) {
+        this.bytes = ByteBuffer.allocateDirect(size);
+        this.address = MemoryIO.getInstance().getDirectBufferAddress(bytes);
+        this.size = size;
+    }
+
+    /** Its numbers are in the processor's order. */
+    static NativeBuffer forStructs(int size) {
+        var buffer = new NativeBuffer(size);
+        buffer.bytes.order(ByteOrder.nativeOrder());
+        return buffer;
+    }
+
+    long address() {
+        return address;
+    }
+
+    /** C checks no bounds, so this does. */
+    long addressOf(int at, int length) {
+        return address + Objects.checkFromIndexSize(at, length, size);
+    }
+}

@@ -35,6 +35,28 @@ tests:
               summary: "Prometheus lacks 1 of the nodes, so their cells are in no count"
               action: Have it find them through /v1/targets, as in docs/monitoring.md.
 
+  - name: an agent that is dead or refused pages, and one that restarts does not
+    interval: 1m
+    input_series:
+      - {series: 'up{job="tidepool-agent", instance="s1:7401"}', values: 1 0x10}
+      - {series: 'up{job="tidepool-agent", instance="s2:7401"}', values: 1x4 0 1x5}
+      - {series: 'tidepool_agent_not_ready{server="s3", reason="credential_revoked"}', values: 1x10}
+    alert_rule_test:
+      - eval_time: 5m
+        alertname: TidepoolAgentDown
+        exp_alerts:
+          - exp_labels: {severity: page, job: tidepool-agent, instance: "s1:7401"}
+            exp_annotations:
+              summary: The agent at s1:7401 does not answer, so its server cannot fail over
+              action: See `systemctl status tidepool-agent` there, unless the whole server is down.
+      - eval_time: 5m
+        alertname: TidepoolAgentNotReady
+        exp_alerts:
+          - exp_labels: {severity: page, server: s3, reason: credential_revoked}
+            exp_annotations:
+              summary: "s3 could not fail over: credential_revoked"
+              action: Its agent's /readyz says more. `tidepool credential issue` replaces a credential that is refused.
+
   - name: lost cells page, summed over nodes
     interval: 1m
     input_series:

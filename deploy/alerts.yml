@@ -117,7 +117,21 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: A credential that is in use expires within a week
-          action: Run `tidepool credential issue` again, and replace the files. Nothing needs a restart.
+          action: "`tidepool credential list` says whose. Issue it again and replace the file, which needs no restart."
+      - alert: TidepoolAgentDown
+        expr: up{job="tidepool-agent"} == 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "The agent at {{ $labels.instance }} does not answer, so its server cannot fail over"
+          action: See `systemctl status tidepool-agent` there, unless the whole server is down.
+      - alert: TidepoolAgentNotReady
+        expr: tidepool_agent_not_ready == 1
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.server }} could not fail over: {{ $labels.reason }}"
+          action: Its agent's /readyz says more. `tidepool credential issue` replaces a credential that is refused.
       - alert: TidepoolTwinRefused
         expr: tidepool_twin_refused == 1
         labels: {severity: ticket}

@@ -30,7 +30,7 @@ final class Replies {
                 : new Creation(Creation.Status.FAILED, null, "the client is closed, or has too much to do");
     }
 
-    private static Reply.Reason of(Outcome.Reason reason) {
+    static Reply.Reason of(Outcome.Reason reason) {
         return switch (reason) {
             case NO_MAJORITY -> Reply.Reason.NO_MAJORITY;
             case OVERLOADED -> Reply.Reason.OVERLOADED;

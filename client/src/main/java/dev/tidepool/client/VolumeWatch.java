@@ -1,6 +1,7 @@
 package dev.tidepool.client;
 
 import dev.tidepool.cell.VolumeRecord;
+import dev.tidepool.driver.Outcome;
 import dev.tidepool.watch.Watcher;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -12,6 +13,8 @@ public final class VolumeWatch implements AutoCloseable {
     private final Executor callbacks;
     private Runnable unwatch = () -> {};
     private volatile boolean ended;
+    private volatile Reply.@Nullable Reason trouble;
+    private Reply.@Nullable Reason toldTrouble;
     private long toldEpoch;
 
     /** Its calls never overlap. */
@@ -24,6 +27,11 @@ public final class VolumeWatch implements AutoCloseable {
 
         /** There is no such volume, and the watch has ended. */
         default void deleted() {}
+
+        /** The volume's cell is out of reach, or refuses this client, so news may be missed. The watch goes on trying. */
+        default void cannotHear(Reply.Reason why) {}
+
+        default void hearsAgain() {}
     }
 
     VolumeWatch(Listener listener, Executor callbacks) {
@@ -42,6 +50,18 @@ public final class VolumeWatch implements AutoCloseable {
             @Override
             public void deleted() {
                 callbacks.execute(() -> tell(null));
+            }
+
+            @Override
+            public void cannotHear(Outcome.Reason why) {
+                trouble = Replies.of(why);
+                callbacks.execute(VolumeWatch.this::tellTrouble);
+            }
+
+            @Override
+            public void hearsAgain() {
+                trouble = null;
+                callbacks.execute(VolumeWatch.this::tellTrouble);
             }
         };
         unwatch = () -> loop.execute(() -> watcher.get().unwatch(volume, onLoop));
@@ -64,6 +84,18 @@ public final class VolumeWatch implements AutoCloseable {
         } else if (!ended && record != null && record.epoch() > toldEpoch) {
             toldEpoch = record.epoch();
             listener.changed(record);
+        }
+    }
+
+    private synchronized void tellTrouble() {
+        Reply.Reason now = trouble;
+        if (!ended && now != toldTrouble) {
+            toldTrouble = now;
+            if (now == null) {
+                listener.hearsAgain();
+            } else {
+                listener.cannotHear(now);
+            }
         }
     }
 }

@@ -8,6 +8,7 @@ import dev.tidepool.topology.NodeInfo;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +43,7 @@ public final class OwnEntries {
     private @Nullable Holder displaced;
     private @Nullable String conflict;
     private @Nullable String twin;
+    private @Nullable String api;
     private long twinAtNs;
     private int comebacks;
     private boolean whole;
@@ -85,6 +87,12 @@ public final class OwnEntries {
                                 + " give any successor another name and an empty folder"));
             }
         });
+    }
+
+    /** Tells the cluster where this node serves HTTP and gRPC. */
+    public void servesApiAt(String address) {
+        api = address.equals(self.address()) ? "" : address;
+        announceLater();
     }
 
     /** Another node has reached this process by its name. */
@@ -164,6 +172,10 @@ public final class OwnEntries {
         if (!NodeVersion.OWN.equals(view.version(self.id()))) {
             var version = new Kind.Setting(NodeVersion.SETTING_PREFIX + self.id(), NodeVersion.OWN.toString());
             entries.add(ledger.next(Kind.SETTING.key(version.name()), Kind.encode(version)));
+        }
+        String apiSetting = RosterView.API_PREFIX + self.id();
+        if (api != null && !api.equals(Objects.requireNonNullElse(view.setting(apiSetting), ""))) {
+            entries.add(ledger.next(Kind.SETTING.key(apiSetting), Kind.encode(new Kind.Setting(apiSetting, api))));
         }
         ledger.merge(entries);
     }

@@ -10,6 +10,7 @@ import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.consensus.Accept;
 import dev.tidepool.consensus.Consensus;
 import dev.tidepool.consensus.Vote;
+import dev.tidepool.driver.Outcome;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterChange;
@@ -32,6 +33,7 @@ class WatchTest {
     private final List<VolumeRecord> heard = new ArrayList<>();
     private final Watcher watcher;
     private boolean deleted;
+    private boolean deaf;
 
     private final Watcher.Listener listener = new Watcher.Listener() {
         @Override
@@ -42,6 +44,16 @@ class WatchTest {
         @Override
         public void deleted() {
             deleted = true;
+        }
+
+        @Override
+        public void cannotHear(Outcome.Reason why) {
+            deaf = true;
+        }
+
+        @Override
+        public void hearsAgain() {
+            deaf = false;
         }
     };
 
@@ -112,6 +124,21 @@ class WatchTest {
         pool.clock.runFor(2 * Subscription.LEASE_NS);
         pool.network.heal();
         pool.within(6 * SECOND, () -> heard.contains(PROMOTED));
+    }
+
+    @Test
+    void saysWithinHalfAMinuteThatItCannotHearButNotForAMinority() {
+        pool.network.isolate(pool.members(0).subList(0, 3)::contains);
+        pool.clock.runFor(Subscription.LEASE_NS);
+        assertThat(deaf).isFalse();
+
+        pool.network.isolate(node -> node == HOST);
+        pool.within(30 * SECOND, () -> deaf);
+        assertThat(watcher.trouble("v0")).isEqualTo(Outcome.Reason.NO_MAJORITY);
+
+        pool.network.heal();
+        pool.within(5 * SECOND, () -> !deaf);
+        assertThat(watcher.trouble("v0")).isNull();
     }
 
     @Test

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -27,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Typed look-ups in one party's copy of the roster. It follows the copy, and belongs to that party's thread. */
 public final class RosterView {
+    /** With a node's id, the setting that has the address of its API, unless that is the node's own. */
+    static final String API_PREFIX = "api.";
+
     public static final int MAX_NODES = 3_000;
     public static final int MAX_SHARDS = 16_384;
 
@@ -205,6 +209,16 @@ public final class RosterView {
     public @Nullable String serverWithHash(long hash) {
         Server server = read(Kind.SERVER.keyOfHash(hash), Server::read);
         return server != null && Names.hash(server.name()) == hash ? server.name() : null;
+    }
+
+    /** Each node, with the {@code host:port} at which it serves HTTP and gRPC. */
+    public Map<NodeInfo, String> apiAddresses() {
+        var addresses = new LinkedHashMap<NodeInfo, String>();
+        for (NodeInfo node : nodes()) {
+            String moved = setting(API_PREFIX + node.id());
+            addresses.put(node, moved == null || moved.isEmpty() ? node.address() : moved);
+        }
+        return addresses;
     }
 
     /** Visits the names of the settings. */

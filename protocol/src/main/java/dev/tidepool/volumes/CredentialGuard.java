@@ -13,7 +13,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The client's side of its credential. Members enforce the rules; this only gives the caller a prompt and clear error. */
-final class CredentialGuard {
+public final class CredentialGuard {
     private CredentialGuard() {}
 
     /** Whether the credential could never do this, whatever volumes it holds. */
@@ -43,13 +43,17 @@ final class CredentialGuard {
         };
     }
 
-    private static Outcome because(Denial why, Outcome outcome) {
-        Outcome.Reason reason = switch (why) {
+    public static Outcome.Reason reasonFor(Denial why) {
+        return switch (why) {
             case EXPIRED -> Outcome.Reason.CREDENTIAL_EXPIRED;
             case REVOKED -> Outcome.Reason.CREDENTIAL_REVOKED;
             case UNKNOWN_KEY -> Outcome.Reason.KEY_UNKNOWN;
             case FORBIDDEN, UNPROVEN, VETOED -> Outcome.Reason.FORBIDDEN;
         };
+    }
+
+    private static Outcome because(Denial why, Outcome outcome) {
+        Outcome.Reason reason = reasonFor(why);
         if (outcome instanceof Outcome.NotApplied failed && failed.reason() == Outcome.Reason.NO_MAJORITY) {
             return new Outcome.NotApplied(reason, 0, outcome.effort());
         }

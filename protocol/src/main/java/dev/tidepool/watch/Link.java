@@ -19,6 +19,9 @@ final class Link implements Rpc.Listener<Notices> {
     private static final long FIRST_PAUSE_NS = 100 * Scheduler.MS;
     private static final long LONGEST_PAUSE_NS = 5 * Scheduler.SECOND;
 
+    /** The pause that follows three seconds without an answer. */
+    private static final long SILENT_PAUSE_NS = 32 * FIRST_PAUSE_NS;
+
     private final Scheduler scheduler;
     private final Rpc.Exchange<Subscription, Notices> exchange;
     private final long watcher;
@@ -61,7 +64,7 @@ final class Link implements Rpc.Listener<Notices> {
     }
 
     boolean isSilent() {
-        return open != null && pauseNs == LONGEST_PAUSE_NS;
+        return open != null && pauseNs >= SILENT_PAUSE_NS;
     }
 
     @Override
@@ -94,6 +97,9 @@ final class Link implements Rpc.Listener<Notices> {
     private void send(Subscription subscription, long thenPauseNs) {
         exchange.send(List.of(node), subscription);
         pauseNs = thenPauseNs;
+        if (pauseNs == SILENT_PAUSE_NS) {
+            scheduler.soon(() -> List.copyOf(watches.values()).forEach(Watch::memberFellSilent));
+        }
         timer = scheduler.after(pauseNs, () -> send(subscription, Math.min(2 * pauseNs, LONGEST_PAUSE_NS)));
     }
 }

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** What one party knows of one watched volume, and who is to hear of it. */
@@ -31,6 +32,8 @@ final class Watch {
     private @Nullable VolumeRecord record;
     private @Nullable Location location;
     private Scheduler.@Nullable Timer timer;
+    private Scheduler.Timer again = () -> {};
+    private Outcome.@Nullable Reason trouble;
     private long votedEpoch;
     private boolean ended;
 
@@ -88,14 +91,35 @@ final class Watch {
                 location = now;
                 watcher.subscribe(this, now);
             }
+            if (trouble != null) {
+                trouble = null;
+                tell(Watcher.Listener::hearsAgain);
+            }
             learn(answered.state().record());
         } else if (outcome instanceof Outcome.NotApplied failed && failed.reason() == Outcome.Reason.GONE) {
             List<Watcher.Listener> told = List.copyOf(listeners);
             end();
             told.forEach(Watcher.Listener::deleted);
         } else {
-            scheduler.after(READ_AGAIN_NS, this::read);
+            Outcome.Reason why = outcome instanceof Outcome.NotApplied failed
+                    ? failed.reason()
+                    : ((Outcome.Unknown) outcome).reason();
+            trouble = why;
+            again.cancel();
+            again = scheduler.after(READ_AGAIN_NS, this::read);
+            tell(listener -> listener.cannotHear(why));
         }
+    }
+
+    void memberFellSilent() {
+        if (!ended && watcher.lacksMajority(this)) {
+            read();
+        }
+    }
+
+    /** Why the lack of news means nothing just now, or null. */
+    Outcome.@Nullable Reason trouble() {
+        return trouble == null && record == null ? Outcome.Reason.NO_MAJORITY : trouble;
     }
 
     void end() {
@@ -119,9 +143,13 @@ final class Watch {
             voters.clear();
             cancelTimer();
         }
+        tell(listener -> listener.changed(decided));
+    }
+
+    private void tell(Consumer<Watcher.Listener> news) {
         for (Watcher.Listener listener : List.copyOf(listeners)) {
             if (listeners.contains(listener)) {
-                listener.changed(decided);
+                news.accept(listener);
             }
         }
     }

@@ -4,6 +4,7 @@ import dev.tidepool.cell.Location;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.VolumeRecord;
+import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.Rpc;
@@ -12,7 +13,9 @@ import dev.tidepool.volumes.Volumes;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** One party's watches. With none, it has no timer. */
 public final class Watcher {
@@ -38,6 +41,11 @@ public final class Watcher {
 
         /** There is no such volume, and the watch has ended. */
         void deleted();
+
+        /** A try to reach the volume's cell has failed, so news may be missed. The watch goes on trying. */
+        default void cannotHear(Outcome.Reason why) {}
+
+        default void hearsAgain() {}
     }
 
     public Watcher(Rpc rpc, Volumes volumes) {
@@ -69,6 +77,11 @@ public final class Watcher {
         if (watch != null && watch.listeners.remove(listener) && watch.listeners.isEmpty()) {
             watch.end();
         }
+    }
+
+    /** Why a watched volume's news may be missed just now, or null. */
+    public Outcome.@Nullable Reason trouble(String volume) {
+        return Objects.requireNonNull(watches.get(volume)).trouble();
     }
 
     void forget(Watch watch) {
@@ -121,7 +134,7 @@ public final class Watcher {
         });
     }
 
-    private boolean lacksMajority(Watch watch) {
+    boolean lacksMajority(Watch watch) {
         return watch.members().stream().map(links::get).filter(Link::isSilent).count() >= Seat.MAJORITY;
     }
 }

@@ -61,7 +61,6 @@ class BlockingCallsTest {
                         "AccessFields",
                         "AccessFile",
                         "AgentSocket",
-                        "ApiRehearsal",
                         "Authority",
                         "ClientBuilder",
                         "ClusterFile",

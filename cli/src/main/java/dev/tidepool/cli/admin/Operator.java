@@ -82,6 +82,11 @@ public final class Operator implements AutoCloseable {
         });
     }
 
+    /** Where the nodes serve HTTP and gRPC, by the roster as it was last fetched. */
+    public List<String> apiAddresses() {
+        return fromRoster(view -> List.copyOf(view.apiAddresses().values()));
+    }
+
     public long setting(String name, long otherwise) {
         fetchRoster();
         return fromRoster(view -> view.number(name, otherwise));

@@ -1,11 +1,13 @@
 package dev.tidepool.cli.command;
 
+import dev.tidepool.cli.console.BadInput;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.client.ClientBuilder;
 import dev.tidepool.client.TidepoolClient;
 import dev.tidepool.client.rehearsal.Rehearsal;
 import dev.tidepool.server.agent.Agent;
 import dev.tidepool.server.log.LogQueue;
+import dev.tidepool.transport.AddressBook;
 import dev.tidepool.workload.format.BadInputException;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -14,7 +16,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.LoggerFactory;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -27,8 +28,8 @@ import picocli.CommandLine.Option;
                 "It serves a node's HTTP and gRPC, but talks to each volume's cell itself, as the Java client does. Whoever can open the socket acts as the server, with no token. It logs to standard error, and stops on SIGTERM.",
         sortOptions = false)
 public final class AgentCommand implements Callable<Integer> {
-    /** With the launcher's flags, the JVM compiles a method fully after 1,000 to 3,000 calls. */
-    private static final int REHEARSAL_ROUNDS = 2_000;
+    /** Enough to load and compile a promote's code. See journal/agent-warm-up.md. */
+    private static final int REHEARSED_VOLUMES = 64;
 
     @Option(names = "--server", required = true, paramLabel = "NAME", description = "This storage server.")
     private String server = "";
@@ -66,9 +67,16 @@ public final class AgentCommand implements Callable<Integer> {
     private @Nullable InetAddress bind;
 
     @Option(
+            names = "--metrics-bind",
+            paramLabel = "HOST:PORT",
+            description =
+                    "Also serve /metrics, /healthz and /readyz there, over TCP and with no token. Default: only on the socket.")
+    private @Nullable String metricsBind;
+
+    @Option(
             names = "--no-rehearsal",
             description =
-                    "Skip the warm-up, which takes up to 40 s of CPU in the background. Each call then takes a millisecond or two longer.")
+                    "Skip the warm-up, which takes a few seconds of CPU in the background. The first promotes then take longer.")
     private boolean noRehearsal;
 
     static final class Place {
@@ -93,7 +101,8 @@ public final class AgentCommand implements Callable<Integer> {
             };
             Runtime.getRuntime().addShutdownHook(new Thread(shutDown, "shutdown"));
             if (!noRehearsal) {
-                rehearse(agent);
+                // Only now, since compiling would have delayed the start.
+                var unused = Rehearsal.once(REHEARSED_VOLUMES);
             }
             agent.stopped().join();
             return Exit.OK;
@@ -102,19 +111,16 @@ public final class AgentCommand implements Callable<Integer> {
         }
     }
 
-    /** Only now, since compiling would have delayed the start. Cold code is as right as warm code. */
-    private static void rehearse(Agent agent) {
-        Rehearsal.once(Rehearsal.VOLUMES_FOR_A_SHARE).join();
-        try {
-            agent.rehearse(REHEARSAL_ROUNDS);
-        } catch (IOException e) {
-            LoggerFactory.getLogger(AgentCommand.class).warn("The warm-up failed: {}", e.toString());
-        }
-    }
-
     private Agent start() throws IOException {
         Path path = socket != null ? socket : data.resolve("agent.sock");
-        var config = new Agent.Config(server, cluster.path(), data, path, socketGroup);
+        String port = metricsBind;
+        var config = new Agent.Config(
+                server,
+                cluster.path(),
+                data,
+                path,
+                socketGroup,
+                port == null ? null : BadInput.guard(() -> AddressBook.resolve(port)));
         if (!Files.exists(config.keptCredential())) {
             cluster.readEither(); // With nothing to fall back on, a bad file is bad input.
         }

@@ -33,6 +33,11 @@ public final class Console {
         }
     }
 
+    /** Whether a result could not be printed, as into a pipe that was closed. */
+    public boolean hasNoReader() {
+        return spec.commandLine().getOut().checkError();
+    }
+
     /** Tells the user what is going on, apart from the result. */
     public void note(String text) {
         PrintWriter err = spec.commandLine().getErr();

@@ -7,14 +7,12 @@ import dev.tidepool.server.disk.PrivateFolder;
 import dev.tidepool.server.gateway.access.Caller;
 import dev.tidepool.server.gateway.api.Quota;
 import dev.tidepool.server.gateway.api.VolumeApi;
-import dev.tidepool.server.gateway.http.Code;
-import dev.tidepool.server.gateway.http.Exchange;
-import dev.tidepool.server.gateway.http.GrpcHealth;
+import dev.tidepool.server.gateway.http.HttpServer;
 import dev.tidepool.server.gateway.http.Routes;
 import dev.tidepool.store.DiskException;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -27,7 +25,7 @@ public final class Agent implements AutoCloseable {
     private final AgentSocket socket;
     private final TidepoolClient client;
     private final ClientLoop home;
-    private final ClientBackend backend;
+    private volatile @Nullable HttpServer metricsPort;
 
     /**
      * What an agent is started with.
@@ -35,23 +33,24 @@ public final class Agent implements AutoCloseable {
      * @param server the storage server as which every caller acts
      * @param dataDir where the held volumes' locations and the renewed credential are kept
      * @param socketGroup who may use the socket besides the agent's own user
+     * @param metricsBind where it also serves its probes and metrics, and nothing else, to anyone
      */
     public record Config(
             String server,
             Path clusterFile,
             Path dataDir,
             Path socket,
-            @Nullable String socketGroup) {
+            @Nullable String socketGroup,
+            @Nullable InetSocketAddress metricsBind) {
         public Path keptCredential() {
             return dataDir.resolve("credential");
         }
     }
 
-    private Agent(String server, AgentSocket socket, TidepoolClient client) {
+    private Agent(AgentSocket socket, TidepoolClient client) {
         this.socket = socket;
         this.client = client;
         home = client.internals().loop();
-        backend = home.eventLoop().call(() -> new ClientBackend(server, client));
     }
 
     /**
@@ -69,10 +68,9 @@ public final class Agent implements AutoCloseable {
             TidepoolClient client = options.locationsFile(config.dataDir().resolve("locations"))
                     .renewCredential(config.server(), config.keptCredential())
                     .open(config.clusterFile());
-            var agent = new Agent(config.server(), socket, client);
+            var agent = new Agent(socket, client);
             opened = agent;
-            socket.serve(headers -> caller, agent.routes());
-            LOG.info("The agent of {} serves HTTP and gRPC at {}", config.server(), socket.path());
+            agent.serve(config, caller);
             return agent;
         } catch (IOException | RuntimeException e) {
             try {
@@ -87,11 +85,6 @@ public final class Agent implements AutoCloseable {
         }
     }
 
-    /** Warms the API's code up, while the agent serves. It blocks for some seconds. */
-    public void rehearse(int rounds) throws IOException {
-        ApiRehearsal.play(backend, rounds);
-    }
-
     /** Completes when the agent has been closed, or exceptionally if a bug has ended its client. */
     public CompletableFuture<Void> stopped() {
         return home.stopped();
@@ -99,6 +92,10 @@ public final class Agent implements AutoCloseable {
 
     @Override
     public void close() {
+        HttpServer port = metricsPort;
+        if (port != null) {
+            port.close();
+        }
         try (client;
                 socket) {
             if (!home.eventLoop().isClosed()) {
@@ -109,28 +106,22 @@ public final class Agent implements AutoCloseable {
         }
     }
 
-    private Routes routes() {
+    private void serve(Config config, Caller caller) throws IOException {
         var routes = new Routes();
+        ClientBackend backend = home.eventLoop().call(() -> new ClientBackend(config.server(), client));
+        AgentMonitor monitor = home.eventLoop()
+                .call(() -> new AgentMonitor(config.server(), socket, backend, client.internals(), routes.metrics()));
         new VolumeApi(backend, Quota.forOne()).addTo(routes);
-        routes.post(GrpcHealth.PATH, Caller.Role.NONE, exchange -> {
-            GrpcHealth.requireKnownService(exchange);
-            exchange.ask(
-                    backend.loop(),
-                    () -> home.directory().loaded(),
-                    ready -> exchange.send(GrpcHealth.response(ready)));
-        });
-        return routes.get("/healthz", Caller.Role.NONE, exchange -> probe(exchange, false))
-                .get("/readyz", Caller.Role.NONE, exchange -> probe(exchange, true));
-    }
-
-    /** It goes through the loop, so a stuck one gives no answer. */
-    private void probe(Exchange exchange, boolean needsCluster) {
-        record State(boolean heardCluster, int held) {}
-        exchange.ask(
-                backend.loop(),
-                () -> new State(home.directory().loaded(), backend.heldVolumes()),
-                state -> exchange.json(
-                        state.heardCluster || !needsCluster ? Code.OK : Code.UNAVAILABLE,
-                        Map.of("heard_cluster", state.heardCluster, "held_volumes", state.held)));
+        socket.serve(headers -> caller, monitor.addTo(routes));
+        LOG.info("The agent of {} serves HTTP and gRPC at {}", config.server(), socket.path());
+        if (config.metricsBind() != null) {
+            try {
+                metricsPort = new HttpServer(
+                        config.metricsBind(), null, headers -> Caller.ANYONE, monitor.addTo(new Routes()));
+            } catch (IOException e) {
+                // A port that is taken must not keep the server from failing over.
+                LOG.error("Serving no metrics over TCP: {}", e.getMessage());
+            }
+        }
     }
 }

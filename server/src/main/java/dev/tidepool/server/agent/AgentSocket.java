@@ -5,6 +5,7 @@ import dev.tidepool.server.disk.PrivateFolder;
 import dev.tidepool.server.gateway.http.Doorman;
 import dev.tidepool.server.gateway.http.HttpServer;
 import dev.tidepool.server.gateway.http.Routes;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.UnixDomainSocketAddress;
 import java.nio.charset.StandardCharsets;
@@ -17,10 +18,17 @@ import java.nio.file.attribute.PosixFileAttributeView;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.nio.file.attribute.UserPrincipalNotFoundException;
 import java.util.Objects;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The socket's file. Its mode decides who may ask, and its folder's who could pose as the agent. */
 final class AgentSocket implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(AgentSocket.class);
+
     /** Linux takes 107 bytes, and the path that is bound first is longer. */
     private static final int MAX_PATH_BYTES = 96;
 
@@ -30,46 +38,81 @@ final class AgentSocket implements AutoCloseable {
     private static final int OPEN_TO_OTHERS = 0011;
     private static final int STICKY = 01000;
 
+    private static final long CHECK_EVERY_MS = 500;
+
     private final Path path;
     private final @Nullable String group;
-    private final LockedFile lock;
+    private final ScheduledExecutorService keeper =
+            Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("socket-keeper", true));
+    private LockedFile lock;
     private @Nullable HttpServer server;
+    private @Nullable Object fileKey;
+    private volatile @Nullable String problem;
 
     /** Reserves the path. Throws {@link IllegalArgumentException} if it is not a safe one. */
     AgentSocket(Path wanted, @Nullable String group) throws IOException {
         this.group = group;
         Path absolute = wanted.toAbsolutePath();
-        if (Files.exists(absolute, LinkOption.NOFOLLOW_LINKS) && (modeOf(absolute) & TYPE_BITS) != SOCKET) {
-            throw new IllegalArgumentException(absolute + " exists, and is not a socket");
-        }
-        Path folder = Objects.requireNonNull(absolute.getParent());
-        Files.createDirectories(
-                folder,
-                PosixFilePermissions.asFileAttribute(
-                        PosixFilePermissions.fromString(group == null ? "rwx------" : "rwx--x--x")));
-        folder = folder.toRealPath();
-        checkFolders(folder);
-        path = folder.resolve(absolute.getFileName());
+        path = safeFolderOf(absolute).resolve(absolute.getFileName());
         if (path.toString().getBytes(StandardCharsets.UTF_8).length > MAX_PATH_BYTES) {
             throw new IllegalArgumentException("a socket's path takes at most " + MAX_PATH_BYTES + " bytes: " + path);
         }
-        lock = LockedFile.open(folder, path.getFileName() + ".lock", "another agent serves " + path);
+        lock = takeLock();
+    }
+
+    /** From now on, the file is made again whenever it is lost. */
+    @SuppressWarnings("FutureReturnValueIgnored") // The task reports its own failures.
+    synchronized void serve(Doorman doorman, Routes routes) throws IOException {
+        publish(doorman, routes);
+        keeper.scheduleWithFixedDelay(
+                () -> restoreIfLost(doorman, routes), CHECK_EVERY_MS, CHECK_EVERY_MS, TimeUnit.MILLISECONDS);
+    }
+
+    Path path() {
+        return path;
+    }
+
+    /** Why a new caller could not connect, or null. */
+    @Nullable
+    String problem() {
+        return problem;
+    }
+
+    @Override
+    @SuppressWarnings("try") // The lock is only released.
+    public synchronized void close() throws IOException {
+        keeper.shutdown();
+        try (LockedFile held = lock) {
+            if (isInPlace()) {
+                Files.deleteIfExists(path);
+            }
+        } finally {
+            if (server != null) {
+                server.close();
+            }
+        }
     }
 
     /** A new socket has the umask's mode, so it is made where nobody can reach it, and moved once it has its own. */
-    void serve(Doorman doorman, Routes routes) throws IOException {
+    private void publish(Doorman doorman, Routes routes) throws IOException {
         Path staging = Path.of(path + ".new");
         Path bound = staging.resolve("s");
         Files.deleteIfExists(bound);
         Files.deleteIfExists(staging);
         PrivateFolder.create(staging);
         try {
-            server = new HttpServer(UnixDomainSocketAddress.of(bound), null, doorman, routes);
+            fileKey = null;
+            if (server == null) {
+                server = new HttpServer(UnixDomainSocketAddress.of(bound), null, doorman, routes);
+            } else {
+                server.moveTo(UnixDomainSocketAddress.of(bound));
+            }
             if (group != null) {
                 giveTo(group, bound);
             }
             Files.setPosixFilePermissions(
                     bound, PosixFilePermissions.fromString(group == null ? "rw-------" : "rw-rw----"));
+            fileKey = keyOf(bound);
             Files.move(bound, path, StandardCopyOption.ATOMIC_MOVE);
         } finally {
             Files.deleteIfExists(bound);
@@ -77,19 +120,55 @@ final class AgentSocket implements AutoCloseable {
         }
     }
 
-    Path path() {
-        return path;
+    /** The folder and the lock may have gone with it, so all is done as at the start. */
+    private synchronized void restoreIfLost(Doorman doorman, Routes routes) {
+        try {
+            if (!keeper.isShutdown() && !isInPlace()) {
+                safeFolderOf(path);
+                lock.close();
+                lock = takeLock();
+                publish(doorman, routes);
+                LOG.warn("The socket {} was lost, and has been made again", path);
+            }
+            problem = null;
+        } catch (IOException | RuntimeException e) {
+            String now = "the socket " + path + " is lost, and cannot be made again: " + e.getMessage();
+            if (!now.equals(problem)) {
+                LOG.error("No new caller can connect: {}", now);
+            }
+            problem = now;
+        }
     }
 
-    @Override
-    public void close() throws IOException {
-        try (lock) {
-            Files.deleteIfExists(path);
-        } finally {
-            if (server != null) {
-                server.close();
-            }
+    private boolean isInPlace() {
+        try {
+            return keyOf(path).equals(fileKey);
+        } catch (IOException gone) {
+            return false;
         }
+    }
+
+    private static Object keyOf(Path file) throws IOException {
+        return Files.getAttribute(file, "fileKey", LinkOption.NOFOLLOW_LINKS);
+    }
+
+    private LockedFile takeLock() throws IOException {
+        return LockedFile.open(
+                Objects.requireNonNull(path.getParent()), path.getFileName() + ".lock", "another agent serves " + path);
+    }
+
+    private Path safeFolderOf(Path socket) throws IOException {
+        if (Files.exists(socket, LinkOption.NOFOLLOW_LINKS) && (modeOf(socket) & TYPE_BITS) != SOCKET) {
+            throw new IllegalArgumentException(socket + " exists, and is not a socket");
+        }
+        Path folder = Objects.requireNonNull(socket.getParent());
+        Files.createDirectories(
+                folder,
+                PosixFilePermissions.asFileAttribute(
+                        PosixFilePermissions.fromString(group == null ? "rwx------" : "rwx--x--x")));
+        folder = folder.toRealPath();
+        checkFolders(folder);
+        return folder;
     }
 
     private static void giveTo(String group, Path file) throws IOException {

@@ -22,7 +22,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the API with a client's driver, and holds each volume whose record names the server. It is built on the loop. */
-class ClientBackend implements Backend {
+final class ClientBackend implements Backend {
     /** Agents outnumber nodes by far. A monotonic clock drifts some milliseconds in this time, and keys have 2 s of slack. */
     private static final long CLOCK_POLL_NS = 300 * Scheduler.SECOND;
 
@@ -48,14 +48,6 @@ class ClientBackend implements Backend {
         if (held.isEmpty()) {
             directory.start(() -> holdListed(newInventory(), VolumeQuery.ALL.onServer(server)));
         }
-    }
-
-    /** One with the same client and clock. */
-    ClientBackend(ClientBackend other) {
-        server = other.server;
-        client = other.client;
-        internals = other.internals;
-        clock = other.clock;
     }
 
     @Override

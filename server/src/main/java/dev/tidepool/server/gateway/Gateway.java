@@ -1,6 +1,7 @@
 package dev.tidepool.server.gateway;
 
 import dev.tidepool.clock.ClusterClock;
+import dev.tidepool.roster.Roster;
 import dev.tidepool.server.NodeProcess;
 import dev.tidepool.server.gateway.access.Authority;
 import dev.tidepool.server.gateway.access.Tokens;
@@ -18,6 +19,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,23 +56,36 @@ public final class Gateway implements AutoCloseable {
             Security security,
             @Nullable SslContextBuilder supplied) {
         public boolean needsTls() {
-            // A loopback port of a node that is known under another address is most likely forwarded to.
-            boolean local = bind.getAddress().isLoopbackAddress() && isLoopback(host);
+            boolean local = bind.getAddress().isLoopbackAddress() && !isForwardedTo();
             return supplied != null || security == Security.STRICT || (security == Security.AUTO && !local);
+        }
+
+        /** A loopback port of a node that is known under another address most likely is. */
+        private boolean isForwardedTo() {
+            return bind.getAddress().isLoopbackAddress() && !isLoopback(host);
+        }
+
+        /** The host under which callers find the port: the node's own, unless the port is on another interface. */
+        private String hostBeside(InetSocketAddress udp) {
+            boolean same =
+                    bind.getAddress().isAnyLocalAddress() || bind.getAddress().equals(udp.getAddress());
+            return same || isForwardedTo() ? host : bind.getHostString();
         }
     }
 
     /** Starts to serve a node that already votes. */
     public Gateway(NodeProcess process, Config config) throws IOException {
+        InetSocketAddress udp = process.transport().localAddress();
+        String host = config.hostBeside(udp);
         SslContextBuilder tls = config.supplied();
         if (tls == null && config.needsTls()) {
             Authority authority = Authority.read(config.clusterFile());
             long clusterId = process.cluster().clusterId();
-            tls = authority.serverFor(config.host(), clusterId);
-            if (!authority.permits(config.host())) {
+            tls = authority.serverFor(List.of(config.host(), host), clusterId);
+            if (!authority.permits(host)) {
                 LOG.warn(
                         "The cluster's authority may not sign for {}, so TLS callers can reach this node only as {}. `tidepool authority` widens it",
-                        config.host(),
+                        host,
                         Authority.nameOf(clusterId));
             }
         }
@@ -84,7 +99,16 @@ public final class Gateway implements AutoCloseable {
                 tls,
                 new TokenDoorman(tokens, () -> Instant.EPOCH.plus(clock.nowUs(), ChronoUnit.MICROS)),
                 routes);
-        url = (tls == null ? "http://" : "https://") + NetUtil.toSocketAddressString(config.host(), server.port());
+        url = (tls == null ? "http://" : "https://") + NetUtil.toSocketAddressString(host, server.port());
+        boolean moved = !config.isForwardedTo() && (!host.equals(config.host()) || server.port() != udp.getPort());
+        process.loop().runAndWait(() -> {
+            Roster roster = process.node().roster();
+            roster.own()
+                    .servesApiAt(
+                            moved
+                                    ? NetUtil.toSocketAddressString(host, server.port())
+                                    : roster.self().address());
+        });
         LOG.info("Serving HTTP and gRPC at {}", url);
     }
 

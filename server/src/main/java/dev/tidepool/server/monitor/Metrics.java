@@ -11,6 +11,7 @@ import dev.tidepool.roster.NodeVersion;
 import dev.tidepool.roster.Protocol;
 import dev.tidepool.rpc.Denial;
 import dev.tidepool.rpc.RequestCount;
+import dev.tidepool.server.gateway.http.RequestMetrics;
 import dev.tidepool.server.log.LogQueue;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.transport.Traffic;
@@ -27,7 +28,7 @@ final class Metrics {
 
     private Metrics() {}
 
-    static byte[] text(Reading reading, Traffic traffic) {
+    static byte[] text(Reading reading, Traffic traffic, RequestMetrics api) {
         var metrics = new Metrics();
         metrics.node(reading);
         metrics.versions(reading);
@@ -37,6 +38,7 @@ final class Metrics {
         metrics.limits(reading);
         metrics.cells(reading);
         metrics.packets(traffic);
+        metrics.out.api(api, operation -> !operation.equals("watch"));
         return metrics.out.text();
     }
 

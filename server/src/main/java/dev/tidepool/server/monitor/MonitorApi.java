@@ -13,6 +13,7 @@ import dev.tidepool.server.gateway.http.Exchange;
 import dev.tidepool.server.gateway.http.GrpcHealth;
 import dev.tidepool.server.gateway.http.Json;
 import dev.tidepool.server.gateway.http.Problem;
+import dev.tidepool.server.gateway.http.RequestMetrics;
 import dev.tidepool.server.gateway.http.Routes;
 import dev.tidepool.topology.Names;
 import dev.tidepool.topology.NodeInfo;
@@ -66,9 +67,9 @@ public final class MonitorApi {
     private record Seen(String by, Roll roll, Sighting sighting, List<String> obstacles) {}
 
     private record Target(List<String> targets, Map<String, String> labels) {
-        static Target of(NodeInfo node) {
+        static Target of(NodeInfo node, String address) {
             return new Target(
-                    List.of(node.address()),
+                    List.of(address),
                     Map.of(
                             "__meta_tidepool_node", node.name(),
                             "__meta_tidepool_machine", node.machine(),
@@ -85,7 +86,7 @@ public final class MonitorApi {
         routes.get("/healthz", Caller.Role.NONE, exchange -> probe(exchange, () -> null));
         routes.get("/readyz", Caller.Role.NONE, exchange -> probe(exchange, () -> Reading.whyNotReady(process)));
         routes.post(GrpcHealth.PATH, Caller.Role.NONE, this::checkHealth);
-        routes.get("/metrics", Caller.Role.MONITOR, this::metrics);
+        routes.get("/metrics", Caller.Role.MONITOR, exchange -> metrics(exchange, routes.metrics()));
         routes.get("/v1/status", Caller.Role.MONITOR, exchange -> reply(exchange, Json.TYPE, status()));
         routes.get("/v1/targets", Caller.Role.MONITOR, this::targets);
         routes.get("/v1/explain", Caller.Role.MONITOR, this::explain);
@@ -110,19 +111,19 @@ public final class MonitorApi {
         whenDone(exchange, ready, serving -> exchange.send(GrpcHealth.response(serving)));
     }
 
-    private void metrics(Exchange exchange) {
+    private void metrics(Exchange exchange, RequestMetrics api) {
         this.<Reading>serve(
                 exchange,
                 Exposition.CONTENT_TYPE,
                 done -> Reading.take(process, done),
-                reading -> Metrics.text(reading, process.transport().traffic()));
+                reading -> Metrics.text(reading, process.transport().traffic(), api));
     }
 
     /** For Prometheus's HTTP discovery. It keeps its last list after an error, but would believe an empty one. */
     private void targets(Exchange exchange) {
-        CompletableFuture<List<NodeInfo>> nodes = onLoop(PROBE_PATIENCE, done -> {
+        CompletableFuture<Map<NodeInfo, String>> nodes = onLoop(PROBE_PATIENCE, done -> {
             Roster roster = process.node().roster();
-            done.accept(roster.ready() ? roster.view().nodes() : List.of());
+            done.accept(roster.ready() ? roster.view().apiAddresses() : Map.of());
         });
         whenDone(exchange, nodes, all -> {
             if (all.isEmpty()) {
@@ -132,7 +133,10 @@ public final class MonitorApi {
                     exchange,
                     Json.TYPE,
                     CompletableFuture.supplyAsync(
-                            () -> Json.write(all.stream().map(Target::of).toList()), writer));
+                            () -> Json.write(all.entrySet().stream()
+                                    .map(each -> Target.of(each.getKey(), each.getValue()))
+                                    .toList()),
+                            writer));
         });
     }
 

@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -54,7 +55,12 @@ class AgentCredentialTest extends AgentRig {
         try (var agent = startWithCredential()) {
             await(() -> Files.exists(keptFile()));
             revoke();
-            await(() -> get("/v1/read?volume=v").contains("credential_revoked"));
+            await(() -> get("/readyz").contains("credential_revoked"));
+            assertThat(get("/metrics"))
+                    .contains("tidepool_agent_not_ready{reason=\"credential_revoked\",server=\"west\"} 1");
+            for (String call : List.of("read?volume=v", "watch?volume=v&epoch=1", "list?server=west")) {
+                assertThat(get("/v1/" + call)).as(call).contains(" 401 ", "credential_revoked");
+            }
 
             give(Credential.issue(
                     cluster.cluster,
@@ -62,7 +68,29 @@ class AgentCredentialTest extends AgentRig {
                     "west",
                     Claims.MAX_GENERATION,
                     Instant.now().plus(YEAR)));
-            await(() -> get("/v1/read?volume=v").contains("\"ok\""));
+            await(() -> get("/readyz").contains(" 200 "));
+        }
+    }
+
+    @Test
+    void saysWhyItIsNotReadyWhenItWasNeverAdmitted() throws Exception {
+        ClusterFile retired =
+                cluster.cluster.withKeys(cluster.cluster.keys().withNewKey(2).activating(2));
+        Map<String, Credential> byReason = Map.of(
+                "credential_expired", issue(Role.SERVER, "west", HOUR.negated()),
+                "key_unknown",
+                        Credential.issue(
+                                retired, Role.SERVER, "west", 0, Instant.now().plus(HOUR)));
+        NodeProcess seed = cluster.process(0);
+        await(() -> seed.loop().call(() -> seed.node().access().nowSeconds() > 0));
+        for (var refused : byReason.entrySet()) {
+            give(refused.getValue());
+            try (var agent = startWithCredential()) {
+                assertThat(get("/readyz")).contains(" 503 ", refused.getKey());
+                assertThat(post("put", "{'volume':'v','server':'west','epoch':1,'key':'k','value':'v'}"))
+                        .contains(" 401 ", refused.getKey());
+            }
+            assertThat(keptFile()).doesNotExist();
         }
     }
 

@@ -70,7 +70,7 @@ abstract class AgentRig {
 
     private Agent start(Path file, @Nullable String group) throws IOException {
         return Agent.start(
-                new Agent.Config("west", file, folder.resolve("data"), socket(), group),
+                new Agent.Config("west", file, folder.resolve("data"), socket(), group, null),
                 TidepoolClient.builder().rehearse(false));
     }
 

@@ -1,5 +1,6 @@
 package dev.tidepool.server.agent;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
@@ -7,7 +8,9 @@ import dev.tidepool.creation.NewVolume;
 import java.io.IOException;
 import java.net.StandardProtocolFamily;
 import java.net.UnixDomainSocketAddress;
+import java.nio.channels.Channels;
 import java.nio.channels.ServerSocketChannel;
+import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -68,13 +71,50 @@ class AgentTest extends AgentRig {
         }
     }
 
-    /** The rehearsal throws unless its HTTP and gRPC calls are all granted. */
     @Test
-    void itsRehearsalTouchesNoVolume() throws IOException {
-        operator.create(new NewVolume("v", "west", "east")).join();
+    void isReadyOnlyWhileItsVolumesCouldFailOver() throws Exception {
+        operator.create(new NewVolume("v", "east", "west")).join();
         try (var agent = start(null)) {
-            agent.rehearse(20);
-            assertThat(get("/v1/read?volume=v")).contains("{\"epoch\":1,\"primary\":\"west\"");
+            get("/v1/read?volume=v");
+            assertThat(get("/readyz")).contains(" 200 ");
+            cluster.nodes.subList(3, 7).forEach(cluster::stop);
+            await(() -> get("/readyz").contains(" 503 "));
+            assertThat(get("/readyz")).contains("no_majority");
+            assertThat(get("/healthz")).contains(" 200 ");
+            cluster.start(cluster.nodes.get(3));
+            await(() -> get("/readyz").contains(" 200 "));
+            assertThat(get("/metrics"))
+                    .contains("tidepool_agent_ready 1", "{code=\"ok\",operation=\"read\",protocol=\"http\"} 1");
+        }
+    }
+
+    @Test
+    void makesItsSocketAgainWhenThatIsLost() throws Exception {
+        try (var agent = start(null)) {
+            Files.delete(folder.resolve("agent.sock.lock"));
+            Files.delete(socket());
+            await(() -> Files.exists(socket()));
+            assertThat(get("/readyz")).contains(" 200 ");
+            assertThatIllegalArgumentException().isThrownBy(() -> start(null)).withMessageContaining("another agent");
+        }
+    }
+
+    @Test
+    void aWatchEndsWithItsConnectionAndKeepsItsPlaceBeforeLaterRequests() throws Exception {
+        operator.create(new NewVolume("v", "east", "west")).join();
+        String watch = "GET /v1/watch?volume=v&epoch=1 HTTP/1.1\r\nTidepool-Timeout-Ms: 60000\r\n\r\n";
+        try (var agent = start(null);
+                var staying = SocketChannel.open(UnixDomainSocketAddress.of(socket()))) {
+            staying.write(UTF_8.encode(watch));
+            try (var leaving = SocketChannel.open(UnixDomainSocketAddress.of(socket()))) {
+                leaving.write(UTF_8.encode(watch));
+            }
+            await(() -> get("/metrics").contains("{code=\"hung_up\",operation=\"watch\""));
+            staying.write(UTF_8.encode("GET /v1/whoami HTTP/1.1\r\nConnection: close\r\n\r\n"));
+
+            operator.promote("v", "east", 1).join();
+            assertThat(new String(Channels.newInputStream(staying).readAllBytes(), UTF_8))
+                    .containsSubsequence("\"epoch\":2", "\"role\"");
         }
     }
 

@@ -9,6 +9,7 @@ import dev.tidepool.server.gateway.access.Authority;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.transport.ClusterFile;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -20,7 +21,7 @@ import picocli.CommandLine.Parameters;
         name = "authority",
         header = "Set the names that the cluster's certificate authority can sign for.",
         description = {
-            "They become the hosts of the cluster's present nodes, and the names given here. The authority keeps its key, so running nodes stay trusted.",
+            "They become the hosts of the cluster's present nodes, and the names given here, or with none given those that it has now. The authority keeps its key, so running nodes stay trusted.",
             "Copy FILE.crt to the callers, and FILE.authority to the nodes' machines. A node reads it when it starts."
         })
 public final class AuthorityCommand implements Callable<Integer> {
@@ -38,12 +39,17 @@ public final class AuthorityCommand implements Callable<Integer> {
         ClusterFile file = cluster.read();
         Authority earlier = Authority.read(cluster.path());
         try (var operator = new Operator(file)) {
-            List<String> addresses =
-                    operator.members().nodes().stream().map(NodeInfo::address).toList();
-            List<String> names = BadInput.guard(() -> Authority.namesFor(given, addresses));
+            List<String> addresses = new ArrayList<>(
+                    operator.members().nodes().stream().map(NodeInfo::address).toList());
+            addresses.addAll(operator.apiAddresses());
+            List<String> wanted = given.isEmpty() ? earlier.names() : given;
+            List<String> names = BadInput.guard(() -> Authority.namesFor(wanted, addresses));
             Authority.create(cluster.path(), file.clusterId(), names, earlier);
             console.result(
-                    Authority.certificateFile(cluster.path()) + " now covers " + String.join(", ", names),
+                    Authority.certificateFile(cluster.path()) + " now covers " + String.join(", ", names)
+                            + "\nA later node on any other host is certified only as "
+                            + Authority.nameOf(file.clusterId())
+                            + ", so give Prometheus that as the `server_name` in its job's `tls_config`",
                     Map.of("names", names, "cluster_name", Authority.nameOf(file.clusterId())));
         }
         return Exit.OK;

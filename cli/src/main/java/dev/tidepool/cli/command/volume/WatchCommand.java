@@ -9,6 +9,7 @@ import dev.tidepool.client.Reply;
 import dev.tidepool.client.TidepoolClient;
 import dev.tidepool.client.VolumeWatch;
 import dev.tidepool.topology.Names;
+import dev.tidepool.workload.format.Words;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -23,7 +24,7 @@ import picocli.CommandLine.Parameters;
         name = "watch",
         header = "Print a volume's record, and then each new one as it is granted.",
         description =
-                "Epochs only rise, and may be skipped. It runs until it is stopped, and exits with 3 when there is no such volume.")
+                "Epochs only rise, and may be skipped. It runs until it is stopped or its reader has gone, says on standard error while it cannot hear, and exits with 3 when there is no such volume.")
 public final class WatchCommand implements Callable<Integer> {
     @Mixin
     private final Console console = new Console();
@@ -55,10 +56,20 @@ public final class WatchCommand implements Callable<Integer> {
                 public void changed(VolumeRecord record) {
                     if (!exit.isDone() && (epoch == null || record.epoch() > epoch)) {
                         console.result(Answer.describe(record), record);
-                        if (epoch != null) {
+                        if (epoch != null || console.hasNoReader()) {
                             exit.complete(Exit.OK);
                         }
                     }
+                }
+
+                @Override
+                public void cannotHear(Reply.Reason why) {
+                    console.note("cannot hear the volume's cell (" + Words.of(why) + "), and goes on trying");
+                }
+
+                @Override
+                public void hearsAgain() {
+                    console.note("hears the volume's cell again");
                 }
 
                 @Override

@@ -137,39 +137,56 @@ public record Authority(PrivateKey key, X509Certificate certificate) {
 
     /** An authority from before 0.4.0 has no constraints. */
     public boolean permits(String host) {
-        byte[] extension = certificate.getExtensionValue(Extension.nameConstraints.getId());
-        return extension == null
-                || PermittedNames.permits(
-                        NameConstraints.getInstance(
-                                ASN1OctetString.getInstance(extension).getOctets()),
-                        host);
+        NameConstraints constraints = constraints();
+        return constraints == null || PermittedNames.permits(constraints, host);
     }
 
-    /** A TLS server with a new key that never leaves memory, certified for the cluster's name and, if permitted, a host. */
-    public SslContextBuilder serverFor(String host, long clusterId) throws IOException {
+    /** The domains and ranges to which it is constrained, if any. */
+    public List<String> names() {
+        NameConstraints constraints = constraints();
+        return constraints == null ? List.of() : PermittedNames.listedIn(constraints);
+    }
+
+    /** A TLS server with a new key that never leaves memory, certified for the cluster's name and the permitted hosts. */
+    public SslContextBuilder serverFor(List<String> hosts, long clusterId) throws IOException {
         try {
             KeyPair pair = newKeyPair();
-            // One name outside the constraints would void the whole certificate.
-            GeneralName[] names = Stream.of(host, nameOf(clusterId))
-                    .filter(this::permits)
-                    .map(PermittedNames::nameOf)
-                    .toArray(GeneralName[]::new);
-            X509v3CertificateBuilder draft = draft(
-                            certificate.getSubjectX500Principal(),
-                            new X500Principal("O=Tidepool node"),
-                            pair.getPublic(),
-                            certificate.getNotAfter().toInstant())
-                    .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names))
-                    .addExtension(
-                            Extension.extendedKeyUsage, false, new ExtendedKeyUsage(KeyPurposeId.id_kp_serverAuth))
-                    .addExtension(
-                            Extension.authorityKeyIdentifier,
-                            false,
-                            new JcaX509ExtensionUtils().createAuthorityKeyIdentifier(certificate.getPublicKey()));
-            return SslContextBuilder.forServer(pair.getPrivate(), sign(draft, key));
+            String clusterName = nameOf(clusterId);
+            return SslContextBuilder.forServer(new NodeCertificates(
+                    pair.getPrivate(),
+                    clusterName,
+                    certify(pair.getPublic(), Stream.of(clusterName)),
+                    certify(pair.getPublic(), Stream.concat(hosts.stream().distinct(), Stream.of(clusterName)))));
         } catch (GeneralSecurityException | OperatorCreationException | IllegalArgumentException e) {
-            throw new IOException("cannot issue a certificate for " + host + ": " + e.getMessage(), e);
+            throw new IOException("cannot issue a certificate for " + hosts.get(0) + ": " + e.getMessage(), e);
         }
+    }
+
+    private X509Certificate certify(PublicKey node, Stream<String> wanted)
+            throws GeneralSecurityException, OperatorCreationException, IOException {
+        // One name outside the constraints would void the whole certificate.
+        GeneralName[] names =
+                wanted.filter(this::permits).map(PermittedNames::nameOf).toArray(GeneralName[]::new);
+        X509v3CertificateBuilder draft = draft(
+                        certificate.getSubjectX500Principal(),
+                        new X500Principal("O=Tidepool node"),
+                        node,
+                        certificate.getNotAfter().toInstant())
+                .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names))
+                .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(KeyPurposeId.id_kp_serverAuth))
+                .addExtension(
+                        Extension.authorityKeyIdentifier,
+                        false,
+                        new JcaX509ExtensionUtils().createAuthorityKeyIdentifier(certificate.getPublicKey()));
+        return sign(draft, key);
+    }
+
+    private @Nullable NameConstraints constraints() {
+        byte[] extension = certificate.getExtensionValue(Extension.nameConstraints.getId());
+        return extension == null
+                ? null
+                : NameConstraints.getInstance(
+                        ASN1OctetString.getInstance(extension).getOctets());
     }
 
     /** Shows no secret. */

@@ -1,11 +1,14 @@
 package dev.tidepool.server.gateway.access;
 
 import io.netty.util.NetUtil;
+import java.math.BigInteger;
 import java.net.IDN;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import org.bouncycastle.asn1.ASN1OctetString;
 import org.bouncycastle.asn1.DEROctetString;
 import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralSubtree;
@@ -27,6 +30,21 @@ final class PermittedNames {
                 Arrays.stream(permitted).anyMatch(each -> each.getBase().getTagNo() == GeneralName.iPAddress);
         return new NameConstraints(
                 permitted, anyAddress ? null : new GeneralSubtree[] {subtree("0.0.0.0/0"), subtree("::/0")});
+    }
+
+    /** The permitted names, as {@link #of} takes them. */
+    static List<String> listedIn(NameConstraints constraints) {
+        return Arrays.stream(constraints.getPermittedSubtrees())
+                .map(GeneralSubtree::getBase)
+                .map(name -> name.getTagNo() == GeneralName.iPAddress
+                        ? rangeOf(ASN1OctetString.getInstance(name.getName()).getOctets())
+                        : name.getName().toString())
+                .toList();
+    }
+
+    private static String rangeOf(byte[] withMask) {
+        int half = withMask.length / 2;
+        return NetUtil.bytesToIpAddress(withMask, 0, half) + "/" + new BigInteger(1, withMask, half, half).bitCount();
     }
 
     static GeneralName nameOf(String host) {

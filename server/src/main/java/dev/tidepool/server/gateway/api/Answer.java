@@ -6,12 +6,14 @@ import dev.tidepool.cell.Result;
 import dev.tidepool.cell.Verdict;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.creation.Creation;
+import dev.tidepool.driver.Effort;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.Denial;
 import dev.tidepool.server.gateway.http.Code;
 import dev.tidepool.server.gateway.http.Exchange;
 import dev.tidepool.v1.Reply;
+import dev.tidepool.volumes.CredentialGuard;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -113,6 +115,19 @@ record Answer(Code code, Reply reply) {
     /** For a request that changes nothing. */
     static Answer noMajority() {
         return retryable(Code.UNAVAILABLE, Outcome.Reason.NO_MAJORITY, 0);
+    }
+
+    static Answer notApplied(Outcome.Reason reason) {
+        return of(new Outcome.NotApplied(reason, 0, Effort.NONE));
+    }
+
+    /** If nodes refused the credential or key while this answer was waited for, that is why too few answered. */
+    Answer explainedBy(@Nullable Denial refusal) {
+        if (refusal == null || !reply.getReason().equals("no_majority")) {
+            return this;
+        }
+        Outcome.Reason reason = CredentialGuard.reasonFor(refusal);
+        return code == Code.UNAVAILABLE ? notApplied(reason) : of(new Outcome.Unknown(reason, Effort.NONE));
     }
 
     static Answer keyAhead(long byUs) {

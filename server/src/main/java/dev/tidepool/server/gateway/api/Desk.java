@@ -14,6 +14,7 @@ import dev.tidepool.inventory.Inventory;
 import dev.tidepool.retry.KeyedRequests;
 import dev.tidepool.retry.KeyedWrite;
 import dev.tidepool.watch.Watcher;
+import java.util.concurrent.CompletionStage;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,12 @@ final class Desk {
         this.backend = backend;
         this.clock = backend.clock();
         this.keyed = new KeyedRequests(backend);
+    }
+
+    /** For work that starts now. Any of its steps may fail for a refused credential, and take that for silence. */
+    Consumer<Answer> explaining(Consumer<Answer> done) {
+        long startNs = nowNs();
+        return answer -> done.accept(answer.explainedBy(backend.rpc().refusals().since(startNs)));
     }
 
     void create(NewVolume volume, Request.@Nullable Key key, Consumer<Answer> done) {
@@ -53,9 +60,11 @@ final class Desk {
         }
     }
 
-    void watch(Order.Watch order, long timeoutNs, Consumer<Answer> done) {
+    void watch(Order.Watch order, long timeoutNs, CompletionStage<?> hungUp, Consumer<Answer> done) {
         watcher = watcher != null ? watcher : new Watcher(backend.rpc(), backend.volumes());
-        new WaitingWatch(watcher, order, done).start(backend.rpc().scheduler(), timeoutNs);
+        var waiting = new WaitingWatch(watcher, order, done);
+        waiting.start(backend.rpc().scheduler(), timeoutNs);
+        hungUp.thenRunAsync(waiting::endWithoutNews, backend.loop());
     }
 
     void run(InventoryOrder order, long timeoutNs, Consumer<Answer> done) {
@@ -69,13 +78,15 @@ final class Desk {
             go.run();
             return;
         }
+        long startNs = nowNs();
         clock.recheck(() -> {
             if (isDue(key)) {
                 go.run();
             } else if (clock.isKnown()) {
                 refuse.accept(Answer.keyAhead(key.stamp() - clock.nowUs()));
             } else {
-                refuse.accept(Answer.of(NO_MAJORITY));
+                boolean refused = backend.rpc().refusals().since(startNs) != null;
+                refuse.accept(refused ? Answer.noMajority() : Answer.of(NO_MAJORITY));
             }
         });
     }

@@ -71,7 +71,11 @@ record Endpoint<M extends Message>(String name, M empty, Function<M, Order> mean
                     "RemoveServer", ServerRequest.getDefaultInstance(), InventoryOrder.changing(Inventory::remove)));
 
     String httpPath() {
-        return "/v1/" + name.replaceAll("(?<=.)(?=[A-Z])", "-").toLowerCase(Locale.ROOT);
+        return "/v1/" + operation();
+    }
+
+    String operation() {
+        return name.replaceAll("(?<=.)(?=[A-Z])", "-").toLowerCase(Locale.ROOT);
     }
 
     String grpcPath() {

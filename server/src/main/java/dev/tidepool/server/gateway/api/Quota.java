@@ -8,7 +8,7 @@ import java.util.Map;
 
 /**
  * Bounds the work that callers have put on the backend's loop. It lasts until the driver is done, so hanging up frees
- * nothing. Only on the server's thread.
+ * only a watch. Only on the server's thread.
  */
 public final class Quota {
     /** A rack's failover is a few hundred promotes for each node. Other work cannot take their room. */

@@ -6,6 +6,7 @@ import dev.tidepool.cell.Result;
 import dev.tidepool.cell.Verdict;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.clock.ClusterClock;
+import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.server.gateway.access.Caller;
@@ -23,6 +24,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -64,8 +66,14 @@ public final class VolumeApi {
         GrpcForm.response(Endpoint.PROMOTE, Answer.of(refused)).release();
     }
 
+    /** The words with which the API explains a reason to people. */
+    public static String messageFor(Outcome.Reason reason) {
+        return Answer.notApplied(reason).reply().getMessage();
+    }
+
     public void addTo(Routes routes) {
         for (Endpoint<?> endpoint : Endpoint.ALL) {
+            routes.metrics().name(endpoint.operation(), endpoint.httpPath(), endpoint.grpcPath());
             routes.post(
                     endpoint.httpPath(), Caller.Role.SERVER, handler(endpoint, JsonForm::readBody, JsonForm::response));
             routes.post(
@@ -92,7 +100,7 @@ public final class VolumeApi {
             try {
                 Order order = endpoint.order(request -> decode.accept(exchange, request));
                 order.authorize(exchange.caller());
-                run(exchange, order, answer -> exchange.send(encode.apply(answer)));
+                run(exchange, order, answer -> exchange.send(answer.code(), encode.apply(answer)));
             } catch (IllegalArgumentException e) {
                 throw Problem.badInput(String.valueOf(e.getMessage()));
             }
@@ -117,12 +125,9 @@ public final class VolumeApi {
             onLoop(loop, exchange, leave, done -> desk.create(create.volume(), key, done), reply);
         } else if (order instanceof Order.Watch watch) {
             long timeoutNs = timeoutOf(exchange).toNanos();
-            onLoop(
-                    loop,
-                    exchange,
-                    quota.takeWatch(exchange.caller()),
-                    done -> desk.watch(watch, timeoutNs, done),
-                    reply);
+            Runnable leave = quota.takeWatch(exchange.caller());
+            CompletionStage<?> hungUp = exchange.hungUp();
+            onLoop(loop, exchange, leave, done -> desk.watch(watch, timeoutNs, hungUp, done), reply);
         } else if (order instanceof InventoryOrder inventory) {
             long timeoutNs = timeoutOf(exchange).toNanos();
             onLoop(
@@ -134,17 +139,17 @@ public final class VolumeApi {
         }
     }
 
-    private static void onLoop(
+    private void onLoop(
             Executor queue,
             Exchange exchange,
             Runnable leave,
             Consumer<Consumer<Answer>> work,
             Consumer<Answer> reply) {
         try {
-            queue.execute(() -> work.accept(answer -> exchange.resume(() -> {
+            queue.execute(() -> work.accept(desk.explaining(answer -> exchange.resume(() -> {
                 leave.run();
                 reply.accept(answer);
-            })));
+            }))));
         } catch (RejectedExecutionException e) {
             leave.run();
             throw new Problem(Code.UNAVAILABLE, "this node is stopping");

@@ -3,7 +3,6 @@ package dev.tidepool.server.gateway.api;
 import dev.tidepool.cell.Result;
 import dev.tidepool.cell.Verdict;
 import dev.tidepool.cell.VolumeRecord;
-import dev.tidepool.driver.Effort;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.server.gateway.http.Code;
@@ -11,13 +10,13 @@ import dev.tidepool.watch.Watcher;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** One watch request, which is answered when the volume has passed its epoch or its time is up. Only on the loop. */
+/** One watch request, which is answered when the volume has passed its epoch or cannot be heard, or its time is up. Only on the loop. */
 final class WaitingWatch implements Watcher.Listener {
     private final Watcher watcher;
     private final Order.Watch order;
     private final Consumer<Answer> done;
     private Scheduler.Timer timer = () -> {};
-    private boolean heard;
+    private boolean ended;
 
     WaitingWatch(Watcher watcher, Order.Watch order, Consumer<Answer> done) {
         this.watcher = watcher;
@@ -27,26 +26,39 @@ final class WaitingWatch implements Watcher.Listener {
 
     /** With no news there is no record, as the one that is known here may be older than the caller's. */
     void start(Scheduler scheduler, long timeoutNs) {
-        timer = scheduler.after(
-                timeoutNs,
-                () -> end(heard ? new Answer(Code.OK, Answer.reply(Code.OK).build()) : Answer.noMajority()));
+        timer = scheduler.after(timeoutNs, this::endWithoutNews);
         watcher.watch(order.volume(), this);
+    }
+
+    void endWithoutNews() {
+        if (!ended) {
+            Outcome.Reason trouble = watcher.trouble(order.volume());
+            end(trouble == null ? new Answer(Code.OK, Answer.reply(Code.OK).build()) : Answer.notApplied(trouble));
+        }
     }
 
     @Override
     public void changed(VolumeRecord record) {
-        heard = true;
         if (record.epoch() > order.epoch()) {
             end(Answer.of(new Result(Verdict.OK, record, List.of())));
         }
     }
 
+    /** Overload is waited out, since the caller's next watch would add to it. */
+    @Override
+    public void cannotHear(Outcome.Reason why) {
+        if (why != Outcome.Reason.OVERLOADED) {
+            end(Answer.notApplied(why));
+        }
+    }
+
     @Override
     public void deleted() {
-        end(Answer.of(new Outcome.NotApplied(Outcome.Reason.GONE, 0, Effort.NONE)));
+        end(Answer.notApplied(Outcome.Reason.GONE));
     }
 
     private void end(Answer answer) {
+        ended = true;
         timer.cancel();
         watcher.unwatch(order.volume(), this);
         done.accept(answer);

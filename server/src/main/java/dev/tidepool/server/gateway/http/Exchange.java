@@ -16,9 +16,11 @@ import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +41,8 @@ public final class Exchange {
     private final Caller caller;
     private final byte[] body;
     private final Executor thread;
-    private final Consumer<FullHttpResponse> sink;
+    private final BiConsumer<Code, FullHttpResponse> sink;
+    private final Supplier<CompletionStage<?>> hangUps;
     private boolean answered;
 
     Exchange(
@@ -48,7 +51,9 @@ public final class Exchange {
             Caller caller,
             byte[] body,
             Executor thread,
-            Consumer<FullHttpResponse> sink) {
+            Supplier<CompletionStage<?>> hangUps,
+            BiConsumer<Code, FullHttpResponse> sink) {
+        this.hangUps = hangUps;
         this.head = head;
         this.grpc = grpc;
         this.caller = caller;
@@ -86,12 +91,21 @@ public final class Exchange {
         return parameters;
     }
 
+    /** Completes if the caller closes its connection or stream before the answer. Call it on the server's thread. */
+    public CompletionStage<?> hungUp() {
+        return hangUps.get();
+    }
+
     /** Does work on a node's loop, and answers with its result back on the server's thread. */
     public <T> void ask(Executor loop, Supplier<T> work, Consumer<T> answer) {
+        this.<T>askLater(loop, done -> done.accept(work.get()), answer);
+    }
+
+    /** The same for work that calls back. */
+    public <T> void askLater(Executor loop, Consumer<Consumer<T>> work, Consumer<T> answer) {
         Runnable task = () -> {
             try {
-                T result = work.get();
-                resume(() -> answer.accept(result));
+                work.accept(result -> resume(() -> answer.accept(result)));
             } catch (Problem problem) {
                 fail(problem);
             }
@@ -117,20 +131,25 @@ public final class Exchange {
     }
 
     public void reply(Code code, String contentType, byte[] content) {
-        send(response(code, contentType, content, 0));
+        send(code, response(code, contentType, content, 0));
     }
 
     public void send(FullHttpResponse response) {
+        send(Code.OK, response);
+    }
+
+    /** The code is for the metrics. */
+    public void send(Code code, FullHttpResponse response) {
         resume(() -> {
             if (!answered) {
                 answered = true;
-                sink.accept(response);
+                sink.accept(code, response);
             }
         });
     }
 
     public void fail(Problem problem) {
-        send(responseTo(problem));
+        send(problem.code(), responseTo(problem));
     }
 
     /** A plain response, to which headers can be added before it is sent. */

@@ -35,7 +35,8 @@ public final class HttpServer implements AutoCloseable {
     private static final long GOODBYE_MS = 100;
 
     private final EventLoopGroup thread;
-    private final SocketAddress address;
+    private final ServerBootstrap bootstrap;
+    private Channel listener;
 
     /** Listens before it returns. With {@code tls}, nothing is answered in the clear. */
     public HttpServer(SocketAddress bind, @Nullable SslContextBuilder tls, Doorman doorman, Routes routes)
@@ -46,35 +47,46 @@ public final class HttpServer implements AutoCloseable {
         var room = new Room();
         thread = new MultiThreadIoEventLoopGroup(
                 1, new DefaultThreadFactory("gateway", true), NioIoHandler.newFactory());
-        ChannelFuture bound = bootstrapFor(bind)
-                .group(thread)
-                .childHandler(new ChannelInitializer<>() {
-                    @Override
-                    protected void initChannel(Channel connection) {
-                        room.connected(connection);
-                        if (secure != null) {
-                            SslHandler handler = secure.newHandler(connection.alloc());
-                            handler.setCloseNotifyFlushTimeoutMillis(GOODBYE_MS);
-                            connection.pipeline().addLast(handler);
-                        }
-                        connection.pipeline().addLast(new Protocols(() -> new Intake(routes, doorman, room)));
-                    }
-                })
-                .bind(bind)
-                .awaitUninterruptibly();
-        if (!bound.isSuccess()) {
+        bootstrap = bootstrapFor(bind).group(thread).childHandler(new ChannelInitializer<>() {
+            @Override
+            protected void initChannel(Channel connection) {
+                room.connected(connection);
+                if (secure != null) {
+                    SslHandler handler = secure.newHandler(connection.alloc());
+                    handler.setCloseNotifyFlushTimeoutMillis(GOODBYE_MS);
+                    connection.pipeline().addLast(handler);
+                }
+                connection.pipeline().addLast(new Protocols(() -> new Intake(routes, doorman, room)));
+            }
+        });
+        try {
+            listener = listen(bind);
+        } catch (IOException e) {
             stop(thread);
+            throw e;
+        }
+    }
+
+    /** Listens there, and no longer where it did. Open connections stay. */
+    public void moveTo(SocketAddress bind) throws IOException {
+        listener.close().awaitUninterruptibly();
+        listener = listen(bind);
+    }
+
+    private Channel listen(SocketAddress bind) throws IOException {
+        ChannelFuture bound = bootstrap.bind(bind).awaitUninterruptibly();
+        if (!bound.isSuccess()) {
             throw new IOException(
                     "cannot listen on " + (bind instanceof InetSocketAddress ? "TCP " : "") + bind + ": "
                             + bound.cause().getMessage(),
                     bound.cause());
         }
-        address = bound.channel().localAddress();
+        return bound.channel();
     }
 
     /** Only for a server on TCP. */
     public int port() {
-        return ((InetSocketAddress) address).getPort();
+        return ((InetSocketAddress) listener.localAddress()).getPort();
     }
 
     @Override

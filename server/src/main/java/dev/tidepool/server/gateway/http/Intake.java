@@ -15,7 +15,10 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.handler.codec.http2.Http2StreamChannel;
+import io.netty.handler.flow.FlowControlHandler;
 import java.io.ByteArrayOutputStream;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -49,6 +52,8 @@ final class Intake extends SimpleChannelInboundHandler<HttpObject> {
         final String path;
         final Room.Lease lease;
         final ByteArrayOutputStream body = new ByteArrayOutputStream();
+        final CompletableFuture<Void> hungUp = new CompletableFuture<>();
+        final long startNs = System.nanoTime();
         Caller caller = Caller.ANYONE;
         Consumer<Exchange> handler = unrouted -> {};
         Future<?> deadline;
@@ -114,6 +119,9 @@ final class Intake extends SimpleChannelInboundHandler<HttpObject> {
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
+        if (visit != null) {
+            visit.hungUp.complete(null);
+        }
         leave();
     }
 
@@ -159,7 +167,14 @@ final class Intake extends SimpleChannelInboundHandler<HttpObject> {
         current.lease.beginWork();
         boolean grpc = stream && Grpc.isCall(current.head.headers());
         var exchange = new Exchange(
-                current.head, grpc, current.caller, current.body.toByteArray(), context.executor(), response -> {
+                current.head,
+                grpc,
+                current.caller,
+                current.body.toByteArray(),
+                context.executor(),
+                () -> listenForHangUp(context, current),
+                (code, response) -> {
+                    boolean awaited = context.channel().isActive();
                     if (!stream) {
                         HttpUtil.setKeepAlive(response.headers(), current.head.protocolVersion(), keepAlive);
                         if (!keepAlive) {
@@ -178,6 +193,8 @@ final class Intake extends SimpleChannelInboundHandler<HttpObject> {
                             context.close();
                         }
                     });
+                    routes.metrics()
+                            .record(current.path, grpc, awaited ? code : null, System.nanoTime() - current.startNs);
                 });
         Problem problem = current.problem;
         if (problem == null) {
@@ -188,7 +205,16 @@ final class Intake extends SimpleChannelInboundHandler<HttpObject> {
         if (problem.code() == Code.WRONG_METHOD) {
             refusal.headers().set(HttpHeaderNames.ALLOW, String.join(", ", routes.methodsOf(current.path)));
         }
-        exchange.send(refusal);
+        exchange.send(problem.code(), refusal);
+    }
+
+    /** Only a read shows that a connection is closed. What else it brings waits in the flow control, behind this request. */
+    private static CompletionStage<?> listenForHangUp(ChannelHandlerContext context, Visit current) {
+        ChannelHandlerContext flowControl = context.pipeline().context(FlowControlHandler.class);
+        if (flowControl != null) {
+            flowControl.read();
+        }
+        return current.hungUp;
     }
 
     private void leave() {

@@ -18,6 +18,7 @@ import java.util.function.Consumer;
 /** What the server answers, by method and exact path. It is filled before the server starts. */
 public final class Routes {
     private final Map<String, Route> byName = new TreeMap<>();
+    private final RequestMetrics metrics = new RequestMetrics();
 
     /**
      * One thing that can be asked.
@@ -52,6 +53,10 @@ public final class Routes {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    public RequestMetrics metrics() {
+        return metrics;
     }
 
     /** Each as {@code METHOD /path}. */

@@ -57,4 +57,14 @@ class AuthorityTest {
                     .isInstanceOf(IllegalArgumentException.class);
         }
     }
+
+    @Test
+    void itsNamesCanBeGivenAgain(@TempDir Path folder) throws IOException {
+        Path cluster = folder.resolve("cluster");
+        Authority.create(cluster, 1, List.of("pool.example", "127.1.0.0/16", "::1"), null);
+        Authority first = Authority.read(cluster);
+        Authority.create(cluster, 1, first.names(), first);
+        assertThat(Authority.read(cluster).names())
+                .containsExactly("pool.example", "127.1.0.0/16", "::1/128", Authority.nameOf(1));
+    }
 }

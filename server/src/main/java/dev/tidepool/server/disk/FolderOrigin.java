@@ -1,7 +1,6 @@
 package dev.tidepool.server.disk;
 
-import static java.nio.file.StandardOpenOption.CREATE_NEW;
-import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import dev.tidepool.store.LogStore;
 import java.io.IOException;
@@ -9,8 +8,9 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributeView;
 import java.nio.file.attribute.FileTime;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -18,21 +18,37 @@ import java.util.concurrent.TimeUnit;
 import org.slf4j.LoggerFactory;
 
 /**
- * Tells a folder that was copied or restored from files. A note in it names its own inode and birth time, which no copy
- * keeps and no {@code chmod} changes. The note is made anew at each start and stop and every minute, so even a restore
- * that writes into the existing files brings back one that names another. A snapshot of a whole disk is not noticed.
+ * Tells a folder that was copied or restored from files. A note in it has a modification time one day before its birth,
+ * which no copy keeps, as no tool can set a birth time. A snapshot of a whole disk is not noticed.
+ *
+ * <p>One note is a link, which {@code cp} and {@code tar} make anew even in a restore over the existing files. The other
+ * is an empty file, for tools that skip links or unchanged files, and so both are replaced twice a second. They have no
+ * contents, so a power cut leaves them valid with no sync. See journal/five-until-renewed.md.
  */
 public final class FolderOrigin implements AutoCloseable {
-    private static final String NOTE = "store.birth";
+    private static final String FILE_NOTE = "store.made";
+    private static final String LINK_NOTE = "store.link";
 
-    /** Releases up to 0.3.0 noted a host, and the inode and change time of the identity file. */
-    private static final String EARLIER_NOTE = "store.origin";
+    /** It names its own inode and birth time. It stays while it is right, for a node that goes back to 0.4.0. */
+    private static final String NOTE_OF_0_4 = "store.birth";
 
-    private static final int RENEW_EVERY_SECONDS = 60;
+    /** It names a host, and the inode and change time of the identity file. */
+    private static final String NOTE_OF_0_3 = "store.origin";
+
+    private static final Duration BACKDATED = Duration.ofDays(1);
+
+    /** More than it takes to make a note, and less than it takes to stop a node and restore its folder. */
+    private static final Duration LATEST = Duration.ofMillis(200);
+
+    /** Some systems give a birth time in whole seconds. */
+    private static final Duration EARLIEST = Duration.ofSeconds(-1);
+
+    private static final int RENEW_EVERY_MS = 500;
     private static final int CLOSE_WITHIN_SECONDS = 2;
     private static final String UNKNOWN = "-";
 
     private final Path folder;
+    private final String birthAttribute;
     private final ScheduledExecutorService renewer = Executors.newSingleThreadScheduledExecutor(task -> {
         var thread = new Thread(task, "folder-origin");
         thread.setDaemon(true);
@@ -41,23 +57,25 @@ public final class FolderOrigin implements AutoCloseable {
     private volatile boolean started;
 
     public FolderOrigin(Path folder) {
+        this(folder, "creationTime");
+    }
+
+    /** For the birth time, Java before 17.0.11 gives {@code lastModifiedTime}, as do file systems that have none. */
+    FolderOrigin(Path folder, String birthAttribute) {
         this.folder = folder;
+        this.birthAttribute = birthAttribute;
     }
 
     /** Whether the files are not those that the node last ran in. It reads the disk. */
     public boolean isCopy() {
-        Path note = folder.resolve(NOTE);
-        Path earlier = folder.resolve(EARLIER_NOTE);
         try {
-            if (Files.exists(note)) {
-                String[] noted = wordsIn(note);
-                String born = birthOf(note);
-                return noted.length != 2
-                        || !noted[0].equals(inodeOf(note))
-                        || !(noted[1].equals(born) || noted[1].equals(UNKNOWN) || born.equals(UNKNOWN));
+            if (has(NOTE_OF_0_4) && !isOriginalOf04()) {
+                return true;
             }
-            String[] noted = Files.exists(earlier) ? wordsIn(earlier) : new String[0];
-            return noted.length != 3 || !noted[1].equals(inodeOf(folder.resolve(LogStore.IDENTITY_FILE)));
+            if (has(FILE_NOTE)) {
+                return !isOriginal(FILE_NOTE) || (has(LINK_NOTE) && !isOriginal(LINK_NOTE));
+            }
+            return !has(NOTE_OF_0_4) && !(has(NOTE_OF_0_3) && isOriginalOf03());
         } catch (IOException failure) {
             throw FileDisk.explain("find out whether " + folder + " is a copy", failure);
         }
@@ -67,14 +85,15 @@ public final class FolderOrigin implements AutoCloseable {
     @SuppressWarnings("FutureReturnValueIgnored") // The task logs its own failures.
     public void start() {
         started = true;
-        renewer.scheduleWithFixedDelay(this::renew, 0, RENEW_EVERY_SECONDS, TimeUnit.SECONDS);
+        renewer.execute(() -> renew(true));
+        renewer.scheduleWithFixedDelay(() -> renew(false), RENEW_EVERY_MS, RENEW_EVERY_MS, TimeUnit.MILLISECONDS);
     }
 
     @Override
     public void close() {
         if (started) {
             started = false;
-            renewer.execute(this::renew);
+            renewer.execute(() -> renew(true));
         }
         renewer.shutdown();
         try {
@@ -84,30 +103,63 @@ public final class FolderOrigin implements AutoCloseable {
         }
     }
 
-    private void renew() {
-        Path next = folder.resolve(NOTE + ".new");
+    private void renew(boolean sync) {
+        Path next = folder.resolve(FILE_NOTE + ".new");
         try {
             Files.deleteIfExists(next);
-            Files.write(next, new byte[0], CREATE_NEW);
-            backdate(next);
-            Files.writeString(next, inodeOf(next) + " " + birthOf(next) + "\n", StandardOpenOption.WRITE, SYNC);
-            backdate(next);
-            Files.move(next, folder.resolve(NOTE), StandardCopyOption.ATOMIC_MOVE);
-            FileDisk.syncFolder(folder);
+            install(Files.createFile(next), FILE_NOTE);
+            install(Files.createSymbolicLink(next, Path.of(LogStore.IDENTITY_FILE)), LINK_NOTE);
+            if (has(NOTE_OF_0_4) && !isOriginalOf04()) {
+                Files.delete(folder.resolve(NOTE_OF_0_4));
+            }
+            if (sync) {
+                FileDisk.syncFolder(folder);
+            }
         } catch (IOException failure) {
-            // The last note stays, and is still right.
+            // The last notes stay, and are still right.
             LoggerFactory.getLogger(FolderOrigin.class).debug("Cannot renew {}: {}", next, failure.toString());
         }
     }
 
-    /** Where there is no birth time Java gives the time of the last change, so the two must differ to tell. */
-    private static void backdate(Path file) throws IOException {
-        Files.setLastModifiedTime(file, FileTime.from(Instant.now().minusSeconds(RENEW_EVERY_SECONDS)));
+    private void install(Path next, String note) throws IOException {
+        FileTime stamp = FileTime.from(time(next, "unix:ctime").minus(BACKDATED));
+        Files.getFileAttributeView(next, BasicFileAttributeView.class, NOFOLLOW_LINKS)
+                .setTimes(stamp, stamp, null);
+        Files.move(next, folder.resolve(note), StandardCopyOption.ATOMIC_MOVE);
     }
 
-    private static String birthOf(Path file) throws IOException {
-        Object born = Files.getAttribute(file, "creationTime");
-        return born.equals(Files.getLastModifiedTime(file)) ? UNKNOWN : born.toString();
+    /** With no birth time the change time serves. No tool can set that either, but a {@code chmod} moves it too. */
+    private boolean isOriginal(String name) throws IOException {
+        Path note = folder.resolve(name);
+        Instant modified = time(note, "lastModifiedTime");
+        Instant born = time(note, birthAttribute);
+        Duration off =
+                Duration.between(modified.plus(BACKDATED), born.equals(modified) ? time(note, "unix:ctime") : born);
+        return off.compareTo(EARLIEST) >= 0 && off.compareTo(LATEST) <= 0;
+    }
+
+    private boolean isOriginalOf04() throws IOException {
+        Path note = folder.resolve(NOTE_OF_0_4);
+        String[] noted = wordsIn(note);
+        Instant born = time(note, birthAttribute);
+        return noted.length == 2
+                && noted[0].equals(inodeOf(note))
+                && (noted[1].equals(FileTime.from(born).toString())
+                        || noted[1].equals(UNKNOWN)
+                        || born.equals(time(note, "lastModifiedTime")));
+    }
+
+    private boolean isOriginalOf03() throws IOException {
+        String[] noted = wordsIn(folder.resolve(NOTE_OF_0_3));
+        return noted.length == 3 && noted[1].equals(inodeOf(folder.resolve(LogStore.IDENTITY_FILE)));
+    }
+
+    private boolean has(String note) {
+        return Files.exists(folder.resolve(note), NOFOLLOW_LINKS);
+    }
+
+    private static Instant time(Path file, String attribute) throws IOException {
+        return ((FileTime) Files.getAttribute(file, attribute, NOFOLLOW_LINKS)).toInstant();
     }
 
     private static String inodeOf(Path file) throws IOException {

@@ -1,52 +1,99 @@
 package dev.tidepool.server.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
+/** Backups and restores with the usual tools. Each is judged as by a Java that reads birth times, and by one that does not. */
 class FolderOriginTest {
-    @TempDir
-    Path data;
+    /** No node is stopped and restored faster. */
+    private static final int RESTORE_MS = 300;
 
     @TempDir
-    Path elsewhere;
+    Path root;
 
-    @Test
-    void changingPermissionsMakesNoCopy() throws IOException {
-        run();
-        Files.setPosixFilePermissions(data.resolve("store.birth"), PosixFilePermissions.fromString("rw-rw----"));
-        assertThat(isCopy(data)).isFalse();
+    private Path data;
+
+    @BeforeEach
+    void makeFolder() throws IOException {
+        data = Files.createDirectory(root.resolve("data"));
+        Files.createFile(data.resolve("store.id"));
     }
 
     @Test
-    void filesInAnotherFolderAreACopy() throws IOException {
+    void aFolderThatStayedOrWasRenamedIsNoCopy() throws Exception {
         run();
-        Files.copy(data.resolve("store.birth"), elsewhere.resolve("store.birth"));
-        assertThat(isCopy(elsewhere)).isTrue();
+        later("cp -a data backup && mv data other && mv other data");
+        assertCopy(false);
     }
 
     @Test
-    void anEarlierRunsFilesAreACopyEvenIfWrittenIntoTheExistingOnes() throws IOException {
+    void changingOwnersAndPermissionsMakesNoCopyWhereBirthTimesAreKnown() throws Exception {
         run();
-        byte[] backup = Files.readAllBytes(data.resolve("store.birth"));
+        Path note = data.resolve("store.made");
+        assumeFalse(Files.getAttribute(note, "creationTime").equals(Files.getLastModifiedTime(note)));
+        later("chown -R $(id -u) data && chmod -R g+rw data");
+        try (var origin = new FolderOrigin(data)) {
+            assertThat(origin.isCopy()).isFalse();
+        }
+    }
+
+    /** The notes have not changed since the backup, as when the node is killed in the same half second. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "cp -a backup/. data/",
+                "cp -r backup/. data/",
+                "tar -C backup -c . | tar -C data -x",
+                "rm -r data && cp -a backup data",
+                "rm -r data && mv backup data"
+            })
+    void aRestoreIsNoticedAtOnceAndOnlyUntilTheNodeHasRun(String restore) throws Exception {
         run();
-        Files.write(data.resolve("store.birth"), backup);
-        assertThat(isCopy(data)).isTrue();
+        later("cp -a data backup && " + restore);
+        assertCopy(true);
+        run();
+        assertCopy(false);
     }
 
     @Test
-    void theNoteOfAnEarlierReleaseIsJudgedByItsInodeAlone() throws IOException {
-        Object inode = Files.getAttribute(Files.createFile(data.resolve("store.id")), "unix:ino");
-        Files.writeString(data.resolve("store.origin"), "another-host " + inode + " 2026-01-01T00:00:00Z\n");
-        assertThat(isCopy(data)).isFalse();
-        Files.createFile(elsewhere.resolve("store.id"));
-        Files.copy(data.resolve("store.origin"), elsewhere.resolve("store.origin"));
-        assertThat(isCopy(elsewhere)).isTrue();
+    void aRestoreOfTheFilesAloneIsNoticedThoughTheNodeNeverStopped() throws Exception {
+        run();
+        try (var origin = new FolderOrigin(data)) {
+            origin.start();
+            later("cp -a data/store.made started");
+            later("until [ data/store.made -nt started ]; do sleep 0.1; done");
+        }
+        later("cp -p started data/store.made");
+        assertCopy(true);
+    }
+
+    @Test
+    void theNoteOf04IsKeptWhileItIsRight() throws Exception {
+        later("touch data/store.birth && echo \"$(stat -c %i data/store.birth) -\" >data/store.birth");
+        assertCopy(false);
+        run();
+        assertThat(data.resolve("store.birth")).exists();
+        later("echo '1 -' >data/store.birth");
+        assertCopy(true);
+        run();
+        assertCopy(false);
+    }
+
+    @Test
+    void theNoteOf03IsJudgedByItsInodeAlone() throws Exception {
+        later("echo \"another-host $(stat -c %i data/store.id) 2026-01-01T00:00:00Z\" >data/store.origin");
+        assertCopy(false);
+        later("mv data old && cp -a old data");
+        assertCopy(true);
     }
 
     private void run() {
@@ -55,9 +102,17 @@ class FolderOriginTest {
         }
     }
 
-    private static boolean isCopy(Path folder) {
-        try (var origin = new FolderOrigin(folder)) {
-            return origin.isCopy();
+    private void later(String script) throws IOException, InterruptedException {
+        Thread.sleep(RESTORE_MS);
+        var shell = new ProcessBuilder("timeout", "30", "bash", "-c", script).directory(root.toFile());
+        assertThat(shell.start().waitFor()).as(script).isZero();
+    }
+
+    private void assertCopy(boolean expected) {
+        for (String birth : new String[] {"creationTime", "lastModifiedTime"}) {
+            try (var origin = new FolderOrigin(data, birth)) {
+                assertThat(origin.isCopy()).as("by " + birth).isEqualTo(expected);
+            }
         }
     }
 }

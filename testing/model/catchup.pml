@@ -2,8 +2,9 @@
  * Agreement and reads in one slot when members catch up after a start, and then count in full.
  *
  * Members 0 .. ROLLBACKS-1 may get an old disk that their witnesses confirm all the same, so that only
- * catching up protects the cell. Any member may crash, stop cleanly, or take what a partner holds at
- * any time. A vote that is held but was never revealed is hearsay.
+ * catching up protects the cell. That is so for each unwitnessed old disk after the first. Any member
+ * may crash, or take what a partner holds, at any time. A vote that is held but was never revealed is
+ * hearsay.
  */
 #include "ballots.h"
 
@@ -14,7 +15,6 @@
 
 byte mute;                         /* members on an old disk that have yet to catch up */
 byte heard[MEMBERS];               /* the partners that such a member has heard since it started */
-byte stoppedCleanly;               /* the note in the log */
 
 hidden byte quiet;
 
@@ -23,33 +23,13 @@ hidden byte quiet;
 inline start(m) {
   COPY(live[m], disk[m]);
   heard[m] = 0;
-  if
-#ifdef CLEAN_STOP_LIFTS_FLOOR
-  :: HAS(stoppedCleanly, m) -> standing[m] = CURRENT
-#else
-  :: HAS(stoppedCleanly, m)
-#endif
-  :: else -> standing[m] = INTACT
-  fi;
-#ifndef CLEAN_NOTE_OUTLIVES_START
-  stoppedCleanly = stoppedCleanly & ~BIT(m);
-#endif
+  standing[m] = INTACT;
 #ifdef RESTART_ENDS_CATCHING_UP
   mute = mute & ~BIT(m)
 #endif
 }
 
 inline crash(m) { d_step { start(m) } }
-
-inline stopCleanly(m) {
-  d_step {
-#ifndef CLEAN_STOP_WITHOUT_SYNC
-    SYNC(m);
-#endif
-    stoppedCleanly = stoppedCleanly | BIT(m);
-    start(m)
-  }
-}
 
 /* The image is from before the slot, or from just after a vote. */
 inline restore(m, b) {
@@ -59,11 +39,7 @@ inline restore(m, b) {
     live[m].promise = b;
     live[m].vote = b;
     SYNC(m);
-#ifdef IMAGE_OF_A_CLEAN_STOP
-    standing[m] = CURRENT;
-#else
     standing[m] = INTACT;
-#endif
     mute = mute | BIT(m);
     heard[m] = 0;
 #ifndef REPLIES_OUTLIVE_A_RESTORE
@@ -132,7 +108,6 @@ inline member(m) {
   :: learn(m, true)
 #ifndef ONLY_RESTORES
   :: crash(m)
-  :: stopCleanly(m)
 #endif
   :: restore(m, NONE) :: restore(m, 1) :: restore(m, 2) :: restore(m, 3)
   :: hear(m, 0) :: hear(m, 1) :: hear(m, 2) :: hear(m, 3) :: hear(m, 4)

@@ -21,11 +21,14 @@
 #endif
 #define KEPT 2                     /* branches that a witness keeps */
 
-/* How the seats count. The lower of two is the more doubtful. */
+/*
+ * What the witnesses make of the disk. The lower of two is the more doubtful. A confirmed disk is
+ * unwitnessed, and so is a known one if its witnesses have rebooted too.
+ */
 #define VOID 0
 #define SUSPECT 1
-#define UNWITNESSED 2
-#define FULL 3
+#define KNOWN 2
+#define CONFIRMED 3
 
 /* The tick of each period. A branch is named after its first period. */
 byte periods, branch[PERIODS], counter[PERIODS];
@@ -192,7 +195,7 @@ inline ask(reached) {
     knowing = COUNT(reached);
 #endif
     /* One confirmation will do from a witness that has run ever since, and any true one may have. */
-    verdict = (knowing < NEEDED -> SUSPECT : (confirming > 0 -> FULL : UNWITNESSED));
+    verdict = (knowing < NEEDED -> SUSPECT : (confirming > 0 -> CONFIRMED : KNOWN));
     verdict = MIN(verdict, disk.ifProven);
     disk.standing = (contradicted -> VOID : (verdict > disk.standing -> verdict : disk.standing));
     asking = false;
@@ -204,8 +207,8 @@ inline ask(reached) {
 }
 
 /*
- * The limits. An image that lost later periods may count as unwitnessed only if enough true witnesses
- * heard of it and of none of those, and in full only if one of them heard its last periods. Gaps
+ * The limits. An image that lost later periods may be known only if enough true witnesses
+ * heard of it and of none of those, and confirmed only if one of them heard its last periods. Gaps
  * before its end were judged at an earlier restore.
  */
 inline applyLimits() {
@@ -222,7 +225,7 @@ inline applyLimits() {
     :: else
     fi
   }
-  verdict = (!lost -> FULL : (blind < ENOUGH -> SUSPECT : (fresh > 0 -> FULL : UNWITNESSED)));
+  verdict = (!lost -> CONFIRMED : (blind < ENOUGH -> SUSPECT : (fresh > 0 -> CONFIRMED : KNOWN)));
   disk.deserves = MIN(disk.deserves, verdict)
 }
 
@@ -251,7 +254,7 @@ inline wipe(n) { d_step { witness[n] = 0; sortWitnesses() } }
 inline tick(reached) { period(reached, true) }
 
 init {
-  d_step { disk.standing = FULL; disk.ifProven = FULL; disk.deserves = FULL }
+  d_step { disk.standing = CONFIRMED; disk.ifProven = CONFIRMED; disk.deserves = CONFIRMED }
   do
   ANY_WITNESSES(tick)
   ANY_WITNESSES(ask)

@@ -180,7 +180,19 @@ class CommandsTest {
         run("what-if node:n1").exitsWith(Exit.OK);
         run("what-if node:n1 node:n2 node:n3 node:n4 node:n5 node:n6").exitsWith(Exit.UNHEALTHY);
         assertThat(run("vouch n1 --json").out()).contains("{\"n1\":\"DONE\"}");
-        for (String line : List.of("what-if rack:typo", "what-if n1", "vouch n1 typo", "status --seed n1=nowhere")) {
+        assertThat(run("vouch node:n1 --json").out()).contains("{\"n1\":\"DONE\"}");
+        assertThat(run("vouch --standing show").out()).contains("is off");
+        run("vouch --standing on").exitsWith(Exit.OK);
+        assertThat(run("vouch --standing show").out()).contains("is on");
+        assertThat(run("vouch --standing off").out()).contains("is off");
+        for (String line : List.of(
+                "what-if rack:typo",
+                "what-if n1",
+                "vouch n1 typo",
+                "vouch rack:typo",
+                "vouch",
+                "vouch --standing yes",
+                "status --seed n1=nowhere")) {
             run(line).exitsWith(Exit.BAD_INPUT);
         }
     }

@@ -7,6 +7,7 @@ import dev.tidepool.health.Health;
 import dev.tidepool.health.NodeState;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.roster.Roster;
+import dev.tidepool.roster.RosterListener;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
@@ -43,18 +44,20 @@ public final class DiskCheck {
     private Finding finding = Finding.ASKING;
     private boolean waitedEnough;
     private boolean recorded;
-    private boolean caughtUp;
+    private boolean voting;
     private boolean proving;
-    private boolean markedUnwitnessed;
+    private boolean lastCatchUpBegun;
+    private int catchUpsUnderWay;
     private boolean stopped;
 
     /** Where the check of this start stands. The sentences are for logs and status. */
     public enum Finding {
         ASKING("it is asking its witnesses about its disk"),
         TRUSTED("nothing speaks against the seats that its disk now holds, so they count"),
-        UNWITNESSED("its witnesses lost touch with it before it went down, so its cells need 5 answers until renewed"),
+        UNWITNESSED("it started with no mark, as after a reboot, so until they are renewed its seats count only in a"
+                + " quorum of 5"),
         SUSPECT("its disk has moved, or too few witnesses can speak for it, so until they are renewed its seats count"
-                + " only where all 7 members answer"),
+                + " only in a quorum of 5 to 7"),
         COPY("its folder is a copy that no witnesses confirm, so the seats in it do not vote"),
         OLD("a witness heard it later than its disk remembers, so the disk is old and the seats on it are void");
 
@@ -62,6 +65,16 @@ public final class DiskCheck {
 
         Finding(String explanation) {
             this.explanation = explanation;
+        }
+
+        /** For a disk whose least trusted seats, void ones aside, have this standing. */
+        public static Finding of(Standing standing) {
+            return switch (standing) {
+                case WITHHELD -> COPY;
+                case SUSPECT -> SUSPECT;
+                case UNWITNESSED -> UNWITNESSED;
+                case CURRENT, INTACT, VOID -> TRUSTED;
+            };
         }
 
         public String explanation() {
@@ -87,6 +100,15 @@ public final class DiskCheck {
         ticker = new Ticker(store, rpc, roster, health, trust, witnessed);
         partners = new PartnerSync(store, replicas, health, rpc.scheduler(), PartnerSync.everything(rpc));
         evidence = new Evidence(trust.lineage);
+        trust.followStandingVouch(StandingVouch.isGiven(roster.view()));
+        roster.view().listen(new RosterListener() {
+            @Override
+            public void settingChanged(String name) {
+                if (name.equals(StandingVouch.SETTING)) {
+                    trust.followStandingVouch(StandingVouch.isGiven(roster.view()));
+                }
+            }
+        });
         trust.onChange(new StandingsPublisher(trust, roster, rpc.scheduler())::changed);
         dispatcher.serve(WitnessService.SUPERSEDED, (tick, unused) -> {
             evidence.add(tick);
@@ -112,12 +134,8 @@ public final class DiskCheck {
             }
         });
         trust.onChange(() -> rpc.scheduler().soon(this::review));
-        caughtUp = !trust.awaitsProof() || evidence.awaited().isEmpty();
-        if (!caughtUp) {
-            partners.catchUp(() -> {
-                caughtUp = true;
-                review();
-            });
+        if (trust.lineage.behind && !evidence.awaited().isEmpty()) {
+            catchUp(() -> {});
         }
         store.whenDurable(() -> {
             recorded = true;
@@ -125,7 +143,7 @@ public final class DiskCheck {
         });
     }
 
-    /** Ends all voting. Once {@code done} has run, a reboot loses nothing, and the seats keep their shortcuts. */
+    /** Ends all voting. Once {@code done} has run, the log holds every promise, so a start with the mark loses no shortcut. */
     public void stop(Runnable done) {
         stopped = true;
         trust.withhold(true);
@@ -139,14 +157,14 @@ public final class DiskCheck {
     /** Whether the finding is likely to improve by itself, so that an operator should wait. */
     public boolean isUnderWay() {
         if (finding == Finding.ASKING || !trust.awaitsProof()) {
-            return finding == Finding.ASKING;
+            return finding == Finding.ASKING || (finding == Finding.SUSPECT && catchUpsUnderWay > 0);
         }
         boolean early = rpc.scheduler().nowNs() - startedNs < BOOT_SPREAD_NS;
         long starting = evidence.awaited().stream()
                 .filter(witness ->
                         isAlive(witness) && (early || !evidence.unheard().contains(witness)))
                 .count();
-        return !caughtUp || evidence.couldBeConfirmedBy(starting);
+        return finding != Finding.TRUSTED && (proving || evidence.couldBeConfirmedBy(starting));
     }
 
     /** Whether seats are withheld because the folder is a copy that no witnesses confirmed. */
@@ -193,61 +211,77 @@ public final class DiskCheck {
             witnessed.markRestored();
             partners.stop();
             trust.condemn();
+            beginVoting();
             conclude(Finding.OLD);
-        } else if (trust.awaitsProof()) {
-            if (waitedEnough || evidence.heardAll()) {
-                witnessed.becomeCredible();
-                judgeReboot();
+            return;
+        }
+        // With a mark the witnesses only guard against a copy that ran elsewhere, which any three would know of.
+        if (waitedEnough || evidence.heardAll() || (!trust.awaitsProof() && evidence.confirmed())) {
+            beginVoting();
+            advance();
+            // A renewed seat needs ticks, and those move the end that the witnesses are asked about.
+            if (!trust.awaitsProof() || (!proving && !couldBeConfirmed())) {
+                trust.askForRenewalUnlessProven();
             }
-        } else if (waitedEnough || evidence.heardAll() || evidence.confirmed()) {
-            // With a mark this only guards against a copy that ran elsewhere, which any three would know of.
-            renewUnlessProven();
             Standing standing = trust.ofOldSeats();
-            conclude(standing.isProven() ? Finding.TRUSTED : doubt(standing));
+            if (standing.isProven() || !expectsBetterSoon()) {
+                conclude(Finding.of(standing));
+            }
         }
     }
 
-    private void judgeReboot() {
-        if (!caughtUp || proving) {
-            return;
+    /** A suspect seat is safe whatever its disk lacks, so neither votes nor renewal wait for the catching up. */
+    private void beginVoting() {
+        if (trust.needsTicks()) {
+            ticker.start();
         }
-        if (evidence.confirmed()) {
-            proving = true;
-            // A cut may have just healed, and the witnesses that are nearest answer first.
-            evidence.unheard().forEach(witness -> askOnce(witness, LAST_CALL_NS, () -> {}));
-            rpc.scheduler().after(evidence.heardAll() ? 0 : LAST_CALL_NS, () -> partners.catchUp(this::prove));
-            return;
+        if (!voting) {
+            voting = true;
+            witnessed.becomeCredible();
+            trust.withhold(false);
         }
-        boolean hopeless = !evidence.couldBeConfirmedBy(
-                evidence.awaited().stream().filter(this::isAlive).count());
-        if (hopeless) {
-            renewUnlessProven();
+    }
+
+    /** Takes a suspect seat towards unwitnessed: first by the witnesses' word, and then by the partners' votes. */
+    private void advance() {
+        if (trust.awaitsProof()) {
+            if (!proving && (evidence.confirmed() || (evidence.sharedOutage() && !trust.lineage.copied))) {
+                proving = true;
+                // A cut may have just healed, and the witnesses that are nearest answer first.
+                evidence.unheard().forEach(witness -> askOnce(witness, LAST_CALL_NS, () -> {}));
+                rpc.scheduler().after(evidence.heardAll() ? 0 : LAST_CALL_NS, () -> unlessEnded(trust::prove));
+            }
+        } else if (trust.lineage.behind && !lastCatchUpBegun) {
+            lastCatchUpBegun = true;
+            catchUp(() -> unlessEnded(trust::noteCaughtUp));
+        }
+    }
+
+    private boolean expectsBetterSoon() {
+        if (catchUpsUnderWay > 0 || !trust.awaitsProof()) {
+            return catchUpsUnderWay > 0;
         }
         // Witnesses that started with this node need a moment to become credible.
-        if (hopeless || waitedEnough) {
-            if (evidence.sharedOutage() && !trust.lineage.copied && !markedUnwitnessed) {
-                markedUnwitnessed = true;
-                trust.markUnwitnessed();
-            }
-            conclude(doubt(trust.ofOldSeats()));
-        }
+        return proving || (!waitedEnough && couldBeConfirmed());
     }
 
-    private static Finding doubt(Standing standing) {
-        return standing == Standing.UNWITNESSED
-                ? Finding.UNWITNESSED
-                : standing == Standing.WITHHELD ? Finding.COPY : Finding.SUSPECT;
+    private boolean couldBeConfirmed() {
+        return evidence.couldBeConfirmedBy(
+                evidence.awaited().stream().filter(this::isAlive).count());
     }
 
-    private void prove() {
+    private void catchUp(Runnable then) {
+        catchUpsUnderWay++;
+        partners.catchUp(() -> {
+            catchUpsUnderWay--;
+            then.run();
+            review();
+        });
+    }
+
+    private void unlessEnded(Runnable step) {
         if (finding != Finding.OLD && !stopped) {
-            trust.prove();
-        }
-    }
-
-    private void renewUnlessProven() {
-        if (!trust.ofNewSeats().isProven()) {
-            trust.askForRenewal();
+            step.run();
         }
     }
 
@@ -258,9 +292,6 @@ public final class DiskCheck {
     private void conclude(Finding found) {
         if (found != finding) {
             finding = found;
-            witnessed.becomeCredible();
-            ticker.start();
-            trust.withhold(false);
             onFinding.accept(found);
         }
     }

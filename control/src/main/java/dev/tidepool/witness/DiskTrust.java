@@ -16,8 +16,9 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Which of a node's seats count, by all that its mark, its witnesses and its operator have said. A reboot that is proven
- * keeps the incarnation, so to other nodes it is an ordinary restart.
+ * Which of a node's seats count, by all that its mark, its witnesses and its operator have said. A start with no mark
+ * leads to a new incarnation, so other nodes renew the earlier seats, and only a vouch makes those count in full before that.
+ * See journal/five-until-renewed.md.
  */
 public final class DiskTrust implements Trust {
     /** Older ones become void. Each began with the renewal of all seats before it. */
@@ -37,6 +38,7 @@ public final class DiskTrust implements Trust {
     private final List<Runnable> listeners = new ArrayList<>();
     private final Incarnation atStart;
     private boolean withholding = true;
+    private boolean standingVouch;
 
     /**
      * Notes this start. No seat votes until a {@link DiskCheck} has let it.
@@ -60,10 +62,6 @@ public final class DiskTrust implements Trust {
         lineage.run = store.incarnation();
         lineage.beginBranch(random.nextLong());
         lineage.save(store);
-        if (lineage.stopped) {
-            lineage.stopped = false;
-            lineage.saveTick(store);
-        }
     }
 
     private void noteRestart(Standing lastRun, boolean copied, boolean atNewAddress) {
@@ -73,24 +71,44 @@ public final class DiskTrust implements Trust {
             lineage.endTick = lineage.tick;
             lineage.copied = false;
         }
-        var serials = new Serials(store);
         if (!lastRun.isProven()) {
-            lineage.copied |= copied;
-            lineage.others = lineage.others.orWorse(copied ? Standing.WITHHELD : Standing.CURRENT);
-            Standing doubt = lineage.copied ? Standing.WITHHELD : Standing.SUSPECT;
-            lineage.incarnations.forEach(each -> each.standing = each.standing.orWorse(doubt));
-            if (copied || atNewAddress) {
-                // The original may only be hung, and wake without this one's votes. No witness can rule that out.
-                lineage.incarnations.forEach(each -> each.ifProven = each.ifProven.orWorse(Standing.SUSPECT));
+            doubtAll(copied, atNewAddress);
+        }
+        for (Incarnation each : lineage.incarnations) {
+            if (!each.standing.isProven()) {
+                // The witnesses that answer may be just those that missed the disk's last votes.
+                each.ifProven = each.ifProven.orWorse(Standing.UNWITNESSED);
             }
+        }
+        lineage.behind |= awaitsProof();
+        var serials = new Serials(store);
+        boolean offeredNothing = lineage.dormant && serials.last() == 0;
+        if (!lastRun.isProven()) {
             serials.setLast(serials.last() + SERIALS_SKIPPED + random.nextInt(SERIALS_SKIPPED));
         }
-        if (lastRun != Standing.CURRENT && !lineage.stopped) {
+        if (lastRun != Standing.CURRENT) {
             lineage.incarnations.forEach(each -> each.lastLossySerial = Integer.MAX_VALUE);
             serving().lastLossySerial = serials.last();
         }
-        if (serials.last() > MOST_SERIAL_AT_START) {
+        if (offeredNothing && !lastRun.isProven()) {
+            lineage.incarnations.remove(0); // So that a loop of reboots pushes out no incarnation that has seats.
             beginIncarnation();
+            lineage.dormant = true;
+        } else if (serials.last() > MOST_SERIAL_AT_START) {
+            beginIncarnation();
+        }
+    }
+
+    private void doubtAll(boolean copied, boolean atNewAddress) {
+        lineage.copied |= copied;
+        lineage.others = lineage.others.orWorse(copied ? Standing.WITHHELD : Standing.CURRENT);
+        for (Incarnation each : lineage.incarnations) {
+            each.standing = each.standing.orWorse(lineage.copied ? Standing.WITHHELD : Standing.SUSPECT);
+            each.copied |= lineage.copied;
+            if (copied || atNewAddress) {
+                // The original may only be hung, and wake without this one's votes. No witness can rule that out.
+                each.ifProven = each.ifProven.orWorse(Standing.SUSPECT);
+            }
         }
     }
 
@@ -113,17 +131,32 @@ public final class DiskTrust implements Trust {
             standing = standing.isProven() && lineage.others != Standing.VOID
                     ? standing
                     : standing.orWorse(lineage.others);
+            standing = standingVouch && standing == Standing.SUSPECT ? Standing.INTACT : standing;
         } else {
-            standing = incarnation.standing.orWorse(
-                    serial <= incarnation.lastLossySerial ? Standing.INTACT : Standing.CURRENT);
+            standing = standingOf(incarnation)
+                    .orWorse(serial <= incarnation.lastLossySerial ? Standing.INTACT : Standing.CURRENT);
         }
         return withholding ? standing.orWorse(Standing.WITHHELD) : standing;
+    }
+
+    private Standing standingOf(Incarnation incarnation) {
+        Standing stored = incarnation.standing;
+        if (stored.isProven() || !stored.votes()) {
+            return stored;
+        }
+        if (standingVouch && !incarnation.copied) {
+            return Standing.INTACT;
+        }
+        return lineage.behind ? Standing.SUSPECT : stored;
     }
 
     @Override
     public void vouch() {
         store.vouch();
-        lineage.incarnations.forEach(each -> each.ifProven = Standing.CURRENT);
+        for (Incarnation each : lineage.incarnations) {
+            each.ifProven = Standing.CURRENT;
+            each.copied = false;
+        }
         lineage.others = lineage.others == Standing.VOID ? Standing.VOID : Standing.CURRENT;
         prove();
     }
@@ -142,27 +175,22 @@ public final class DiskTrust implements Trust {
         return new Standings(lineage.incarnations.stream()
                 .limit(INCARNATIONS_PUBLISHED)
                 .filter(each -> each.id != incarnation() || !each.standing.isProven())
-                .collect(Collectors.toMap(each -> each.id, each -> each.standing)));
+                .collect(Collectors.toMap(each -> each.id, this::standingOf)));
     }
 
     boolean awaitsProof() {
         return lineage.incarnations.stream().anyMatch(each -> each.standing != each.ifProven);
     }
 
-    /** The standing of new seats. */
-    Standing ofNewSeats() {
-        return serving().standing;
-    }
-
     /** The standing of the newest seats that were on the disk at this start. */
     Standing ofOldSeats() {
-        return atStart.standing;
+        return standingOf(atStart);
     }
 
     /** Whether some seat votes with more weight than a suspect one, which is what ticks have to back. */
     boolean needsTicks() {
-        Standing best = lineage.incarnations.get(lineage.dormant ? 1 : 0).standing;
-        return best.isProven() || best == Standing.UNWITNESSED;
+        Incarnation best = lineage.incarnations.get(lineage.dormant ? 1 : 0);
+        return best.standing == Standing.UNWITNESSED || standingOf(best).isProven();
     }
 
     /** Takes note of a replica that may name a new seat of this node. */
@@ -170,12 +198,18 @@ public final class DiskTrust implements Trust {
         Seat seat = lineage.dormant ? replica.seat(node) : null;
         if (seat != null && seat.incarnation() == serving().id) {
             lineage.dormant = false;
-            lineage.save(store);
+            changed();
         }
     }
 
     void withhold(boolean votes) {
         withholding = votes;
+        listeners.forEach(Runnable::run);
+    }
+
+    /** Nothing of it is stored with the seats, so taking it back brings their doubts back. */
+    void followStandingVouch(boolean given) {
+        standingVouch = given;
         listeners.forEach(Runnable::run);
     }
 
@@ -185,24 +219,18 @@ public final class DiskTrust implements Trust {
         changed();
     }
 
-    /** The witnesses know the disk, but cannot confirm its end. */
-    void markUnwitnessed() {
-        for (Incarnation each : lineage.incarnations) {
-            if (each.standing != each.ifProven && !lineage.copied) {
-                each.standing = each.ifProven.orWorse(Standing.UNWITNESSED);
-            }
-        }
+    void noteCaughtUp() {
+        lineage.behind = false;
         changed();
     }
 
-    /** Gives up waiting for a proof. Other nodes see the new incarnation, and renew the seats by consensus. */
-    void askForRenewal() {
-        if (lineage.dormant) {
-            lineage.incarnations.remove(0);
+    /** Other nodes see the new incarnation, and renew the earlier seats by consensus. */
+    void askForRenewalUnlessProven() {
+        if (!serving().standing.isProven()) {
+            beginIncarnation();
+            lineage.dormant = true;
+            changed();
         }
-        beginIncarnation();
-        lineage.dormant = true;
-        changed();
     }
 
     /** The disk is old. Its rows stay, since a recovery may find nothing better. */
@@ -212,19 +240,17 @@ public final class DiskTrust implements Trust {
         lineage.others = Standing.VOID;
         lineage.history = random.nextLong();
         lineage.copied = false;
+        lineage.behind = false;
         changed();
     }
 
-    /** Until it has ticked, the folder may go back to a release that knows only the store's incarnations. */
     private void beginIncarnation() {
         lineage.dormant = false;
-        int id = lineage.tick == 0 ? store.incarnation() : 0;
+        int id = 0;
         while (id == 0 || find(id) != null) {
             id = random.nextInt();
         }
-        if (id != store.incarnation()) {
-            new Serials(store).setLast(0);
-        }
+        new Serials(store).setLast(0);
         lineage.incarnations.add(0, new Incarnation(id));
         if (lineage.incarnations.size() > MOST_INCARNATIONS) {
             lineage.incarnations.remove(MOST_INCARNATIONS);

@@ -9,10 +9,14 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The stored form of what a node knows of its disk's past. It is two rows, since the second changes with every tick. */
+/** The stored form of what a node knows of its disk's past. The tick has a row of its own, as it changes often. */
 final class Lineage {
     private static final long ROW = 10;
     private static final long TICK_ROW = 11;
+
+    /** Apart from the first row, which a node that goes back to 0.4.0 must be able to read. */
+    private static final long DOUBTS_ROW = 12;
+
     private static final int BRANCHES_KEPT = 16;
     private static final List<Standing> STANDINGS = List.of(Standing.values());
 
@@ -33,11 +37,14 @@ final class Lineage {
     /** Whether that start found the folder to be a copy. */
     boolean copied;
 
+    /** Whether the node has yet to fetch its partners' votes since its last start with no mark. */
+    boolean behind;
+
     /** A hash of the node's address at the last start. */
     long address;
 
     /**
-     * Whether the first incarnation was begun for want of a proof, and no cell names a seat of it yet. It needs no ticks
+     * Whether the first incarnation was begun by a start with no mark, and no cell names a seat of it yet. It needs no ticks
      * so far, and ticks would make the real disk look old if this one is a copy.
      */
     boolean dormant;
@@ -53,9 +60,6 @@ final class Lineage {
     long branch;
     long tick;
 
-    /** Whether the node had stopped voting when this was synced, so that a reboot took nothing. */
-    boolean stopped;
-
     /** One label of seats. */
     static final class Incarnation {
         final int id;
@@ -66,6 +70,9 @@ final class Lineage {
 
         /** Seats up to this serial are from before a start that may have lost unsynced promises. */
         int lastLossySerial;
+
+        /** Whether its seats came here in a copy of the folder, which the standing vouch does not cover. */
+        boolean copied;
 
         Incarnation(int id) {
             this.id = id;
@@ -107,9 +114,14 @@ final class Lineage {
         Lineage lineage = new WireReader(row).whole(Lineage::read);
         byte[] tickRow = store.get(Table.NODE, TICK_ROW);
         if (tickRow != null) {
-            var in = new WireReader(tickRow);
-            lineage.tick = in.varint();
-            lineage.stopped = in.bool();
+            lineage.tick = new WireReader(tickRow).varint();
+        }
+        byte[] doubtsRow = store.get(Table.NODE, DOUBTS_ROW);
+        if (doubtsRow != null) {
+            var in = new WireReader(doubtsRow);
+            lineage.behind = in.bool();
+            List<Integer> copies = in.list(WireReader::int32);
+            lineage.incarnations.forEach(each -> each.copied = copies.contains(each.id));
         }
         return lineage;
     }
@@ -147,13 +159,20 @@ final class Lineage {
                         .int32(incarnation.lastLossySerial));
         out.varint(STANDINGS.indexOf(others)).varint(endTick).bool(copied).list(witnesses, WireWriter::int32);
         out.list(past).varint(forgottenTick).int64(branch).int64(address).bool(dormant);
+        List<Integer> copies = incarnations.stream()
+                .filter(each -> each.copied)
+                .map(each -> each.id)
+                .toList();
+        store.put(
+                Table.NODE,
+                DOUBTS_ROW,
+                new WireWriter().bool(behind).list(copies, WireWriter::int32).toArray());
         store.put(Table.NODE, ROW, out.toArray());
     }
 
+    /** Release 0.4.0 reads the flag as "stopped cleanly". */
     void saveTick(Store store) {
         store.put(
-                Table.NODE,
-                TICK_ROW,
-                new WireWriter().varint(tick).bool(stopped).toArray());
+                Table.NODE, TICK_ROW, new WireWriter().varint(tick).bool(false).toArray());
     }
 }

@@ -2,12 +2,12 @@ package dev.tidepool.witness;
 
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.roster.Roster;
+import dev.tidepool.roster.RosterListener;
 import dev.tidepool.roster.Standings;
 
-/** Puts a lasting doubt about this node's disk into the roster, so that other nodes' metrics count its cells rightly. */
-final class StandingsPublisher {
-    /** An ordinary reboot is proven sooner, and so costs no gossip. */
-    private static final long DELAY_NS = 5 * Scheduler.SECOND;
+/** Puts the doubts about this node's seats into the roster, so that other nodes know each cell's slack. */
+final class StandingsPublisher implements RosterListener {
+    private static final long RETRY_NS = Scheduler.SECOND;
 
     private final DiskTrust trust;
     private final Roster roster;
@@ -18,13 +18,23 @@ final class StandingsPublisher {
         this.trust = trust;
         this.roster = roster;
         this.scheduler = scheduler;
+        roster.view().listen(this);
     }
 
-    /** A doubt that is out already is corrected at once. */
     void changed() {
-        if (!roster.view().standings(roster.self().id()).equals(Standings.USUAL)) {
-            scheduler.soon(this::publish);
-        } else {
+        scheduler.soon(this::publish);
+    }
+
+    /** Without the standings, the news of a new incarnation would read as the loss of all earlier seats. */
+    @Override
+    public void tookName() {
+        publish();
+    }
+
+    /** An older disk may have written the entry with too low a version. */
+    @Override
+    public void settingChanged(String name) {
+        if (name.equals(Standings.setting(roster.self().id()))) {
             publishLater();
         }
     }
@@ -32,7 +42,7 @@ final class StandingsPublisher {
     private void publishLater() {
         if (!due) {
             due = true;
-            scheduler.after(DELAY_NS, () -> {
+            scheduler.after(RETRY_NS, () -> {
                 due = false;
                 publish();
             });

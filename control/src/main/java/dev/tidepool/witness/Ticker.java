@@ -3,7 +3,6 @@ package dev.tidepool.witness;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.health.Health;
 import dev.tidepool.health.NodeState;
-import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.Roster;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
@@ -51,12 +50,10 @@ final class Ticker {
         }
     }
 
-    /** Notes that the node votes no more. {@code done} runs once that is synced, which may be never. */
+    /** Makes a last tick. {@code done} runs once the log is synced, which may be never. */
     void stop(Runnable done) {
-        trust.lineage.stopped = isOn();
         tick();
         allowed = false;
-        trust.lineage.saveTick(store);
         store.whenDurable(done);
     }
 
@@ -68,7 +65,7 @@ final class Ticker {
     }
 
     private void tick() {
-        if (!isOn()) {
+        if (!roster.ready()) {
             return;
         }
         witnessed.save();
@@ -88,10 +85,6 @@ final class Ticker {
             syncing = false;
             rpc.tell(witnesses, WitnessService.TICK, Priority.HEARTBEAT, report);
         });
-    }
-
-    private boolean isOn() {
-        return roster.ready() && roster.view().protocol() >= Protocol.V2;
     }
 
     private void chooseWitnesses() {

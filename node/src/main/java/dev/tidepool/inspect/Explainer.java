@@ -193,7 +193,8 @@ final class Explainer {
                 Vitals own = byNode.get(NodeInfo.idOf(name));
                 findings.put(name, own == null ? DiskCheck.Finding.ASKING : own.disk());
             }
-            done.accept(seen.with(new UnprovenDisks(findings).advice().get(0)));
+            done.accept(
+                    seen.with(new UnprovenDisks(findings, List.of()).advice().get(0)));
         });
     }
 
@@ -221,7 +222,7 @@ final class Explainer {
                         Objects.requireNonNull(holding).replica().state(),
                         read);
             case SUSPECT -> "rebooted, so its disk may be an old copy";
-            case UNWITNESSED -> "rebooted while out of touch with its witnesses, so the cell needs five answers";
+            case UNWITNESSED -> "has rebooted, so it counts only in a quorum of five until its seat is renewed";
             case WITHHELD -> "casts no vote: it is asking its witnesses, or its folder is a copy";
             case ABSENT ->
                 holding == null ? "does not answer" : (quarantined ? "" : "disk fault: ") + holding.diskFault();

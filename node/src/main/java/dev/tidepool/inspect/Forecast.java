@@ -64,7 +64,7 @@ public record Forecast(
                 impact.get(Count.SHARDS_LOSE_QUORUM),
                 impact.get(Count.STUCK_ALREADY),
                 Count.BY_SLACK.stream().map(impact::get).toList(),
-                stopped.isEmpty() ? List.of() : onReturn(roll, sighting, stopped.size()),
+                stopped.isEmpty() ? List.of() : onReturn(roll, sighting),
                 impact.examples(),
                 cannotSee);
     }
@@ -74,13 +74,11 @@ public record Forecast(
         return cellsCanLose.get(0);
     }
 
-    private static List<String> onReturn(Roll roll, Sighting sighting, int stopped) {
-        var sentences = new ArrayList<>(List.of("Nodes that return on their own disks count again seconds after their"
-                + " witnesses answer, with no operator. Stop them before their network, or they do not count in full"
-                + " until renewed."));
-        if (2 * stopped > sighting.vitals().size()) {
-            sentences.add("Stop them all at once: the last nodes of a staggered shutdown have no witnesses either.");
-        }
+    private static List<String> onReturn(Roll roll, Sighting sighting) {
+        var sentences =
+                new ArrayList<>(List.of("Nodes that reboot on their own disks vote again within seconds, with no"
+                        + " operator. Until repair has renewed their seats, they count only in a quorum of 5, unless the standing"
+                        + " vouch is on."));
         List<String> asking = roll.names(sighting.vitals().stream()
                 .filter(vitals -> vitals.disk() == Finding.ASKING)
                 .map(Vitals::node)

@@ -180,13 +180,13 @@ public record StatusReport(
         List<Long> canLose = Count.BY_SLACK.stream().map(impact::get).toList();
         long withoutQuorum = impact.get(Count.STUCK_ALREADY);
         long total = withoutQuorum + canLose.stream().mapToLong(Long::longValue).sum();
-        UnprovenDisks unproven = unproven(nodes, roll.names(impact.unproven));
+        UnprovenDisks unproven = unproven(nodes, roll, impact);
         var stuck = new Stuck(
                 impact.get(Count.NEEDS_NODES),
                 impact.get(Count.NEEDS_PROOF),
                 impact.get(Count.NEEDS_RECOVERY),
                 roll.names(impact.awaited),
-                unproven.toVouchFor().isEmpty() ? null : Words.vouchCommand(unproven.toVouchFor()),
+                unproven.vouchCommand(),
                 impact.get(Count.NEEDS_RECOVERY) == 0
                                 && unproven.toRecoverFrom().isEmpty()
                         ? null
@@ -237,11 +237,13 @@ public record StatusReport(
         return advice.isEmpty() ? "All is well" : "Every cell is whole, but take note";
     }
 
-    private static UnprovenDisks unproven(List<NodeStatus> nodes, List<String> names) {
-        var wanted = new HashSet<>(names);
-        return new UnprovenDisks(nodes.stream()
-                .filter(node -> wanted.contains(node.node()) && node.disk() != null)
-                .collect(Collectors.toMap(NodeStatus::node, node -> Objects.requireNonNull(node.disk()))));
+    private static UnprovenDisks unproven(List<NodeStatus> nodes, Roll roll, Impact impact) {
+        var wanted = new HashSet<>(roll.names(impact.unproven));
+        return new UnprovenDisks(
+                nodes.stream()
+                        .filter(node -> wanted.contains(node.node()) && node.disk() != null)
+                        .collect(Collectors.toMap(NodeStatus::node, node -> Objects.requireNonNull(node.disk()))),
+                roll.nodes());
     }
 
     private static List<NodeStatus> nodes(Roll roll, Sighting sighting) {

@@ -1,20 +1,53 @@
 package dev.tidepool.inspect;
 
+import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.topology.Words;
 import dev.tidepool.witness.DiskCheck.Finding;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The way out for cells in which enough members answer, but too few disks are proven.
  *
  * @param findings of those members, by name
+ * @param fleet all nodes, so that many of them can be named by their racks or zones
  */
-record UnprovenDisks(Map<String, Finding> findings) {
+record UnprovenDisks(Map<String, Finding> findings, List<NodeInfo> fleet) {
+    /** An operator can still check so many names in a command. */
+    private static final int MOST_NAMED = 12;
+
+    /** The one command that frees the cells, if a vouch would. */
+    @Nullable
+    String vouchCommand() {
+        List<String> names = toVouchFor();
+        if (names.size() > MOST_NAMED) {
+            names = scopes(
+                    names, node -> new Scope(Scope.Level.RACK, node.site().rack()));
+        }
+        if (names.size() > MOST_NAMED) {
+            names = scopes(
+                    toVouchFor(),
+                    node -> new Scope(Scope.Level.ZONE, node.site().zone()));
+        }
+        return names.isEmpty() ? null : Words.vouchCommand(names);
+    }
+
+    private List<String> scopes(List<String> names, Function<NodeInfo, Scope> scopeOf) {
+        return fleet.stream()
+                .filter(node -> names.contains(node.name()))
+                .map(scopeOf)
+                .map(Scope::toString)
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
     /** None while evidence is still coming in, and never a copy: only its operator knows whether that is the latest. */
-    List<String> toVouchFor() {
+    private List<String> toVouchFor() {
         return asking().isEmpty()
                 ? named(found -> found == Finding.SUSPECT || found == Finding.UNWITNESSED)
                 : List.of();
@@ -26,12 +59,14 @@ record UnprovenDisks(Map<String, Finding> findings) {
 
     List<Advice> advice() {
         var advice = new ArrayList<Advice>();
-        if (!toVouchFor().isEmpty()) {
+        String vouch = vouchCommand();
+        if (vouch != null) {
             advice.add(Advice.urgent(
-                            "No evidence proves the disks of " + Words.some(toVouchFor()) + ".",
+                            "Cells have too few members to rule out an old disk among the rebooted: "
+                                    + Words.some(toVouchFor()) + ".",
                             "Start any silent node first, which needs no trust. If that is not possible, and these disks"
-                                    + " were never restored or rolled back, this frees their cells:")
-                    .run(Words.vouchCommand(toVouchFor())));
+                                    + " were never restored, rolled back or cloned, this frees their cells:")
+                    .run(vouch));
         }
         if (!toRecoverFrom().isEmpty()) {
             advice.add(Advice.urgent(
@@ -43,8 +78,8 @@ record UnprovenDisks(Map<String, Finding> findings) {
         }
         if (advice.isEmpty() && !findings.isEmpty()) {
             advice.add(Advice.urgent(
-                    "Cells wait until their members' disks are proven.",
-                    "That needs no operator: it ends seconds after the nodes' witnesses have started."));
+                    "Cells wait while their members ask witnesses about their disks.",
+                    "That ends seconds after the nodes' witnesses have started."));
         }
         return advice;
     }

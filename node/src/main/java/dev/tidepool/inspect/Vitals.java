@@ -45,12 +45,7 @@ public record Vitals(
                 .map(OldSeats::standing)
                 .filter(standing -> standing != Standing.VOID)
                 .reduce(Standing.CURRENT, Standing::orWorse);
-        return switch (worst) {
-            case WITHHELD -> Finding.COPY;
-            case SUSPECT -> Finding.SUSPECT;
-            case UNWITNESSED -> Finding.UNWITNESSED;
-            case CURRENT, INTACT, VOID -> Finding.TRUSTED;
-        };
+        return Finding.of(worst);
     }
 
     static Vitals read(WireReader in) {

@@ -43,6 +43,16 @@ class AdviceTest {
         assertThat(status().headline()).isEqualTo("All is well");
     }
 
+    @ParameterizedTest
+    @CsvSource({"6, rack:r", "40, zone:z0"})
+    void manyDisksAreVouchedForByRackOrZone(int racks, String scope) {
+        pool = new Pool(4, 40, racks, 1, 400);
+        ids(0, 40).forEach(pool::losePower);
+        ids(0, 28).forEach(pool::start);
+        pool.clock.runFor(70 * SECOND);
+        assertThat(status().stuck().command()).startsWith("tidepool vouch " + scope);
+    }
+
     @Test
     void aClusterRestoredFromFilesIsToldToRecoverAndNotToVouch() {
         ids(0, 7).forEach(pool::losePower);
@@ -99,7 +109,7 @@ class AdviceTest {
 
         assertThat(pool.run(0, Transaction.READ) instanceof Outcome.Answered).isNotEqualTo(stuck);
         if (!stuck) {
-            assertThat(titles()).anyMatch(title -> title.startsWith("Went down out of touch with the witnesses"));
+            assertThat(titles()).anyMatch(title -> title.startsWith("Rebooted, and not yet renewed"));
         }
         assertThat(pool.census().cellsWithAtMost(3))
                 .isEqualTo(status().cells().withoutQuorum())

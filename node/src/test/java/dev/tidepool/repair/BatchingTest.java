@@ -73,14 +73,11 @@ class BatchingTest {
     }
 
     @Test
-    void shortcutsReturnMinutesAfterAPowerCutWithOneSwapForEachCell() {
+    void aPowerCutCostsOneSwapForEachCell() {
         var pool = new Pool(5, 12, 6, 1, 2_000);
         pool.infos.forEach(node -> pool.losePower(node.id()));
         pool.infos.forEach(node -> pool.start(node.id()));
-        pool.clock.runFor(60 * SECOND);
-        assertThat(pool.census().swapped()).isZero();
-
-        pool.clock.runFor(120 * SECOND);
+        pool.clock.runFor(180 * SECOND);
         for (Route route : pool.routes) {
             CellState state = pool.newest(route.cell());
             assertThat(state.generation()).isOne();

@@ -198,6 +198,21 @@ public final class Pool {
         start(id);
     }
 
+    /** Stops a node, and boots an image of its disk in its place. The task puts the original back, with its mark. */
+    public Runnable replaceWithClone(int id) {
+        kill(id);
+        SimStorage original = storage(id);
+        var clone = new SimStorage(1, id, random.split());
+        clone.disk().restore(original.disk().snapshot());
+        storages.put(id, clone);
+        start(id);
+        return () -> {
+            kill(id);
+            storages.put(id, original);
+            start(id);
+        };
+    }
+
     public SimStorage storage(int id) {
         return Objects.requireNonNull(storages.get(id));
     }

@@ -1,6 +1,5 @@
 package dev.tidepool.witness;
 
-import static dev.tidepool.env.Scheduler.MS;
 import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,45 +12,32 @@ import dev.tidepool.roster.RosterChange;
 import dev.tidepool.store.Trust;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.wire.Bytes;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** Reboots that no witness confirms. Below the second protocol level there are none, so every seat is then suspect. */
+/** How rebooted seats come to count in full again. */
 class RenewalTest {
     private static final Bytes KEY = Bytes.utf8("k");
     private static final Bytes VALUE = Bytes.utf8("confirmed");
 
     @Test
-    void suspectCellsNameTheMissingNodeAndAreRepairedOnceAnOperatorVouches() {
-        Pool pool = Pool.heldAtV1(6, 12, 6, 100);
-        for (int volume = 0; volume < 100; volume++) {
-            pool.answer(volume, Transaction.cas(KEY, Bytes.EMPTY, VALUE));
-        }
+    void cellsWithFourMembersWaitForAVouchAndDoNotHoldUpTheRenewalOfOthers() {
+        var pool = new Pool(6, 12, 6, 1, 6_000);
+        List<Integer> missing = pool.members(0).subList(0, 3);
+        pool.answer(0, Transaction.cas(KEY, Bytes.EMPTY, VALUE));
+        long without = pool.routes.stream()
+                .filter(route -> Collections.disjoint(route.location().nodes(), missing))
+                .count();
         all(pool).forEach(pool::losePower);
-        all(pool).subList(0, 11).forEach(pool::start);
-        pool.clock.runFor(30 * SECOND);
-        assertThat(pool.census().awaitedNodes()).containsExactly(pool.id(11));
-        assertThat(pool.whole()).isFalse();
+        all(pool).stream().filter(node -> !missing.contains(node)).forEach(pool::start);
+        pool.within(5 * SECOND, () -> pool.census().swapped() >= without);
+        assertThat(pool.run(0, Transaction.READ)).isInstanceOf(Outcome.NotApplied.class);
 
         pool.running.keySet().forEach(node -> trust(pool, node).vouch());
+        missing.forEach(pool::startEmpty);
         pool.becomesWholeWithin(15 * SECOND);
-        assertThat(pool.census().awaitedNodes()).isEmpty();
-        for (int volume = 0; volume < 100; volume++) {
-            assertThat(pool.answer(volume, Transaction.get(KEY)).result().values())
-                    .containsExactly(VALUE);
-        }
-    }
-
-    @Test
-    void suspectCellsThatWaitForAMissingNodeDoNotHoldUpTheRenewalOfOthers() {
-        Pool pool = Pool.heldAtV1(2, 12, 6, 12_000);
-        int missing = pool.id(5);
-        long without = pool.cells() - pool.at(missing).node().repair().census().seats();
-        all(pool).forEach(pool::losePower);
-        all(pool).forEach(pool::start);
-        pool.clock.runFor(45 * MS);
-        pool.kill(missing);
-        pool.within(5 * SECOND, () -> pool.census().swapped() >= without);
+        assertThat(pool.answer(0, Transaction.get(KEY)).result().values()).containsExactly(VALUE);
     }
 
     @Test

@@ -4,13 +4,13 @@ package dev.tidepool.consensus;
 public enum Standing {
     /** Nothing written is lost, synced or not. */
     CURRENT,
-    /** All that was synced is still here, as the mark or the witnesses showed, or an operator vouched. */
+    /** All that was synced is still here, as the mark showed or an operator vouched. */
     INTACT,
     /** The mark is gone, as after a reboot, and no witnesses have spoken: the disk may be an old copy. */
     SUSPECT,
     /** Unknown here, or known to have lost synced data. The seat never counts again. */
     VOID,
-    /** The witnesses know of nothing that the disk lacks, but they had not heard from it just before its end. */
+    /** The mark is gone, and the witnesses know of nothing that the disk lacks. But none saw its last votes. */
     UNWITNESSED,
     /** The seat casts no vote: the witnesses are still being asked, or the folder is a copy that none confirmed. */
     WITHHELD;

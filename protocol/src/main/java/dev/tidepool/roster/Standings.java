@@ -22,7 +22,7 @@ public record Standings(Map<Integer, Standing> byIncarnation) {
                 : null;
     }
 
-    static String setting(int node) {
+    public static String setting(int node) {
         return SETTING_PREFIX + node;
     }
 

@@ -41,6 +41,6 @@ public final class Words {
     }
 
     private static String quoted(String name) {
-        return name.matches("[\\w.-]+") ? name : "'" + name.replace("'", "'\\''") + "'";
+        return name.matches("[\\w.:-]+") ? name : "'" + name.replace("'", "'\\''") + "'";
     }
 }

@@ -9,8 +9,10 @@ import dev.tidepool.inspect.Roll;
 import dev.tidepool.inspect.Scope;
 import dev.tidepool.inspect.Sighting;
 import dev.tidepool.inspect.StatusReport;
+import dev.tidepool.roster.RosterView;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.transport.ClusterFile;
+import dev.tidepool.witness.StandingVouch;
 import dev.tidepool.workload.format.BadInputException;
 import java.io.IOException;
 import java.util.LinkedHashMap;
@@ -67,9 +69,12 @@ public final class Lookout implements AutoCloseable {
                 .join();
     }
 
-    /** Checks every name before it vouches for any. */
-    public Map<String, Inspector.Vouched> vouch(List<String> nodes, boolean evenIfCopied) {
-        nodes.forEach(this::idOf);
+    /** Each target is a node's name or a {@link Scope}. Checks them all before it vouches for any node. */
+    public Map<String, Inspector.Vouched> vouch(List<String> targets, boolean evenIfCopied) {
+        List<String> nodes = targets.stream()
+                .flatMap(target -> nodesOf(target).stream())
+                .distinct()
+                .toList();
         var asked = new LinkedHashMap<String, CompletableFuture<Inspector.Vouched>>();
         for (String node : nodes) {
             asked.put(
@@ -81,6 +86,14 @@ public final class Lookout implements AutoCloseable {
         return outcomes;
     }
 
+    public boolean hasStandingVouch() {
+        return operator.fromRoster(StandingVouch::isGiven);
+    }
+
+    public void setStandingVouch(boolean given) {
+        operator.change(StandingVouch.change(given));
+    }
+
     @Override
     public void close() {
         operator.close();
@@ -89,6 +102,29 @@ public final class Lookout implements AutoCloseable {
     private Sighting survey(List<Scope> stopping) {
         return operator.<Sighting>inspect((inspector, done) -> inspector.survey(stopping, done))
                 .join();
+    }
+
+    private List<String> nodesOf(String target) {
+        if (!target.contains(":") || operator.fromRoster(roster -> roster.node(target) != null)) {
+            idOf(target);
+            return List.of(target);
+        }
+        List<NodeInfo> all = operator.fromRoster(RosterView::nodes);
+        List<String> covered;
+        try {
+            covered = all.stream()
+                    .filter(Scope.parse(target)::covers)
+                    .map(NodeInfo::name)
+                    .sorted()
+                    .toList();
+        } catch (IllegalArgumentException noScope) {
+            covered = List.of();
+        }
+        if (covered.isEmpty()) {
+            throw new BadInputException(
+                    "there is no node named '" + target + "', and none in a machine, rack or zone of that name");
+        }
+        return covered;
     }
 
     private int idOf(String node) {

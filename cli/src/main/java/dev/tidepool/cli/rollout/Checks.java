@@ -82,6 +82,9 @@ final class Checks {
         if (settings.release() != null && !settings.release().equals(now.version())) {
             return "runs " + now.version() + ", and not " + settings.release();
         }
+        if (now.condition() == Condition.REBOOTED) {
+            return "has rebooted, and repair has yet to renew its seats. `tidepool status` says if repair is stopped";
+        }
         return isFit(now) ? null : "is " + conditionOf(now);
     }
 

@@ -51,6 +51,10 @@ class SimulatorTest {
                 "disk: SUSPECT",
                 "disk: OLD",
                 "fleet: over 32 nodes on shared cores",
+                "one old disk: restored",
+                "one old disk: the original woke",
+                "blackout: under the standing vouch",
+                "blackout: four members need a vouch",
                 "blackout: a node stays away"));
         for (String role : List.of("driver", "newcomer", "survivor")) {
             for (String step : List.of("offer", "prepare", "accept", "decision", "install")) {

@@ -4,10 +4,12 @@ import dev.tidepool.cli.admin.Lookout;
 import dev.tidepool.cli.console.Console;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.inspect.Inspector.Vouched;
+import dev.tidepool.workload.format.BadInputException;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -15,13 +17,13 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "vouch",
-        header = "Give your word for disks that no evidence can prove.",
+        header = "Give your word that disks were never restored or cloned.",
         description = {
-            "A rebooted node proves its disk by its witnesses, with no operator. That fails if it lost its network before its power, was among the last of a staggered shutdown, or its witnesses are gone. Even then its cells renew its seats by themselves, unless members are missing too. Only for what is left does `status` print this command. Starting the missing nodes is the better way out.",
+            "After a reboot a node's seats count only in a quorum of 5, until repair has renewed them. A cell that has only 4 members left then waits, and `status` prints this command. Starting a missing node is the better way out.",
             "",
-            "Your word is that the node has the disk that it went down with, in every earlier reboot. Do not give it if the disk was ever restored or rolled back: two copies of a volume could then both become primary. Use `recover` for those, which takes new epochs. A node refuses if a witness has shown its disk to be old, or if its files are copies.",
+            "Your word is that each node has the disk that it went down with, in every earlier reboot. Do not give it if a disk was ever restored, rolled back or cloned: two copies of a volume could then both become primary. Use `recover` for those, which takes new epochs. A node refuses if a witness has shown its disk to be old, or if its files are copies.",
             "",
-            "Exits with 3 if a node was not vouched for, and with 4 if that is not known. It is safe to repeat."
+            "Exits with 3 if a node was not vouched for, and with 4 if that is not known. Silent nodes of a machine, rack or zone are only listed, if any other answers. It is safe to repeat."
         })
 public final class VouchCommand implements Callable<Integer> {
     @Mixin
@@ -30,8 +32,18 @@ public final class VouchCommand implements Callable<Integer> {
     @Mixin
     private final LookoutOptions cluster = new LookoutOptions();
 
-    @Parameters(paramLabel = "NODE", arity = "1..*", description = "The nodes to vouch for.")
+    @Parameters(
+            paramLabel = "NODE",
+            arity = "0..*",
+            description = "A node's name, or machine:NAME, rack:NAME or zone:NAME.")
     private List<String> nodes = List.of();
+
+    @Option(
+            names = "--standing",
+            paramLabel = "on|off|show",
+            description =
+                    "Instead of nodes: your word for every disk and every reboot from now on, so that 4 rebooted members commit with no operator. It is off by default. One restored disk can then give a wrong answer.")
+    private @Nullable String standing;
 
     @Option(
             names = "--moved",
@@ -41,6 +53,31 @@ public final class VouchCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
+        if (standing == null ? nodes.isEmpty() : !nodes.isEmpty() || moved) {
+            throw new BadInputException("name the nodes to vouch for, or give --standing alone");
+        }
+        return standing == null ? vouchOnce() : setStanding(standing);
+    }
+
+    private int setStanding(String word) throws IOException {
+        if (!List.of("on", "off", "show").contains(word)) {
+            throw new BadInputException("--standing takes on, off or show, and not '" + word + "'");
+        }
+        try (Lookout lookout = cluster.open()) {
+            boolean given = word.equals("show") ? lookout.hasStandingVouch() : word.equals("on");
+            if (!word.equals("show")) {
+                lookout.setStandingVouch(given);
+            }
+            console.result(
+                    given
+                            ? "the standing vouch is on: rebooted seats count in full, so never restore or clone a disk"
+                            : "the standing vouch is off: rebooted seats count only in a quorum of 5 until they are renewed",
+                    Map.of("standing_vouch", given));
+        }
+        return Exit.OK;
+    }
+
+    private int vouchOnce() throws IOException {
         try (Lookout lookout = cluster.open()) {
             Map<String, Vouched> outcomes = lookout.vouch(nodes, moved);
             var text = new Text();
@@ -58,7 +95,11 @@ public final class VouchCommand implements Callable<Integer> {
             if (outcomes.containsValue(Vouched.UNKNOWN)) {
                 return Exit.UNKNOWN;
             }
-            return outcomes.values().stream().allMatch(Vouched.DONE::equals) ? Exit.OK : Exit.NOT_APPLIED;
+            // The dead nodes of a rack or zone are why it needs the vouch.
+            boolean refused = outcomes.entrySet().stream()
+                    .anyMatch(node -> node.getValue() != Vouched.DONE
+                            && (node.getValue() != Vouched.SILENT || nodes.contains(node.getKey())));
+            return refused || !outcomes.containsValue(Vouched.DONE) ? Exit.NOT_APPLIED : Exit.OK;
         }
     }
 }

@@ -130,13 +130,17 @@ final class Audit {
         return namedCells().stream().allMatch(state -> badSeat(cluster, disasters, state) == null);
     }
 
-    /** A cell waits for someone to vouch only if a seat is missing, under 4 are proven, and under 5 are known to witnesses. */
-    boolean needsOperator(Cluster cluster) {
+    /**
+     * A cell waits for someone to vouch only if under 4 seats are proven, and under 5 are known to witnesses. Unless the
+     * witnesses may lack evidence, that takes three missing seats.
+     */
+    boolean needsOperator(Cluster cluster, boolean evidenceMayLack) {
         return namedCells().stream()
                 .map(state -> standings(cluster, newestKnown(cluster, state)))
                 .anyMatch(seats -> {
                     long proven = seats.stream().filter(Standing::isProven).count();
-                    return seats.contains(Standing.VOID)
+                    return Collections.frequency(seats, Standing.VOID)
+                                    >= (evidenceMayLack ? 1 : Seat.PER_CELL - Seat.MAJORITY)
                             && proven < Seat.MAJORITY
                             && proven + Collections.frequency(seats, Standing.UNWITNESSED) <= Seat.MAJORITY;
                 });

@@ -5,12 +5,15 @@ import static dev.tidepool.env.Scheduler.SECOND;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Standing;
+import dev.tidepool.roster.RosterEditor;
 import dev.tidepool.sim.world.Machine;
 import dev.tidepool.sim.world.Violation;
 import dev.tidepool.sim.world.World;
+import dev.tidepool.witness.StandingVouch;
 import java.util.List;
+import java.util.Objects;
 
-/** A power cut in a cluster that is in order, which evidence alone must settle whatever past the disks have had. */
+/** A power cut in a cluster that is in order. It needs an operator only where a cell may be left with four members. */
 final class Blackout {
     private static final int MOST_LOST = Seat.PER_CELL - Seat.MAJORITY;
 
@@ -29,6 +32,9 @@ final class Blackout {
     /** Whether the lost nodes fall silent before their images are taken, so that no witness can expose those. */
     private final boolean outOfTouch;
 
+    /** Given only where it is true, so no disk is then restored. */
+    private final boolean standingVouch;
+
     Blackout(World world, Cluster cluster) {
         this.world = world;
         this.cluster = cluster;
@@ -37,11 +43,22 @@ final class Blackout {
         exposable = running.stream().filter(Machine::wasRolledBack).toList();
         lost = world.pick(world.random.nextInt(MOST_LOST + 1 - exposable.size()), running);
         outOfTouch = world.chance(0.3);
+        standingVouch = exposable.isEmpty() && world.chance(0.3);
     }
 
     /** Any nodes or all reboot. Up to three others stay away, or return on an empty or old disk. */
     void strike(List<CellState> cells) {
         world.trace.note("BLACKOUT");
+        if (standingVouch) {
+            world.reach("blackout: under the standing vouch");
+            List<Integer> contacts = running.stream().map(machine -> machine.id).toList();
+            var editor = new RosterEditor(cluster.newClient().newRpc(), contacts, any -> {});
+            String problem = world.await(
+                    "the standing vouch",
+                    60 * SECOND,
+                    done -> editor.apply(StandingVouch.change(true), why -> done.accept(Objects.toString(why, ""))));
+            Violation.unless(problem.isEmpty(), "the standing vouch was refused: %s", problem);
+        }
         world.runFor(CALM_NS);
         if (outOfTouch) {
             lost.forEach(machine -> world.clock.after(2 * CALM_NS, world.wires.isolate(party -> party == machine.id)));
@@ -61,6 +78,10 @@ final class Blackout {
         }
         world.runFor(BOOTS_WITHIN_NS + COUNTS_WITHIN_NS);
         cells.forEach(cell -> cell.membership().seats().forEach(seat -> check(cell, seat)));
+        if (!standingVouch && lost.size() + exposable.size() == MOST_LOST) {
+            world.reach("blackout: four members need a vouch");
+            running.stream().filter(machine -> !lost.contains(machine)).forEach(Machine::vouch);
+        }
     }
 
     /** The nodes that stayed away come back. */
@@ -69,9 +90,9 @@ final class Blackout {
     }
 
     private void returnWithoutItsDisk(Machine machine) {
-        switch (world.random.nextInt(3)) {
+        switch (world.random.nextInt(standingVouch ? 2 : 3)) {
             case 0 -> machine.wipe();
-            case 1 -> machine.restore(true);
+            case 2 -> machine.restore(true);
             default -> world.reach("blackout: a node stays away");
         }
     }
@@ -81,7 +102,8 @@ final class Blackout {
         if (machine.isUp()) {
             Standing standing = cluster.node(machine.id).replicas().trust().standing(seat.incarnation(), seat.serial());
             boolean distrusted = outOfTouch ? !standing.isProven() : standing == Standing.VOID;
-            boolean settled = standing.isProven() || (exposable.contains(machine) && standing == Standing.VOID);
+            boolean counts = standing.isProven() || (!standingVouch && standing == Standing.UNWITNESSED);
+            boolean settled = counts || (exposable.contains(machine) && standing == Standing.VOID);
             Violation.unless(
                     lost.contains(machine) ? distrusted : settled,
                     "after the blackout %s is %s, in %s",

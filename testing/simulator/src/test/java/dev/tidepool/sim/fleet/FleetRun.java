@@ -155,7 +155,7 @@ public final class FleetRun implements Nemesis.Targets {
         return disasters.mayLose(machine);
     }
 
-    /** Members that lose touch at the very moment of an image confirm it, which is the design's stated limit. */
+    /** Members that lose touch at the very moment of an image confirm it, and a quorum allows for one such disk. */
     @Override
     public long exposableAfterNs() {
         return 2 * SECOND;
@@ -166,7 +166,7 @@ public final class FleetRun implements Nemesis.Targets {
         traffic.end();
         disasters.end();
         boolean evidenceMayLack = nemesisStruck || disasters.mayHaveHiddenEvidence();
-        if (!isInOrderWithin(RECOVERY_NS / 10) && evidenceMayLack && audit.needsOperator(cluster)) {
+        if (!isInOrderWithin(RECOVERY_NS / 10) && audit.needsOperator(cluster, evidenceMayLack)) {
             world.reach("recovery: an operator vouched");
             cluster.machines.forEach(Machine::vouch);
         }

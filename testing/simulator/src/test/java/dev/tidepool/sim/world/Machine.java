@@ -22,7 +22,7 @@ public final class Machine {
     public final int id;
     private final World world;
     private final Program program;
-    private final SimStorage storage;
+    private SimStorage storage;
     private Wires.@Nullable Port port;
     private @Nullable LogStore store;
     private @Nullable Trust trust;
@@ -43,10 +43,15 @@ public final class Machine {
         this.id = id;
         this.world = world;
         this.program = program;
-        storage = new SimStorage(CLUSTER, id, world.random);
-        storage.disk().setSyncNs(() -> world.random.nextLong(longestSyncNs / 10, longestSyncNs));
-        storage.disk().beforeEachStep(this::step);
-        storage.mark().beforeEachStep(this::step);
+        storage = newStorage();
+    }
+
+    private SimStorage newStorage() {
+        var made = new SimStorage(CLUSTER, id, world.random);
+        made.disk().setSyncNs(() -> world.random.nextLong(longestSyncNs / 10, longestSyncNs));
+        made.disk().beforeEachStep(this::step);
+        made.mark().beforeEachStep(this::step);
+        return made;
     }
 
     /** The running process's store, or null. */
@@ -184,6 +189,23 @@ public final class Machine {
         if (backup != null) {
             alterDisk(reboot, disk -> disk.restore(backup));
         }
+    }
+
+    /** Boots an image of the disk in the machine's place. The task puts the original back, with its mark. */
+    public Runnable replaceWithClone() {
+        SimStorage original = storage;
+        kill();
+        storage = newStorage();
+        storage.disk().restore(original.disk().snapshot());
+        rolledBack = true;
+        world.trace.note("%d is cloned", id);
+        mend();
+        return () -> {
+            kill();
+            storage = original;
+            world.trace.note("%d is the original again", id);
+            mend();
+        };
     }
 
     /** Flips a bit. With no mark, damage near the log's end looks like a torn write, and so is a rollback. */

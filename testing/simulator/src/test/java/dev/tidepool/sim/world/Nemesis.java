@@ -6,6 +6,7 @@ import dev.tidepool.env.Scheduler;
 import dev.tidepool.testing.SimDisk;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.function.Consumer;
@@ -24,6 +25,10 @@ public final class Nemesis {
     private final long longestNs;
     private final double vouching;
     private final double variety;
+
+    /** Whether only one disk goes back in time. It may then do so at any moment, and hidden from every witness. */
+    private final boolean oneOldDisk;
+
     private boolean active;
 
     private record Fault(String name, Runnable strike) {}
@@ -52,6 +57,7 @@ public final class Nemesis {
         this.longestNs = longestNs;
         this.vouching = world.pick(List.of(0.0, 0.7, 1.0, 1.0));
         this.variety = world.pick(List.of(0.1, 0.2, 0.5));
+        this.oneOldDisk = world.chance(0.3);
         perhaps("kill", () -> some(3).forEach(machine -> stop(machine, Machine::kill)));
         perhaps("power cut", () -> some(4).forEach(machine -> stop(machine, Machine::losePower)));
         perhaps("power blink", () -> some(machines.size()).forEach(machine -> blink(machine, Machine::losePower)));
@@ -65,6 +71,9 @@ public final class Nemesis {
         perhaps("lost disk", () -> loseDisk(world.pick(machines)));
         perhaps("unseen rollback", this::rollBackSome);
         perhaps("amnesia", this::amnesia);
+        if (oneOldDisk) {
+            faults.addAll(Collections.nCopies(1 + faults.size() / 2, new Fault("one old disk", this::hideOneOldDisk)));
+        }
         perhaps("split", this::split);
         perhaps("one-way cut", this::cutOneWay);
         perhaps("client sees part", this::narrowViews);
@@ -213,10 +222,13 @@ public final class Nemesis {
         later(() -> victims.forEach(this::rollBack));
     }
 
+    private boolean mayRollBack(Machine machine) {
+        long others = machines.stream().filter(Machine::wasRolledBack).count();
+        return (machine.wasRolledBack() || others < (oneOldDisk ? 1 : MAX_ROLLED_BACK)) && targets.mayLoseDisk(machine);
+    }
+
     private void rollBack(Machine machine) {
-        boolean withinBound = machine.wasRolledBack()
-                || machines.stream().filter(Machine::wasRolledBack).count() < MAX_ROLLED_BACK;
-        if (withinBound && targets.mayLoseDisk(machine)) {
+        if (mayRollBack(machine)) {
             if (world.chance(0.1)) {
                 machine.damage(true);
             } else {
@@ -234,6 +246,29 @@ public final class Nemesis {
             if (active) {
                 forgetWrites(members, forgetful);
             }
+        });
+    }
+
+    /** As amnesia, but no other node hears of the member after its image. It is restored, or wakes after its clone. */
+    private void hideOneOldDisk() {
+        List<Machine> members = new ArrayList<>(world.pick(Seat.PER_CELL, targets.members()));
+        members.sort(Comparator.comparing(member -> !member.wasRolledBack()));
+        Machine old = members.get(0);
+        if (!mayRollBack(old)) {
+            return;
+        }
+        Runnable unhide = world.wires.cut(from -> from == old.id, among(machines));
+        Runnable bringBack = world.wires.isolate(among(members.subList(Seat.MAJORITY, Seat.PER_CELL)));
+        endings.addAll(List.of(unhide, bringBack));
+        old.backUp();
+        boolean cloned = old.isUp() && world.chance(0.3);
+        Runnable goBack = cloned ? old.replaceWithClone() : () -> rollBack(old);
+        later(() -> {
+            world.reach(cloned ? "one old disk: the original woke" : "one old disk: restored");
+            goBack.run();
+            endLater(world.wires.isolate(among(members.subList(1, Seat.MAJORITY))));
+            unhide.run();
+            bringBack.run();
         });
     }
 

@@ -1,0 +1,222 @@
+package dev.tidepool.witness;
+
+import static dev.tidepool.env.Scheduler.MS;
+import static dev.tidepool.env.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidepool.cell.Action;
+import dev.tidepool.driver.Outcome;
+import dev.tidepool.repair.Pool;
+import dev.tidepool.rpc.Priority;
+import dev.tidepool.witness.DiskCheck.Finding;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Restored and cloned disks, on whole nodes. */
+class OldDiskTest extends DiskStories {
+    /** The only witnesses that answer last heard the node just before its image was taken, so they confirm it. */
+    @Test
+    void oneOldDiskThatItsWitnessesConfirmGivesNoEpochTwice() {
+        pool = new Pool(19, 7, 7, 1, 5);
+        List<Integer> members = pool.members(0);
+        int forgetful = members.get(0);
+        image(List.of(forgetful));
+        members.subList(4, 7).forEach(pool::kill);
+        assertThat(primaryAfterPromoting("s1")).isEqualTo("s1");
+        members.subList(1, 4).forEach(pool::kill);
+        restore(List.of(forgetful), false);
+        members.subList(4, 7).forEach(pool::start);
+        pool.clock.runFor(10 * SECOND);
+        assertThat(finding(forgetful)).isEqualTo(Finding.UNWITNESSED);
+        assertThat(pool.run(0, new Action.Promote("s0", 1))).isNotInstanceOf(Outcome.Answered.class);
+
+        pool.start(members.get(1));
+        pool.clock.runFor(2 * SECOND);
+        assertThat(primaryAfterPromoting("s0")).isEqualTo("s1");
+    }
+
+    /** The original keeps its mark, and wakes where no witness of its clone can reach it. */
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4})
+    void aNodeThatWakesCutOffAfterItsCloneRanGivesNoEpochTwice(int besideTheClone) {
+        pool = new Pool(20, 7, 7, 1, 5);
+        List<Integer> members = pool.members(0);
+        int cloned = members.get(0);
+        members.subList(1 + besideTheClone, 7).forEach(pool::kill);
+        Runnable wakeOriginal = pool.replaceWithClone(cloned);
+        pool.clock.runFor(3 * SECOND);
+        boolean cloneGranted = pool.run(0, new Action.Promote("s1", 1)) instanceof Outcome.Answered;
+        assertThat(cloneGranted).isEqualTo(besideTheClone == 4);
+
+        members.subList(1, 4).forEach(pool::kill);
+        wakeOriginal.run();
+        members.subList(1 + besideTheClone, 7).forEach(pool::start);
+        pool.clock.runFor(2 * SECOND);
+        if (pool.run(0, new Action.Promote("s0", 1)) instanceof Outcome.Answered answered) {
+            assertThat(answered.state().record().primary()).isEqualTo(cloneGranted ? "s1" : "s0");
+        }
+    }
+
+    /** The images are from the nodes' last half second. A quorum of five allows for only one such disk. */
+    @Test
+    void aVoteThatTwoDisksLostUnseenIsFetchedFromAPartner() {
+        pool = new Pool(7, 7, 7, 1, 5);
+        stopRepair();
+        List<Integer> members = pool.members(0);
+        List<Integer> forgetful = members.subList(0, 2);
+        pool.network.cut(forgetful::contains, node -> node > 0);
+        image(forgetful);
+        pool.network.cut(node -> node < 0, members.subList(4, 7)::contains);
+        primaryAfterPromoting("s1"); // Its decision is not announced for a while.
+        pool.network.heal();
+        restore(forgetful, false);
+        pool.clock.runFor(100 * MS);
+        assertThat(forgetful).allMatch(node -> finding(node) == Finding.UNWITNESSED);
+        pool.network.isolate(members.subList(2, 4)::contains);
+        assertThat(primaryAfterPromoting("s0")).isEqualTo("s1");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, false", "3, false", "3, true"})
+    void oldDisksNeverStandInForTheHoldersOfAWrite(int old, boolean vouched) {
+        pool = new Pool(5, 12, 6, 1, 5);
+        setStandingVouch(vouched);
+        List<Integer> members = pool.members(0);
+        image(members.subList(0, old));
+        pool.clock.runFor(SECOND);
+        writeOnlyTo(members.subList(0, 4));
+        pool.network.isolate(members.subList(old, 4)::contains);
+        restore(members.subList(0, old), false);
+        assertNeverStaleFor(10 * SECOND);
+        members.subList(0, old).forEach(node -> assertThat(finding(node)).isEqualTo(Finding.OLD));
+        pool.network.heal();
+        pool.becomesWholeWithin(30 * SECOND);
+        assertWritten(0);
+    }
+
+    @Test
+    void aZoneRestoredToOneMomentIsExposedFromOutsideAndKeepsItsRows() {
+        pool = new Pool(6, 36, 12, 3, 5);
+        image(zone("z0"));
+        pool.clock.runFor(SECOND);
+        write(0);
+        restore(zone("z0"), false);
+        assertNeverStaleFor(5 * SECOND);
+        pool.clock.runFor(300 * SECOND);
+        for (int node : pool.members(0)) {
+            assertThat(finding(node)).isEqualTo(Finding.OLD);
+            assertThat(pool.at(node).node().replicas().state(pool.routes.get(0).cell()))
+                    .isNotNull();
+        }
+    }
+
+    @Test
+    void anImageFromATimeOutOfTouchDoesNotMakeAQuorumOfFour() {
+        pool = new Pool(8, 7, 7, 1, 5);
+        List<Integer> members = pool.members(0);
+        int forgetful = members.get(0);
+        pool.network.cut(node -> node == forgetful, node -> node > 0);
+        pool.clock.runFor(2 * SECOND);
+        image(List.of(forgetful));
+        writeOnlyTo(members.subList(0, 4));
+        pool.network.isolate(members.subList(1, 4)::contains);
+        restore(List.of(forgetful), false);
+        assertNeverStaleFor(5 * SECOND);
+        assertThat(finding(forgetful)).isEqualTo(Finding.SUSPECT);
+
+        pool.losePower(forgetful);
+        pool.start(forgetful);
+        assertNeverStaleFor(5 * SECOND);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void oldDisksWhoseOnlyWitnessesWereCutOffBeforeTheImageMakeNoQuorum(int old) {
+        pool = new Pool(14, 7, 7, 1, 5);
+        stopRepair();
+        List<Integer> members = pool.members(0);
+        pool.network.isolate(members.subList(4, 7)::contains);
+        pool.clock.runFor(3 * SECOND);
+        image(members.subList(0, old));
+        write(0);
+        members.subList(0, 4).forEach(pool::losePower);
+        pool.network.heal();
+        for (int node : members.subList(0, old)) {
+            pool.storage(node).disk().restore(images.get(node));
+            pool.start(node);
+        }
+        assertNeverStaleFor(10 * SECOND);
+    }
+
+    @Test
+    void realDisksStillCountAfterCopiesOfThemHaveRun() {
+        pool = new Pool(15, 7, 7, 1, 5);
+        write(0);
+        all().forEach(pool::losePower);
+        image(all());
+        all().forEach(node -> pool.start(node, true));
+        pool.clock.runFor(90 * SECOND);
+        for (int node : all()) {
+            restore(List.of(node), false);
+            pool.clock.runFor(5 * SECOND);
+        }
+        assertWritten(0);
+    }
+
+    @Test
+    void theRealDiskIsOldOnceAnImageOfItHasVoted() {
+        pool = new Pool(9, 12, 6, 1, 5);
+        int node = pool.id(3);
+        pool.losePower(node);
+        image(List.of(node));
+        pool.start(node);
+        pool.clock.runFor(200 * MS);
+        restore(List.of(node), false);
+        pool.clock.runFor(SECOND);
+        assertThat(finding(node)).isEqualTo(Finding.OLD);
+    }
+
+    @Test
+    void aRunningNodeIsOldOnceItsWitnessesHaveHeardACloneOfIt() {
+        pool = new Pool(17, 7, 7, 1, 5);
+        int node = pool.id(3);
+        Tick own = ((DiskTrust) pool.at(node).node().replicas().trust()).lineage.latest();
+        var ofClone = new Tick(own.history(), own.branch() + 1, own.counter() + 1);
+        pool.client.tell(all(), WitnessService.TICK, Priority.HEARTBEAT, new WitnessService.Report(node, ofClone));
+        pool.clock.runFor(600 * MS);
+        assertThat(finding(node)).isEqualTo(Finding.OLD);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aClusterRestoredFromFilesWaitsForAnOperator(boolean vouched) {
+        pool = new Pool(10, 7, 7, 1, 5);
+        setStandingVouch(vouched);
+        image(all());
+        write(0);
+        restore(all(), true);
+        assertNeverStaleFor(70 * SECOND);
+        all().forEach(pool::losePower);
+        all().forEach(pool::start);
+        assertNeverStaleFor(5 * SECOND);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFolderThatWasMovedVotesAsSuspectUntilItsSeatsAreRenewed(boolean vouched) {
+        pool = new Pool(11, 7, 7, 1, 5);
+        setStandingVouch(vouched);
+        pool.losePower(pool.id(2));
+        pool.start(pool.id(2), true);
+        pool.within(SECOND, () -> finding(pool.id(2)) != Finding.ASKING);
+        assertThat(finding(pool.id(2))).isEqualTo(Finding.SUSPECT);
+        pool.becomesWholeWithin(30 * SECOND);
+    }
+
+    private String primaryAfterPromoting(String server) {
+        return pool.answer(0, new Action.Promote(server, 1)).state().record().primary();
+    }
+}

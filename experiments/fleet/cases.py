@@ -1,11 +1,11 @@
 #!/usr/bin/env python3
 """Writes the fault cases of docs/scale.md for one cluster on real machines.
 
-usage: cases.py BASE OUT MACHINES
+usage: cases.py BASE OUT MACHINES CASE...
 
 BASE is any workload with three zones; its fleet and volumes are kept, and its nodes are dealt to MACHINES machines.
-OUT gets nodes.csv and a workload for each case. No two cases share a volume, so all can be played on one cluster and
-each verified alone. The fault rows say what the operator is to do, and when.
+OUT gets nodes.csv, the workload `power`, and the workload `main`, which has the named cases one after another, at the
+times in its cases.csv. No two cases share a volume, so all can be played on one cluster. faults.py makes the faults.
 """
 
 import collections
@@ -17,12 +17,11 @@ import sys
 
 FAILOVER_SHARE = 0.03
 BACKGROUND_PER_VOLUME_S = 0.001
-CUT_PERIOD_MS = 24_000
-DEATH_PERIOD_MS = 15_000
+CUT_PERIOD_MS = 16_000
+PAUSE_MS = 8_000
 
-# A death is known after about 2 s, and repaired within 1 s more. So the first two gaps put the second death into the
-# first one's repair, and the last makes the two repairs overlap.
-DEATH_GAPS_MS = (2_400, 2_800, 400)
+# A death is known after about 2 s, so the second falls into the first one's repair.
+DEATH_GAP_MS = 2_400
 
 
 def read(path):
@@ -42,7 +41,8 @@ class Fleet:
         self.zone = {name: zone for name, zone, _ in self.servers}
         self.rack = {name: rack for name, _, rack in self.servers}
         self.nodes = self.deal(read(base / "nodes.csv"), machines)
-        self.random = random.Random(1)
+        self.unharmed = self.racks_of("z1")
+        self.random = random.Random(len(self.nodes))
         self.free = list(self.volumes)
         self.random.shuffle(self.free)
 
@@ -105,37 +105,45 @@ class Case:
             key = "k" if op in ("get", "put") else ""
             self.add(self.between(0, to_ms), op, volume, primary, key=key, value=f"b{number}" if op == "put" else "")
 
-    def rack_dies(self, rack, at_ms, spread_ms, heal_ms, attaches):
+    def draw_waves(self, from_ms):
+        """Four or five waves of 0.1 to 0.2 s within 10 s, as (start, length, share). The first is the largest."""
+        count = self.fleet.random.randint(4, 5)
+        weights = [self.between(1, 3) for _ in range(count - 1)]
+        largest = self.between(0.40, 0.43)
+        shares = [largest] + [(1 - largest) * weight / sum(weights) for weight in weights]
+        parts = self.fleet.random.sample(range(count), count)
+        part_ms = 10_000 / count
+        return [
+            (from_ms + part * part_ms + self.between(0, part_ms - 200), self.between(100, 200), share)
+            for part, share in zip(parts, shares)
+        ]
+
+    def fail_over(self, rack, waves, return_ms=None):
+        """Survivors promote in the waves, and attach 2 to 4 s later. The rack's copies ask within 2 s of its return."""
         fleet = self.fleet
-        self.cut(at_ms - 50, heal_ms, f"rack:{rack}", "all")
         spares = collections.defaultdict(list)
         for name, zone, its_rack in fleet.servers:
             if its_rack != rack:
                 spares[zone].append(name)
         halved = self.take(self.failovers, lambda a, b: (fleet.rack[a] == rack) != (fleet.rack[b] == rack))
         for volume, primary, secondary in halved:
-            survivor = secondary if fleet.rack[primary] == rack else primary
-            due_ms = at_ms + self.between(0, spread_ms)
+            lost, survivor = (primary, secondary) if fleet.rack[primary] == rack else (secondary, primary)
+            [(from_ms, length_ms, _)] = fleet.random.choices(waves, [share for *_, share in waves])
+            due_ms = from_ms + self.between(0, length_ms)
             self.add(due_ms, "promote", volume, survivor, 1)
-            if attaches:
-                spare = survivor
-                while fleet.rack[spare] == fleet.rack[survivor]:
-                    spare = fleet.random.choice(spares[fleet.zone[survivor]])
-                self.add(due_ms + spread_ms, "attach", volume, survivor, 2, value=spare)
-            if survivor == secondary:
-                self.add(heal_ms + self.between(5_000, 15_000), "check", volume, primary, 1)
+            spare = survivor
+            while fleet.rack[spare] == fleet.rack[survivor]:
+                spare = fleet.random.choice(spares[fleet.zone[survivor]])
+            self.add(due_ms + self.between(2_000, 4_000), "attach", volume, survivor, 2, value=spare)
+            if return_ms:
+                self.add(return_ms + self.between(50, 2_050), "check", volume, lost, 1)
 
 
-def storm(case, fleet, turn):
-    rack = fleet.racks_of("z1")[turn]
-    case.rack_dies(rack, 10_000, 10_000, 33_000, attaches=True)
-    case.background(48_000, lambda a, b: rack not in (fleet.rack[a], fleet.rack[b]))
-
-
-def at_once(case, fleet):
-    rack = fleet.racks_of("z1")[1]
-    case.rack_dies(rack, 10_000, 0, 18_000, attaches=False)
-    case.background(33_000, lambda a, b: rack not in (fleet.rack[a], fleet.rack[b]))
+def storm(case, fleet, draw):
+    rack = fleet.unharmed.pop(0)
+    case.cut(3_000, 19_000, f"rack:{rack}", "all")
+    case.fail_over(rack, draw(case), 19_000)
+    case.background(21_000, lambda a, b: rack not in (fleet.rack[a], fleet.rack[b]))
 
 
 def cuts(case, fleet):
@@ -145,54 +153,54 @@ def cuts(case, fleet):
     for turn, (one, other, both_ways) in enumerate(
         [(racks[:1], None, False), (racks[:1], racks[1:2], True), (racks[:half], racks[half:], True), (racks, None, True)]
     ):
-        from_ms = 5_000 + turn * CUT_PERIOD_MS
+        from_ms = turn * CUT_PERIOD_MS
         sides = ["|".join(f"rack:{rack}" for rack in side) if side else "all" for side in (one, other)]
-        case.cut(from_ms, from_ms + 14_000, *sides, both_ways)
+        case.cut(from_ms, from_ms + 12_000, *sides, both_ways)
         near = set(one + (other or []))
         for volume, *copies in case.take(case.failovers // 10, lambda a, b: fleet.rack[a] in near or fleet.rack[b] in near):
             for copy in copies:
-                case.add(from_ms + case.between(3_000, 9_000), "cas", volume, copy, key=copy, value="x")
+                case.add(from_ms + case.between(3_000, 7_000), "cas", volume, copy, key=copy, value="x")
 
 
 def deaths(case, fleet):
-    """In each of three racks, two nodes on different machines, with writes to those racks' volumes throughout."""
-    racks = fleet.racks_of("z1")[-len(DEATH_GAPS_MS) :]
-    for turn, (rack, gap_ms) in enumerate(zip(racks, DEATH_GAPS_MS)):
-        first, second = [node[0] for node in fleet.nodes if node[2] == rack][:2]
-        case.add(3_000 + turn * DEATH_PERIOD_MS, "kill", f"node:{first}")
-        case.add(3_000 + turn * DEATH_PERIOD_MS + gap_ms, "kill", f"node:{second}")
-    for volume, primary, _ in case.take(case.failovers // 2, lambda a, b: fleet.rack[a] in racks or fleet.rack[b] in racks):
-        case.add(case.between(0, 3_000 + len(racks) * DEATH_PERIOD_MS), "put", volume, primary, 1, "k", "x")
+    """A rack's storage servers die. So do two nodes nearby, the second at the peak of the largest wave."""
+    waves = case.draw_waves(3_050)
+    case.fail_over(fleet.unharmed.pop(0), waves)
+    peak_ms = waves[0][0] + waves[0][1] / 2
+    rack = fleet.unharmed.pop(0)
+    first, second = [node[0] for node in fleet.nodes if node[2] == rack][:2]
+    case.add(peak_ms - DEATH_GAP_MS, "kill", f"node:{first}")
+    case.add(peak_ms, "kill", f"node:{second}")
+    for volume, primary, _ in case.take(case.failovers // 2, lambda a, b: rack in (fleet.rack[a], fleet.rack[b])):
+        case.add(case.between(0, 21_000), "put", volume, primary, 1, "k", "x")
 
 
 def stale(case, fleet):
-    """Both copies of a quarter of all volumes read, by locations from before half of their zone was drained."""
+    """Both copies of a quarter of all volumes read, by locations from before the drain of half their zone."""
     drained = [node[0] for node in fleet.nodes if node[1] == "z3"][::2]
     case.add(0, "drain", "|".join(f"node:{name}" for name in drained))
-    case.add(59_000, "kill", "|".join(f"node:{name}" for name in drained[:2]))
     for volume, *copies in case.take(len(fleet.volumes) // 4, lambda a, b: fleet.zone[a] == "z3"):
         for copy in copies:
-            case.add(case.between(60_000, 90_000), "read", volume, copy)
+            case.add(case.between(20_000, 50_000), "read", volume, copy)
     for volume, _, secondary in case.take(case.failovers // 10, lambda a, b: fleet.zone[b] == "z3"):
-        case.add(case.between(60_000, 90_000), "promote", volume, secondary, 1)
+        case.add(case.between(20_000, 50_000), "promote", volume, secondary, 1)
 
 
 def power(case, fleet):
     """Servers of other zones write to z2's volumes, since a record kept in z2 would go with its power."""
-    case.add(5_000, "power-loss", f"nodes:rack:{fleet.racks_of('z2')[0]}")
-    case.add(15_000, "power-loss", "nodes:zone:z2")
+    case.add(10_000, "power-loss", "nodes:zone:z2")
     case.add(20_000, "restart", "nodes:zone:z2")
     outside = [name for name, zone, _ in fleet.servers if zone != "z2"]
-    for volume, *_ in case.take(case.failovers // 2, lambda a, b: "z2" in (fleet.zone[a], fleet.zone[b])):
+    for volume, *_ in case.take(case.failovers, lambda a, b: "z2" in (fleet.zone[a], fleet.zone[b])):
         writer = fleet.random.choice(outside)
-        case.add(case.between(0, 18_000), "cas", volume, writer, key="k", value="x")
-        case.add(case.between(90_000, 100_000), "get", volume, writer, key="k")
+        case.add(case.between(0, 60_000), "cas", volume, writer, key="k", value="x")
+        case.add(case.between(130_000, 150_000), "get", volume, writer, key="k")
 
 
 CASES = {
-    "storm": functools.partial(storm, turn=0),
-    "at-once": at_once,
-    "storm-again": functools.partial(storm, turn=2),
+    "waves": functools.partial(storm, draw=lambda case: case.draw_waves(3_050)),
+    "even": functools.partial(storm, draw=lambda case: [(3_050, 10_000, 1)]),
+    "at-once": functools.partial(storm, draw=lambda case: [(3_050, 0, 1)]),
     "deaths": deaths,
     "stale": stale,
     "cuts": cuts,
@@ -200,20 +208,29 @@ CASES = {
 }
 
 
-def main(base, out, machines):
-    fleet = Fleet(pathlib.Path(base), int(machines))
-    for name, fill in CASES.items():
+def join(fleet, folder, names):
+    events, volumes, spans, from_ms = [], [], [], 0
+    for name in names:
         case = Case(fleet)
-        fill(case, fleet)
-        folder = pathlib.Path(out, name)
-        folder.mkdir(parents=True, exist_ok=True)
-        write(folder / "nodes.csv", "node,zone,rack,machine", fleet.nodes)
-        write(folder / "servers.csv", "server,zone,rack", fleet.servers)
-        write(folder / "volumes.csv", "volume,primary,secondary", case.volumes)
-        case.events.sort(key=lambda event: event[0])
-        write(folder / "events.csv", "at_ms,action,target,server,epoch,key,expect,value", case.events)
+        CASES[name](case, fleet)
+        events += [[round(from_ms + at_ms, 3), *rest] for at_ms, *rest in sorted(case.events, key=lambda row: row[0])]
+        volumes += case.volumes
+        spans.append([name, from_ms, events[-1][0]])
+        from_ms = round(events[-1][0] + PAUSE_MS, -3)
+    folder.mkdir(parents=True, exist_ok=True)
+    write(folder / "nodes.csv", "node,zone,rack,machine", fleet.nodes)
+    write(folder / "servers.csv", "server,zone,rack", fleet.servers)
+    write(folder / "volumes.csv", "volume,primary,secondary", volumes)
+    write(folder / "events.csv", "at_ms,action,target,server,epoch,key,expect,value", events)
+    write(folder / "cases.csv", "case,from_ms,to_ms", spans)
+
+
+def main(base, out, machines, *names):
+    fleet = Fleet(pathlib.Path(base), int(machines))
+    join(fleet, pathlib.Path(out, "main"), names)
+    join(fleet, pathlib.Path(out, "power"), ["power"])
     write(pathlib.Path(out, "nodes.csv"), "node,zone,rack,machine", fleet.nodes)
 
 
 if __name__ == "__main__":
-    main(*sys.argv[1:]) if len(sys.argv) == 4 else sys.exit(__doc__)
+    main(*sys.argv[1:]) if len(sys.argv) > 4 else sys.exit(__doc__)

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""Prints what `verify` does not of a case from cases.py: the network's round trips, the census, and who commits in a cut.
+"""Prints each case of a workload from cases.py: waits, the network's round trips, the census, and who commits in a cut.
 
-usage: report.py CASE HISTORY PARTS
+usage: report.py WORKLOAD HISTORY PARTS
 
 PARTS is a folder with each machine's *.network.csv, and any *.health.csv and *.cells.csv.
 """
@@ -27,22 +27,31 @@ def percentiles(times_us):
     return " ".join(f"p{p}={times[min(len(times) - 1, int(len(times) * p / 100))] / 1000:.2f}" for p in (50, 99, 99.9, 100))
 
 
+def waits(history):
+    """The checks at epoch 1 that are refused are those of a rack that has returned."""
+    kinds = collections.defaultdict(list)
+    for row in history:
+        kinds["deposed check" if (row["op"], row["outcome"]) == ("check", "refused") else row["op"]].append(row)
+    for kind, rows in sorted(kinds.items()):
+        answered = [row for row in rows if row["outcome"] in ("ok", "refused")]
+        outcomes = dict(collections.Counter(row["outcome"] for row in rows))
+        print(f"{kind} {outcomes}, ms: {percentiles(int(row['end_us']) - int(row['due_us']) for row in answered)}")
+        if kind in ("promote", "deposed check", "read"):
+            print("  before sending:", percentiles(int(row["start_us"]) - int(row["due_us"]) for row in rows))
+            print("  after sending: ", percentiles(int(row["end_us"]) - int(row["start_us"]) for row in answered))
+    print("operations redirected:", sum(row["redirects"] != "0" for row in history))
+
+
 def network(pings, history):
-    promotes = [int(row["due_us"]) for row in history if row["op"] == "promote"]
-    spans = {"whole run": (0, float("inf"))}
-    if promotes:
-        spans |= {"before": (0, min(promotes) - 3e6), "promotes": (min(promotes), max(promotes) + 1e6)}
-    for name, (from_us, to_us) in spans.items():
-        for reach in ("zone", "other_zone"):
-            times = [
-                int(ping["round_trip_us"])
-                for ping in pings
-                if ping["reach"] == reach and ping["round_trip_us"] and from_us <= int(ping["at_us"]) <= to_us
-            ]
-            if times:
-                print(f"ping ms, {name}, {reach}: {percentiles(times)}")
-    lost = collections.Counter(int(ping["at_us"]) // 1_000_000 for ping in pings if not ping["round_trip_us"])
-    print("pings lost, by second:", " ".join(f"{second}:{count}" for second, count in sorted(lost.items())))
+    """Of the tenths of a second that have promotes, and of the others."""
+    busy = {int(row["due_us"]) // 100_000 for row in history if row["op"] == "promote"}
+    times = collections.defaultdict(list)
+    for ping in pings:
+        if ping["round_trip_us"]:
+            when = "with promotes" if int(ping["at_us"]) // 100_000 in busy else "without"
+            times[ping["reach"], when].append(int(ping["round_trip_us"]))
+    for (reach, when), each in sorted(times.items()):
+        print(f"ping ms, {reach}, {when}: {percentiles(each)}")
 
 
 def census(samples):
@@ -54,11 +63,10 @@ def census(samples):
         last = short
 
 
-def cuts(case, history, members):
+def cuts(case, faults, history, members):
     """A server reaches a node if packets pass both ways. An answer that came only after the heal does not count."""
     rack = {row["server"]: row["rack"] for row in read(case / "servers.csv")}
     rack |= {row["node"]: row["rack"] for row in read(case / "nodes.csv")}
-    faults = [event for event in read(case / "events.csv") if event["action"] in ("cut", "heal")]
     for cut, heal in zip([b for a, b in zip([None, *faults], faults) if not a or a["action"] == "heal"],
                          [fault for fault in faults if fault["action"] == "heal"]):
         one = {term.removeprefix("rack:") for term in cut["target"].split("|")}
@@ -84,15 +92,25 @@ def cuts(case, history, members):
         )
 
 
-def main(case, history_file, parts):
+def main(workload, history_file, parts):
     history = list(read(history_file))
-    network(list(read(*parts.glob("*.network.csv"))), history)
-    print("sender late by, ms:", percentiles(int(row["start_us"]) - int(row["due_us"]) for row in history))
-    print("operations redirected:", sum(row["redirects"] != "0" for row in history))
-    census(read(*parts.glob("*.health.csv")))
-    members = {row["volume"]: row["members"].split() for row in read(*parts.glob("*.cells.csv"))}
-    if members:
-        cuts(case, history, members)
+    pings = list(read(*parts.glob("*.network.csv")))
+    health = list(read(*parts.glob("*.health.csv")))
+    faults = [event for event in read(workload / "events.csv") if event["action"] in ("cut", "heal")]
+    for case in read(workload / "cases.csv"):
+
+        def during(rows, column, per_ms=1000, slack_ms=1):
+            return [row for row in rows if 0 <= float(row[column]) / per_ms - float(case["from_ms"]) <= length_ms + slack_ms]
+
+        length_ms = float(case["to_ms"]) - float(case["from_ms"])
+        print(f"\n{case['case']}, from {case['from_ms']} ms")
+        own = during(history, "due_us")
+        waits(own)
+        network(during(pings, "at_us"), own)
+        census(during(health, "at_us", slack_ms=7_000))
+        if case["case"] == "cuts":
+            members = {row["volume"]: row["members"].split() for row in read(*parts.glob("*.cells.csv"))}
+            cuts(workload, during(faults, "at_ms", per_ms=1), own, members)
 
 
 if __name__ == "__main__":

@@ -203,26 +203,24 @@ public final class EventLoop implements Scheduler, Executor, AutoCloseable {
         for (int i = 0; i < sources.size(); i++) {
             unread |= sources.get(i).read();
         }
-        runUpTo(TASKS_PER_TURN, () -> urgent.isEmpty() ? handedOver.poll() : urgent.poll());
-        if (urgent.size() >= TASKS_PER_TURN) {
-            runUpTo(LEAST_PER_TURN, handedOver::poll);
-        }
+        // Plain loops: a lambda that only a wave reaches would be linked in mid-wave, which takes milliseconds.
+        for (int i = 0; i < TASKS_PER_TURN && ran(urgent.isEmpty() ? handedOver.poll() : urgent.poll()); i++) {}
+        int least = urgent.size() >= TASKS_PER_TURN ? LEAST_PER_TURN : 0;
+        for (int i = 0; i < least && ran(handedOver.poll()); i++) {}
         long nowNs = nowNs();
-        runUpTo(TASKS_PER_TURN, () -> timers.takeDue(nowNs, timersBeforeRead));
-        runUpTo(SOON_PER_TURN, soon::poll);
+        for (int i = 0; i < TASKS_PER_TURN && ran(timers.takeDue(nowNs, timersBeforeRead)); i++) {}
+        for (int i = 0; i < SOON_PER_TURN && ran(soon.poll()); i++) {}
         flush();
         return unread || !soon.isEmpty();
     }
 
-    private void runUpTo(int most, Supplier<@Nullable Runnable> tasks) {
-        for (int i = 0; i < most; i++) {
-            Runnable task = tasks.get();
-            if (task == null) {
-                return;
-            }
-            task.run();
-            flushIfOverdue();
+    private boolean ran(@Nullable Runnable task) {
+        if (task == null) {
+            return false;
         }
+        task.run();
+        flushIfOverdue();
+        return true;
     }
 
     private void flush() {

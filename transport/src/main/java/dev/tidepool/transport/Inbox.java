@@ -2,6 +2,7 @@ package dev.tidepool.transport;
 
 import dev.tidepool.env.Claims;
 import dev.tidepool.env.Invariant;
+import dev.tidepool.env.LongMap;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.transport.Traffic.Count;
 import dev.tidepool.transport.system.Endpoint;
@@ -10,8 +11,6 @@ import dev.tidepool.wire.MalformedException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +24,7 @@ final class Inbox {
     private final Sealer sealer;
     private final Traffic traffic;
     private final Detours detours;
-    private final Map<Long, Party> requesters = new HashMap<>();
+    private final LongMap<Party> requesters = new LongMap<>();
     private final SessionTable callers = new SessionTable();
     private final Fragments fragments = new Fragments();
     private final long[] lastRequestNsByKey = new long[KeyRing.MAX_ID + 1];
@@ -114,7 +113,7 @@ final class Inbox {
         Claims claims = request.claims();
         if (!callers.admit(request.session(), claims, key, counter)) {
             traffic.add(Count.REPLAYED);
-            if (callers.isBehindWindow(request.session(), claims, counter)) {
+            if (callers.isBehindWindow(counter)) {
                 party.refuseAsTooOld(request, key, source);
             }
             return false;

@@ -26,6 +26,11 @@ final class ReplyThread {
 
     private final Consumer<Datagrams> emit;
     private final Queue<Datagrams> empty = new ConcurrentLinkedQueue<>();
+    private final Queue<Datagrams> full = new ConcurrentLinkedQueue<>();
+
+    /** Linked at the start, and not in the first wave. */
+    private final Runnable sendNext = this::sendNext;
+
     private final ExecutorService thread =
             new ThreadPoolExecutor(0, 1, IDLE_SECONDS, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), task -> {
                 var started = new Thread(task, "tidepool-replies");
@@ -50,10 +55,14 @@ final class ReplyThread {
     }
 
     void send(Datagrams batch) {
-        thread.execute(() -> {
-            emit.accept(batch);
-            empty.add(batch);
-        });
+        full.add(batch);
+        thread.execute(sendNext);
+    }
+
+    private void sendNext() {
+        Datagrams batch = full.remove();
+        emit.accept(batch);
+        empty.add(batch);
     }
 
     /** Waits for what was handed over. */

@@ -5,9 +5,9 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a node remembers of its callers: each one's key, and the highest counters heard from it. It is one flat array
- * of 112-byte rows that grows with use, to 14 MiB at most. Forgetting a caller costs one key derivation and its
- * protection from replays, which no answer depends on.
+ * What a node remembers of its callers: each one's key, and the highest counters heard from it. Rows of 112 bytes form
+ * a ring in order of arrival, so a stranger costs a look at a small index and a write next to the last one. Forgetting
+ * a caller costs one key derivation and its protection from replays, which no answer depends on.
  *
  * <p>A caller is a session together with its claims. Whoever borrows another's session id thus gets a row of its own,
  * and a key that one credential has left here opens nothing under another, or under none.
@@ -19,19 +19,27 @@ final class SessionTable {
     /** A packet that was overtaken by more than this many of its session is taken for a replay. */
     static final int WINDOW = 14;
 
-    /** Twice the 65,536 callers to hold, so that a full neighbourhood is rare. */
-    static final int MAX_ROWS = 1 << 17;
+    private static final int ROW_BITS = 17;
 
-    /** A session lives within this many rows of its home. If all are taken, the longest silent one gives way. */
+    /** After this many more callers, one is forgotten. */
+    static final int MAX_ROWS = 1 << ROW_BITS;
+
+    /** The ring grows by pages, so that no row is ever copied. */
+    private static final int PAGE_ROWS = 256;
+
+    /** A session is within this many places of its home in the index. If all are taken, the first gives way. */
     private static final int NEIGHBOURS = 32;
+
+    // An entry of the index is one of these two, or else some bits of a session and then the number of its row.
+    private static final int NEVER_USED = 0;
+    private static final int VACATED = 1;
+    private static final int NOWHERE = -1;
 
     private static final int SESSION = 0;
     private static final int KEY_HIGH = 1;
     private static final int KEY_LOW = 2;
 
-    /** When it was last heard, in the high half, and its key's origin in the low. 0 in a free row. */
-    private static final int USE = 3;
-
+    private static final int KEY_ORIGIN = 3;
     private static final int NEWEST = 4;
 
     /** The caller's claims, or 0 and {@link Claims#NO_TERMS} for the cluster key. */
@@ -47,106 +55,143 @@ final class SessionTable {
     /** An unused place in the window, or a counter too far behind to tell. */
     private static final int FAR = Integer.MAX_VALUE;
 
-    private long[] table = new long[256 * ROW];
-    private int size;
-    private int clock;
+    private final long[][] pages = new long[MAX_ROWS / PAGE_ROWS][];
+    private int[] index = new int[2 * PAGE_ROWS];
+    private long callers;
+
+    // Where the row is that was last selected.
+    private long[] page = new long[0];
+    private int row;
 
     @Nullable
     SessionKey keyOf(long session, @Nullable Claims claims) {
-        int row = rowFor(session, claims);
-        return holds(row, session, claims)
-                ? new SessionKey(table[row + KEY_HIGH], table[row + KEY_LOW], (int) table[row + USE])
-                : null;
+        return placeOf(session, holderOf(claims), termsOf(claims)) == NOWHERE
+                ? null
+                : new SessionKey(page[row + KEY_HIGH], page[row + KEY_LOW], (int) page[row + KEY_ORIGIN]);
     }
 
     /** Records an authentic packet, and returns whether it is new. */
     boolean admit(long session, @Nullable Claims claims, SessionKey key, long counter) {
-        if (2 * size >= rows() && rows() < MAX_ROWS) {
-            grow();
-        }
-        int row = rowFor(session, claims);
-        if (!holds(row, session, claims)) {
-            size += table[row + USE] == 0 ? 1 : 0;
-            table[row + SESSION] = session;
-            table[row + HOLDER] = holderOf(claims);
-            table[row + TERMS] = termsOf(claims);
-            table[row + NEWEST] = counter;
-            Arrays.fill(table, row + GAPS, row + ROW, ((long) FAR << 32) | FAR);
-        } else if (!slide(row, counter)) {
+        if (placeOf(session, holderOf(claims), termsOf(claims)) == NOWHERE) {
+            link(session, takeRow());
+            page[row + SESSION] = session;
+            page[row + HOLDER] = holderOf(claims);
+            page[row + TERMS] = termsOf(claims);
+            page[row + NEWEST] = counter;
+            Arrays.fill(page, row + GAPS, row + ROW, ((long) FAR << 32) | FAR);
+        } else if (!slide(counter)) {
             return false;
         }
-        table[row + KEY_HIGH] = key.high();
-        table[row + KEY_LOW] = key.low();
-        table[row + USE] = ((long) ++clock << 32) | Integer.toUnsignedLong(key.origin());
+        page[row + KEY_HIGH] = key.high();
+        page[row + KEY_LOW] = key.low();
+        page[row + KEY_ORIGIN] = key.origin();
         return true;
     }
 
-    /** Whether a packet that was not admitted is older than all that are remembered, and so no mere duplicate. */
-    boolean isBehindWindow(long session, @Nullable Claims claims, long counter) {
-        int row = rowFor(session, claims);
-        return counter - table[row + NEWEST] < -gap(row, WINDOW - 1);
+    /** Whether the packet that was just refused is older than all that are remembered, and so no mere duplicate. */
+    boolean isBehindWindow(long counter) {
+        return counter - page[row + NEWEST] < -gap(WINDOW - 1);
     }
 
-    private boolean slide(int row, long counter) {
-        long ahead = counter - table[row + NEWEST];
+    private boolean slide(long counter) {
+        long ahead = counter - page[row + NEWEST];
         if (ahead > 0) {
             long step = Math.min(ahead, FAR);
-            for (int i = WINDOW - 1; i >= 0; i--) {
-                setGap(row, i, (int) Math.min(step + (i == 0 ? 0 : gap(row, i - 1)), FAR));
+            long carried = 0;
+            for (int at = row + GAPS; at < row + ROW; at++) {
+                long pair = page[at];
+                page[at] = Math.min(step + carried, FAR) | (Math.min(step + (int) pair, FAR) << Integer.SIZE);
+                carried = pair >>> Integer.SIZE;
             }
-            table[row + NEWEST] = counter;
+            page[row + NEWEST] = counter;
             return true;
         }
-        if (ahead == 0 || ahead <= -gap(row, WINDOW - 1)) {
+        if (ahead == 0 || ahead <= -gap(WINDOW - 1)) {
             return false;
         }
         int place = 0;
-        while (gap(row, place) < -ahead) {
+        while (gap(place) < -ahead) {
             place++;
         }
-        if (gap(row, place) == -ahead) {
+        if (gap(place) == -ahead) {
             return false;
         }
         for (int i = WINDOW - 1; i > place; i--) {
-            setGap(row, i, gap(row, i - 1));
+            setGap(i, gap(i - 1));
         }
-        setGap(row, place, (int) -ahead);
+        setGap(place, (int) -ahead);
         return true;
     }
 
-    private int gap(int row, int place) {
-        return (int) (table[row + GAPS + place / 2] >>> (place % 2 * Integer.SIZE));
+    private int gap(int place) {
+        return (int) (page[row + GAPS + place / 2] >>> (place % 2 * Integer.SIZE));
     }
 
-    private void setGap(int row, int place, int gap) {
-        table[row + GAPS + place / 2] ^= (long) (gap(row, place) ^ gap) << (place % 2 * Integer.SIZE);
+    private void setGap(int place, int gap) {
+        page[row + GAPS + place / 2] ^= (long) (gap(place) ^ gap) << (place % 2 * Integer.SIZE);
     }
 
-    /** The session's row, or the one that it would take. Session ids are random, so they need no hashing. */
-    private int rowFor(long session, @Nullable Claims claims) {
-        int mask = rows() - 1;
-        int quietest = ((int) session & mask) * ROW;
+    /** The caller's place in the index. If it has one, its row is selected. Session ids are random, and need no hash. */
+    private int placeOf(long session, long holder, long terms) {
         for (int i = 0; i < NEIGHBOURS; i++) {
-            int row = (((int) session + i) & mask) * ROW;
-            if (table[row + USE] == 0 || holds(row, session, claims)) {
-                return row;
+            int place = ((int) session + i) & (index.length - 1);
+            int entry = index[place];
+            if (entry == NEVER_USED) {
+                break;
             }
-            if (silence(row) > silence(quietest)) {
-                quietest = row;
+            if ((entry & -MAX_ROWS) == tagOf(session)) {
+                select(entry & (MAX_ROWS - 1));
+                if (page[row + SESSION] == session && page[row + HOLDER] == holder && page[row + TERMS] == terms) {
+                    return place;
+                }
             }
         }
-        return quietest;
+        return NOWHERE;
     }
 
-    private long silence(int row) {
-        return Integer.toUnsignedLong(clock - (int) (table[row + USE] >>> 32));
+    private void link(long session, int number) {
+        int i = 0;
+        while (i < NEIGHBOURS && index[((int) session + i) & (index.length - 1)] < NEVER_USED) {
+            i++;
+        }
+        index[((int) session + i % NEIGHBOURS) & (index.length - 1)] = tagOf(session) | number;
     }
 
-    private boolean holds(int row, long session, @Nullable Claims claims) {
-        return table[row + USE] != 0
-                && table[row + SESSION] == session
-                && table[row + HOLDER] == holderOf(claims)
-                && table[row + TERMS] == termsOf(claims);
+    /** Negative, unlike an entry that has no row. */
+    private static int tagOf(long session) {
+        return ((int) (session >>> Integer.SIZE) | Integer.MIN_VALUE) & -MAX_ROWS;
+    }
+
+    /** Selects the ring's next row, and returns its number. */
+    private int takeRow() {
+        int number = (int) (callers & (MAX_ROWS - 1));
+        if (callers++ >= MAX_ROWS) {
+            select(number);
+            int place = placeOf(page[row + SESSION], page[row + HOLDER], page[row + TERMS]);
+            if (place != NOWHERE) {
+                index[place] = VACATED;
+            }
+        } else if (number % PAGE_ROWS == 0) {
+            pages[number / PAGE_ROWS] = new long[PAGE_ROWS * ROW];
+            if (2 * number == index.length) {
+                growIndex(number);
+            }
+        }
+        select(number);
+        return number;
+    }
+
+    private void growIndex(int rows) {
+        index = new int[2 * index.length];
+        for (int number = 0; number < rows; number++) {
+            select(number);
+            link(page[row + SESSION], number);
+        }
+    }
+
+    private void select(int number) {
+        page = pages[number / PAGE_ROWS];
+        row = number % PAGE_ROWS * ROW;
     }
 
     private static long holderOf(@Nullable Claims claims) {
@@ -155,21 +200,5 @@ final class SessionTable {
 
     private static long termsOf(@Nullable Claims claims) {
         return claims == null ? Claims.NO_TERMS : claims.terms();
-    }
-
-    private int rows() {
-        return table.length / ROW;
-    }
-
-    private void grow() {
-        long[] old = table;
-        table = new long[2 * old.length];
-        for (int row = 0; row < old.length; row += ROW) {
-            if (old[row + USE] != 0) {
-                Claims claims =
-                        old[row + TERMS] == Claims.NO_TERMS ? null : new Claims(old[row + HOLDER], old[row + TERMS]);
-                System.arraycopy(old, row, table, rowFor(old[row + SESSION], claims), ROW);
-            }
-        }
     }
 }

@@ -2,6 +2,7 @@ package dev.tidepool.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidepool.env.Claims;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
@@ -25,6 +26,16 @@ class SessionTableTest {
             }
             assertThat(table.admit(5, null, KEY, Long.MAX_VALUE - 1_000_000 + counter))
                     .isEqualTo(fresh);
+        }
+    }
+
+    @Test
+    void callersWhoseIdsCollideNeverGetEachOthersKeys() {
+        for (int holder = 0; holder < 3 * SessionTable.MAX_ROWS / 2; holder++) {
+            var key = new SessionKey(holder, 0, 1);
+            assertThat(table.admit(holder % 3, new Claims(holder, 2), key, 0)).isTrue();
+            assertThat(table.keyOf(holder % 3, new Claims(holder, 2))).isEqualTo(key);
+            assertThat(table.keyOf(holder % 3, new Claims(holder / 2, 2))).isIn(null, new SessionKey(holder / 2, 0, 1));
         }
     }
 

@@ -9,16 +9,14 @@ import com.kenai.jffi.Type;
 /** A C function that takes up to five integers or addresses. They travel in registers, so spare ones do no harm. */
 final class CFunction {
     private static final Invoker INVOKER = Invoker.getInstance();
-    private static final CallContext FIVE_WORDS = CallContext.getCallContext(
-            Type.SINT64,
-            new Type[] {Type.SINT64, Type.SINT64, Type.SINT64, Type.SINT64, Type.SINT64},
-            CallingConvention.DEFAULT,
-            /* saveErrno= */ true);
+    private static final Type[] FIVE_WORDS = {Type.SINT64, Type.SINT64, Type.SINT64, Type.SINT64, Type.SINT64};
 
     private final long address;
+    private final CallContext signature;
 
     /** The caller keeps the library, which is unloaded once it is garbage. */
-    CFunction(Library library, String name) {
+    CFunction(Library library, String name, boolean setsErrno) {
+        signature = CallContext.getCallContext(Type.SINT64, FIVE_WORDS, CallingConvention.DEFAULT, setsErrno);
         address = library.getSymbolAddress(name);
         if (address == 0) {
             throw new UnsatisfiedLinkError(Library.getLastError());
@@ -42,6 +40,6 @@ final class CFunction {
     }
 
     long call(long a, long b, long c, long d, long e) {
-        return INVOKER.invokeN5(FIVE_WORDS, address, a, b, c, d, e);
+        return INVOKER.invokeN5(signature, address, a, b, c, d, e);
     }
 }

@@ -10,20 +10,20 @@ import java.nio.charset.StandardCharsets;
 final class Libc {
     private static final Library LIBRARY = Library.getDefault();
 
-    static final CFunction SOCKET = new CFunction(LIBRARY, "socket");
-    static final CFunction BIND = new CFunction(LIBRARY, "bind");
-    static final CFunction SETSOCKOPT = new CFunction(LIBRARY, "setsockopt");
-    static final CFunction GETSOCKOPT = new CFunction(LIBRARY, "getsockopt");
-    static final CFunction GETSOCKNAME = new CFunction(LIBRARY, "getsockname");
-    static final CFunction RECVMMSG = new CFunction(LIBRARY, "recvmmsg");
-    static final CFunction SENDMMSG = new CFunction(LIBRARY, "sendmmsg");
-    static final CFunction POLL = new CFunction(LIBRARY, "poll");
-    static final CFunction EVENTFD = new CFunction(LIBRARY, "eventfd");
-    static final CFunction READ = new CFunction(LIBRARY, "read");
-    static final CFunction WRITE = new CFunction(LIBRARY, "write");
-    static final CFunction CLOSE = new CFunction(LIBRARY, "close");
-    static final CFunction GETRANDOM = new CFunction(LIBRARY, "getrandom");
-    private static final CFunction STRERROR = new CFunction(LIBRARY, "strerror");
+    static final CFunction SOCKET = function("socket");
+    static final CFunction BIND = function("bind");
+    static final CFunction SETSOCKOPT = function("setsockopt");
+    static final CFunction GETSOCKOPT = function("getsockopt");
+    static final CFunction GETSOCKNAME = function("getsockname");
+    static final CFunction RECVMMSG = function("recvmmsg");
+    static final CFunction SENDMMSG = function("sendmmsg");
+    static final CFunction POLL = function("poll");
+    static final CFunction EVENTFD = function("eventfd");
+    static final CFunction READ = function("read");
+    static final CFunction WRITE = function("write");
+    static final CFunction CLOSE = function("close");
+    static final CFunction GETRANDOM = function("getrandom");
+    private static final CFunction STRERROR = function("strerror");
 
     /** Flags of a new descriptor: it never blocks, and no child inherits it. */
     static final int NONBLOCK_CLOEXEC = 0x800 | 0x80000;
@@ -34,6 +34,10 @@ final class Libc {
     private static final int EAGAIN = 11;
 
     private Libc() {}
+
+    private static CFunction function(String name) {
+        return new CFunction(LIBRARY, name, /* setsErrno= */ true);
+    }
 
     /** Returns the {@code int} that a call returned, unless it failed. */
     static int check(long result) throws IOException {

@@ -9,7 +9,7 @@ final class Nettle {
     private Nettle() {}
 
     static CFunction function(String name) {
-        return new CFunction(LIBRARY, "nettle_" + name);
+        return new CFunction(LIBRARY, "nettle_" + name, /* setsErrno= */ false);
     }
 
     private static Library load() {

@@ -1,7 +1,9 @@
 package dev.tidepool.transport;
 
 import dev.tidepool.transport.system.Endpoint;
+import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.NetworkInterface;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -79,6 +81,24 @@ public final class AddressBook implements AutoCloseable {
     public static InetSocketAddress resolve(String address) {
         InetSocketAddress parsed = parse(address);
         return new InetSocketAddress(parsed.getHostString(), parsed.getPort());
+    }
+
+    /** For a socket that only this process talks to. A machine may have either family alone. */
+    public static InetSocketAddress anyLoopbackPort() throws IOException {
+        for (String address : List.of("127.0.0.1:0", "[::1]:0")) {
+            InetSocketAddress loopback = resolve(address);
+            NetworkInterface device = NetworkInterface.getByInetAddress(loopback.getAddress());
+            if (device != null && device.isUp()) {
+                return loopback;
+            }
+        }
+        throw new IOException("this machine has neither 127.0.0.1 nor ::1 on an interface that is up");
+    }
+
+    /** The {@code host:port} of a resolved address. */
+    public static String textOf(InetSocketAddress address) {
+        String host = address.getAddress().getHostAddress();
+        return (host.contains(":") ? "[" + host + "]" : host) + ":" + address.getPort();
     }
 
     /** Sets a node's {@code host:port}. Returns false, and changes nothing, if that is not what the text is. */

@@ -78,14 +78,14 @@ final class Inbox {
             return;
         }
         if (header.reply() && Header.isRejection(data.bytes, at)) {
-            party.rejectedBy(header.sender());
+            party.rejectedBy(header.sender(), Header.causeOfRejection(data.bytes, at, sealer.clusterTag));
             return;
         }
         int from = at + header.bytes();
         int to = at + length - Header.TAG_BYTES;
         SessionKey key = header.reply() ? party.keyFor(header.session(), header.keyId()) : keyOfCaller(header);
         if (key == null || !sealer.open(key, data, at, from, to - from)) {
-            unauthentic(party, header, source);
+            unauthentic(party, header, key != null, source);
         } else if (header.reply() && from == to) {
             party.fellBehindIn(header.session());
         } else if (header.reply() || admit(party, header, key, source, Header.counter(data.bytes, at))) {
@@ -98,10 +98,10 @@ final class Inbox {
         return sealer.keyOf(request.session(), request.keyId(), request.claims(), cached);
     }
 
-    private void unauthentic(Party party, Header header, Endpoint source) {
+    private void unauthentic(Party party, Header header, boolean hasKey, Endpoint source) {
         traffic.add(Count.UNAUTHENTIC);
         if (!header.reply()) {
-            party.reject(header, source);
+            party.reject(header, Rejection.of(header.keyId(), hasKey, sealer.activeKeyId()), source);
             if (header.sender() == Party.CLIENT) {
                 onRejection.accept(header.claims(), source.toSocketAddress());
             }

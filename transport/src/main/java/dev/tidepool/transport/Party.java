@@ -152,12 +152,12 @@ public final class Party implements Network {
     }
 
     /** Tells a caller why it will get no answer, so that it can tell its user. */
-    void reject(Header request, Endpoint source) {
-        transport.sendRejection(request, source);
+    void reject(Header request, Rejection cause, Endpoint source) {
+        transport.sendRejection(request, cause, source);
     }
 
-    void rejectedBy(int sender) {
-        transport.rejections.heardFrom(sender);
+    void rejectedBy(int sender, Rejection cause) {
+        transport.rejections.heardFrom(sender, cause);
         rejections.accept(sender);
     }
 

@@ -1,9 +1,13 @@
 package dev.tidepool.transport;
 
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.topology.Words;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeSet;
 
 /** The nodes that have lately said that they cannot authenticate a socket's requests. Loop thread only. */
 final class Rejections {
@@ -13,25 +17,39 @@ final class Rejections {
     private static final int MOST_REMEMBERED = 64;
 
     private final Scheduler scheduler;
-    private final Map<Integer, Long> atNsByNode = new HashMap<>();
+    private final Map<Integer, Heard> byNode = new HashMap<>();
 
     Rejections(Scheduler scheduler) {
         this.scheduler = scheduler;
     }
 
-    void heardFrom(int node) {
+    void heardFrom(int node, Rejection cause) {
         forgetOld();
-        if (atNsByNode.size() < MOST_REMEMBERED || atNsByNode.containsKey(node)) {
-            atNsByNode.put(node, scheduler.nowNs());
+        if (byNode.size() < MOST_REMEMBERED || byNode.containsKey(node)) {
+            byNode.put(node, new Heard(cause, scheduler.nowNs()));
         }
     }
 
-    List<Integer> nodes() {
+    /** For each cause, which nodes gave it and what to do. */
+    List<String> sentences(AddressBook addresses) {
         forgetOld();
-        return List.copyOf(atNsByNode.keySet());
+        Map<Integer, String> known = byNode.isEmpty() ? Map.of() : addresses.snapshot();
+        var byCause = new EnumMap<Rejection, SortedSet<String>>(Rejection.class);
+        byNode.forEach((node, heard) -> {
+            String address = known.get(node);
+            if (address != null) {
+                byCause.computeIfAbsent(heard.cause, first -> new TreeSet<>()).add(address);
+            }
+        });
+        return byCause.entrySet().stream()
+                .map(each -> "The key is refused at " + Words.some(List.copyOf(each.getValue())) + ". "
+                        + each.getKey().explanation)
+                .toList();
     }
 
     private void forgetOld() {
-        atNsByNode.values().removeIf(atNs -> scheduler.nowNs() - atNs > REMEMBERED_NS);
+        byNode.values().removeIf(heard -> scheduler.nowNs() - heard.atNs > REMEMBERED_NS);
     }
+
+    private record Heard(Rejection cause, long atNs) {}
 }

@@ -21,6 +21,9 @@ final class Sealer {
     private static final int SECRET = CREDENTIAL_CONTEXT + CREDENTIAL_CONTEXT_BYTES;
     private static final int CLAIMS = SECRET - Claims.BYTES;
 
+    /** Half of the cluster's id, which is no secret. */
+    final int clusterTag;
+
     private final NativeBuffer scratch = new NativeBuffer(SECRET + HmacSha256.BYTES);
     private final AesGcm cipher = new AesGcm();
     private final @Nullable HmacSha256[] ofClusterKeys = new HmacSha256[KeyRing.MAX_ID + 1];
@@ -28,13 +31,9 @@ final class Sealer {
     private int activeKeyId;
     private int ringsSeen;
 
-    Sealer(long clusterId, KeyRing ring) {
-        this(clusterId);
-        use(ring);
-    }
-
-    /** With no ring, it has keys only for credentials. */
+    /** Until it has a ring, it has keys only for credentials. */
     Sealer(long clusterId) {
+        clusterTag = (int) clusterId;
         scratch.bytes
                 .putLong(SESSION_CONTEXT, clusterId)
                 .put(CREDENTIAL_CONTEXT, Credential.context(clusterId, SOME_CLAIMS));

@@ -61,8 +61,8 @@ final class Sender implements Outbox.Sink {
     }
 
     /** Not during a burst. */
-    void sendRejection(Header request, Endpoint source) {
-        own.add(request.writeRejection(own.data.bytes, own.startOf(0)), source);
+    void sendRejection(Header request, Rejection cause, Endpoint source) {
+        own.add(request.writeRejection(own.data.bytes, own.startOf(0), cause, sealer.clusterTag), source);
         emit(own);
     }
 

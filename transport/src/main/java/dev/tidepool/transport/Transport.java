@@ -11,8 +11,6 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
@@ -145,19 +143,7 @@ public final class Transport {
 
     /** Why some nodes do not answer this socket, as far as it knows, in sentences. Loop thread only. */
     public List<String> obstacles() {
-        var sentences = new ArrayList<String>();
-        List<Integer> rejecters = rejections.nodes();
-        Map<Integer, String> known = rejecters.isEmpty() ? Map.of() : addresses.snapshot();
-        List<String> rejecting = rejecters.stream()
-                .map(known::get)
-                .filter(Objects::nonNull)
-                .sorted()
-                .toList();
-        if (!rejecting.isEmpty()) {
-            sentences.add(
-                    "The key is refused at " + Words.some(rejecting)
-                            + ". It has been retired, has not reached those nodes, or is of another cluster: give both sides current files.");
-        }
+        var sentences = new ArrayList<>(rejections.sentences(addresses));
         List<String> unresolved = addresses.unresolved();
         if (!unresolved.isEmpty()) {
             sentences.add("The host name does not resolve for " + Words.some(unresolved) + ".");
@@ -200,8 +186,8 @@ public final class Transport {
         sender.endBurst();
     }
 
-    void sendRejection(Header request, Endpoint source) {
-        sender.sendRejection(request, source);
+    void sendRejection(Header request, Rejection cause, Endpoint source) {
+        sender.sendRejection(request, cause, source);
     }
 
     private final class Pump implements EventLoop.Source {

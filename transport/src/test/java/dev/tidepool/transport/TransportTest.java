@@ -221,10 +221,29 @@ class TransportTest {
         clients.use(cluster.withKeys(both));
         loop.execute(() -> client.send(NODE, new byte[] {1}));
         awaitOne(Count.UNAUTHENTIC);
-        while (loop.call(clients::obstacles).isEmpty()) {
+        assertThat(obstacleOf(clients)).startsWith("The key is refused at 127.").contains("It has been retired:");
+    }
+
+    @Test
+    void callerIsToldWhetherItsKeyIsTooNewOrNotTheNodesOwn() throws Exception {
+        assertThat(obstacleUnder(cluster.withKeys(cluster.keys().withNewKey(2).activating(2))))
+                .contains("It is newer than");
+        assertThat(obstacleUnder(cluster.withKeys(KeyRing.generate()))).contains("another key under its number");
+        assertThat(obstacleUnder(ClusterFile.generate(1, true, cluster.seeds())))
+                .contains("Those nodes are of another cluster");
+    }
+
+    private String obstacleUnder(AccessFile file) throws IOException, InterruptedException {
+        Transport socket = Transport.open(loop, ANY_PORT, file, book);
+        loop.execute(() -> socket.client(null).send(NODE, new byte[] {1}));
+        return obstacleOf(socket);
+    }
+
+    private String obstacleOf(Transport socket) throws InterruptedException {
+        while (loop.call(socket::obstacles).isEmpty()) {
             Thread.sleep(5);
         }
-        assertThat(loop.call(clients::obstacles)).singleElement().asString().startsWith("The key is refused at 127.");
+        return String.join(" ", loop.call(socket::obstacles));
     }
 
     @Test

@@ -17,6 +17,7 @@ import dev.tidepool.env.Role;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.Priority;
+import dev.tidepool.transport.AddressBook;
 import dev.tidepool.transport.ClusterFile;
 import dev.tidepool.transport.Credential;
 import dev.tidepool.transport.LinkFilter;
@@ -87,7 +88,7 @@ public final class Rehearsal {
     /** Rehearses on this thread, and completes {@code ended} with whatever goes wrong. */
     public static void perform(int volumes, Responders responders, CompletableFuture<Void> ended) {
         try (var stage = new Stage(responders, ended::completeExceptionally);
-                var home = ClientLoop.open(stage.cluster(), Stage.anyLoopbackPort())) {
+                var home = ClientLoop.open(stage.cluster(), AddressBook.anyLoopbackPort())) {
             var rehearsal = new Rehearsal(home, stage.cluster());
             for (long first = 1; first <= volumes; first += AT_ONCE) {
                 rehearsal.failOver(rehearsal.create(

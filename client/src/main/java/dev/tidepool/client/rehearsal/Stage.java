@@ -8,8 +8,6 @@ import dev.tidepool.transport.ClusterFile;
 import dev.tidepool.transport.EventLoop;
 import dev.tidepool.transport.Transport;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -30,9 +28,8 @@ final class Stage implements AutoCloseable {
             for (String name : IntStream.range(0, Seat.PER_CELL)
                     .mapToObj(i -> "understudy-" + i)
                     .toList()) {
-                Transport socket = Transport.open(loop, anyLoopbackPort(), keys, nobody);
-                members.add(new ClusterFile.Seed(
-                        name, "127.0.0.1:" + socket.localAddress().getPort()));
+                Transport socket = Transport.open(loop, AddressBook.anyLoopbackPort(), keys, nobody);
+                members.add(new ClusterFile.Seed(name, AddressBook.textOf(socket.localAddress())));
                 int node = NodeInfo.idOf(name);
                 loop.runAndWait(() -> responders.serve(
                         node, new Dispatcher(socket.node(node, null), loop, new SplittableRandom()), loop));
@@ -42,10 +39,6 @@ final class Stage implements AutoCloseable {
             close();
             throw e;
         }
-    }
-
-    static InetSocketAddress anyLoopbackPort() {
-        return new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     }
 
     ClusterFile cluster() {

@@ -6,6 +6,7 @@ import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.VolumeRecord;
+import dev.tidepool.member.Limits;
 import dev.tidepool.store.Table;
 import dev.tidepool.testing.MemoryStore;
 import dev.tidepool.wire.Bytes;

@@ -24,7 +24,7 @@ public final class Growth {
         return bytes > 0 || (bytes == 0 && pressure == Pressure.EXHAUSTED && !effect.unchangedFrom(before));
     }
 
-    static boolean in(Batch value, CellState before) {
+    public static boolean in(Batch value, CellState before) {
         for (Command command : value.commands()) {
             if (command.action() instanceof Transaction) {
                 return between(before, value.applyTo(before));
@@ -33,11 +33,11 @@ public final class Growth {
         return false;
     }
 
-    static boolean between(CellState before, CellState after) {
+    public static boolean between(CellState before, CellState after) {
         return bytes(after) > bytes(before);
     }
 
-    static int bytes(CellState state) {
+    public static int bytes(CellState state) {
         int bytes = state.keys().sizeBytes();
         for (Receipts.Receipt receipt : state.receipts().recent()) {
             bytes += receipt.result().valueBytes();

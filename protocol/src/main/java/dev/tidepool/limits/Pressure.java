@@ -14,7 +14,7 @@ public enum Pressure {
 
     static final List<Pressure> ALL = List.of(values());
 
-    final int fromPercent;
+    public final int fromPercent;
 
     Pressure(int fromPercent) {
         this.fromPercent = fromPercent;
@@ -24,7 +24,7 @@ public enum Pressure {
         return compareTo(other) >= 0;
     }
 
-    static Pressure at(long percent) {
+    public static Pressure at(long percent) {
         return percent >= EXHAUSTED.fromPercent
                 ? EXHAUSTED
                 : percent >= FULL.fromPercent ? FULL : percent >= NEAR.fromPercent ? NEAR : NONE;

@@ -10,7 +10,6 @@ import dev.tidepool.consensus.Decision;
 import dev.tidepool.consensus.Prepare;
 import dev.tidepool.consensus.Standing;
 import dev.tidepool.consensus.Vote;
-import dev.tidepool.limits.Limits;
 import dev.tidepool.member.Answer.When;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.store.Store;

@@ -3,7 +3,6 @@ package dev.tidepool.member;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.consensus.Ballot;
 import dev.tidepool.env.Invariant;
-import dev.tidepool.limits.Limits;
 import dev.tidepool.rpc.Responder;
 import dev.tidepool.store.LogStore;
 import dev.tidepool.store.Store;

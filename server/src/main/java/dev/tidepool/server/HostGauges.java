@@ -1,7 +1,7 @@
 package dev.tidepool.server;
 
 import dev.tidepool.limits.Gauges;
-import dev.tidepool.limits.Limits;
+import dev.tidepool.member.Limits;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -1,7 +1,7 @@
 package dev.tidepool.server;
 
-import dev.tidepool.limits.Limits;
 import dev.tidepool.limits.Shortage;
+import dev.tidepool.member.Limits;
 import dev.tidepool.store.LogStore;
 import java.nio.file.Path;
 import java.util.Objects;

@@ -1,7 +1,12 @@
-package dev.tidepool.limits;
+package dev.tidepool.member;
 
 import dev.tidepool.cell.Batch;
 import dev.tidepool.cell.CellState;
+import dev.tidepool.limits.Gauges;
+import dev.tidepool.limits.Growth;
+import dev.tidepool.limits.Pressure;
+import dev.tidepool.limits.Resource;
+import dev.tidepool.limits.Shortage;
 import dev.tidepool.store.Store;
 import org.jspecify.annotations.Nullable;
 

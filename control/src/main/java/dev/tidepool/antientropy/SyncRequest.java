@@ -6,6 +6,8 @@ import dev.tidepool.member.ReplicaRow;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Method;
+import dev.tidepool.rpc.Priority;
+import dev.tidepool.rpc.Rpc;
 import dev.tidepool.store.Store;
 import dev.tidepool.store.Table;
 import dev.tidepool.wire.Bytes;
@@ -14,6 +16,7 @@ import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Asks a partner for all that it has of some cells beyond the asker's states. */
@@ -27,6 +30,7 @@ public record SyncRequest(List<Known> cells) implements Writable {
     /** The news that passes this is the reply's last. */
     private static final int MAX_REPLY_BYTES = 8 * 1024;
 
+    /** A slot of -1 is no state. */
     public record Known(long cell, long slot) {}
 
     /** The state is there if it is newer, and the pledge if a slot is open. */
@@ -52,10 +56,32 @@ public record SyncRequest(List<Known> cells) implements Writable {
             return new Reply(in.upTo(MAX_CELLS), in.list(News::read));
         }
 
+        private Reply withoutPledges() {
+            return new Reply(
+                    compared,
+                    news.stream()
+                            .filter(each -> each.state() != null)
+                            .map(each -> new News(each.cell(), each.state(), null))
+                            .toList());
+        }
+
         @Override
         public void write(WireWriter out) {
             out.varint(compared).list(news);
         }
+    }
+
+    /** Asks in the background, for decided states alone. {@code done} hears null if the node does not answer in time. */
+    public static void askForStates(
+            Rpc rpc, int node, List<Known> cells, long patienceNs, Consumer<@Nullable Reply> done) {
+        var first = new SyncRequest(cells.subList(0, Math.min(cells.size(), MAX_CELLS)));
+        rpc.ask(
+                List.of(node),
+                METHOD,
+                Priority.BACKGROUND,
+                first,
+                patienceNs,
+                reply -> done.accept(reply == null ? null : reply.withoutPledges()));
     }
 
     /** Serves it, and {@link Compare}. */

@@ -8,7 +8,6 @@ import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.LinkedHashSet;
 import java.util.List;
 
 /**
@@ -23,23 +22,15 @@ import java.util.List;
  * @param waiting the cells that this node has found in need of a swap
  * @param swapped the swaps that it has driven since it started
  * @param divergent how often a member showed it another state for the same slot, which only a bug can cause
- * @param awaitedNodes some of the nodes without which a cell cannot be repaired
  */
 public record Census(
-        long seats,
-        List<Long> cellsByHealthyMembers,
-        boolean counting,
-        long waiting,
-        long swapped,
-        long divergent,
-        List<Integer> awaitedNodes)
+        long seats, List<Long> cellsByHealthyMembers, boolean counting, long waiting, long swapped, long divergent)
         implements Writable {
     /** Answered from counters, so it may be asked often. */
     public static final Method<Nothing, Census> METHOD =
             new Method<>(60, "census", in -> Nothing.NOTHING, Census::read);
 
-    public static final Census EMPTY =
-            new Census(0, Collections.nCopies(Seat.PER_CELL + 1, 0L), false, 0, 0, 0, List.of());
+    public static final Census EMPTY = new Census(0, Collections.nCopies(Seat.PER_CELL + 1, 0L), false, 0, 0, 0);
 
     public Census {
         if (cellsByHealthyMembers.size() != Seat.PER_CELL + 1) {
@@ -62,32 +53,25 @@ public record Census(
         for (int healthy = 0; healthy <= Seat.PER_CELL; healthy++) {
             cells.add(cellsWith(healthy) + other.cellsWith(healthy));
         }
-        var awaited = new LinkedHashSet<>(awaitedNodes);
-        awaited.addAll(other.awaitedNodes);
         return new Census(
                 seats + other.seats,
                 cells,
                 counting || other.counting,
                 waiting + other.waiting,
                 swapped + other.swapped,
-                divergent + other.divergent,
-                List.copyOf(awaited));
+                divergent + other.divergent);
     }
 
     public static Census read(WireReader in) {
-        return new Census(
-                in.varint(),
-                in.list(WireReader::varint),
-                in.bool(),
-                in.varint(),
-                in.varint(),
-                in.varint(),
-                in.list(WireReader::int32));
+        var census =
+                new Census(in.varint(), in.list(WireReader::varint), in.bool(), in.varint(), in.varint(), in.varint());
+        in.list(WireReader::int32); // 0.4.0 names nodes here, and expects the list.
+        return census;
     }
 
     @Override
     public void write(WireWriter out) {
         out.varint(seats).list(cellsByHealthyMembers, WireWriter::varint).bool(counting);
-        out.varint(waiting).varint(swapped).varint(divergent).list(awaitedNodes, WireWriter::int32);
+        out.varint(waiting).varint(swapped).varint(divergent).varint(0);
     }
 }

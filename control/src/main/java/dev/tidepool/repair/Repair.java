@@ -12,6 +12,7 @@ import dev.tidepool.repair.detect.Planner;
 import dev.tidepool.repair.detect.ReplicaScanner;
 import dev.tidepool.repair.detect.RowCounts;
 import dev.tidepool.repair.detect.TaskSelector;
+import dev.tidepool.repair.gc.Leftovers;
 import dev.tidepool.repair.gc.OrphanSeatGc;
 import dev.tidepool.repair.gc.ReplicaGc;
 import dev.tidepool.repair.reconfigure.CellDriver;
@@ -57,6 +58,7 @@ public final class Repair {
     private final Reconfigurer reconfigurer;
     private final ReplicaGc replicaGc;
     private final OrphanSeatGc orphans;
+    private final Leftovers leftovers;
     private final Scrub scrub;
     private final CatchUp catchUp;
     private final RepairScheduler tasks;
@@ -101,6 +103,7 @@ public final class Repair {
                 queue,
                 parts.catalog().client());
         orphans = new OrphanSeatGc(replicas, rpc, parts.roster());
+        leftovers = new Leftovers(parts.catalog().client(), driver, cluster, scanner, queue);
         scrub = new Scrub(parts, driver, links, locations, cluster, selector, queue);
         catchUp = new CatchUp(store, replicas, rpc, parts.roster(), parts.health(), cluster, pacer);
         tasks = new RepairScheduler(scheduler, rpc.random(), queue, pacer, new Tasks());
@@ -108,7 +111,11 @@ public final class Repair {
         replicas.listen(scanner);
         replicas.listen(locations);
         cluster.onChange(this::nodesChanged);
-        queue.onRoomAgain(task -> scanner.request(task == RepairTask.FOLLOW || task == RepairTask.REBALANCE));
+        queue.onRoomAgain(task -> {
+            if (task != RepairTask.LOOK_UP) {
+                scanner.request(task == RepairTask.FOLLOW || task == RepairTask.REBALANCE);
+            }
+        });
         roster.listen(new RosterListener() {
             @Override
             public void settingChanged(String name) {
@@ -138,6 +145,11 @@ public final class Repair {
         return scanner.counts().inNeed();
     }
 
+    /** This node's share of the cells that have enough members running, but wait for an operator to vouch for disks. */
+    public long cellsAwaitingVouch() {
+        return scanner.counts().awaitingProof();
+    }
+
     /** Runs the task once none of this node's cells waits for a swap, or after {@code mostNs}, but not in a storm. */
     public void whenSettled(long mostNs, Runnable task) {
         if (mostNs <= 0 || (scanner.upToDate() && cellsInNeed() == 0)) {
@@ -164,15 +176,11 @@ public final class Repair {
                 !scanner.upToDate() || (catchUp.behind() && !cluster.now().cutOff()),
                 queue.count(RepairTask::changesSeats) + tasks.open(),
                 reconfigurer.swapped(),
-                scrub.divergent(),
-                counts.awaitedNodes());
+                scrub.divergent());
     }
 
     private void nodesChanged(ClusterView before, ClusterView after) {
         scanner.request(false);
-        if (after.differsOnlyInStandingsFrom(before)) {
-            return;
-        }
         selector.standBack();
         stepInTimer.cancel();
         stepInTimer = scheduler.after(STEP_IN_CHECK_NS, this::stepInIfStalled);
@@ -236,7 +244,7 @@ public final class Repair {
             Seat seat = replica.seat(replicas.node());
             return switch (task) {
                 case MEND_NO_SLACK, MEND_TWO, MEND_ONE, MEND_IN_DOUBT, DRAIN ->
-                    seat != null && reconfigurer.mend(task, state, done);
+                    seat != null && !scanner.isSetAside(cell) && reconfigurer.mend(task, state, done);
                 case FOLLOW, REBALANCE -> seat != null && !state.deleted() && reconfigurer.move(state, done);
                 case RENEW -> seat != null && reconfigurer.renew(state, done);
                 // The swap renews all members, so whichever comes first leaves nothing for the others to do.
@@ -244,6 +252,7 @@ public final class Repair {
                     seat != null && selector.lacksShortcuts(seat) && reconfigurer.renew(state, done);
                 case FOLLOW_UP -> replicaGc.followUp(replica, state, done);
                 case RETIRE -> replicaGc.retire(state, done);
+                case LOOK_UP -> seat != null && leftovers.lookUp(state, done);
                 case SCRUB -> scrub.visit(state, done);
             };
         }

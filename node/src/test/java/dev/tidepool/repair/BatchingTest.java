@@ -29,15 +29,6 @@ class BatchingTest {
                 .isLessThan(3 * pool.census().swapped() / 2);
     }
 
-    @Test
-    void aClusterBelowTheNewLevelRepairsWithTheOldMessages() {
-        Pool pool = Pool.heldAtV1(2, 12, 6, 1_000);
-        pool.kill(pool.id(5));
-        pool.startEmpty(pool.id(6));
-        pool.becomesWholeWithin(6 * SECOND);
-        assertThat(requests(pool, "repair.steps")).isZero();
-    }
-
     /** Their decisions are announced only much later, so the members hold nothing but votes. */
     @Test
     void takeoversThatNobodyAnnouncedAreKept() {

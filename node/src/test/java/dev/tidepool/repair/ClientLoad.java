@@ -31,7 +31,11 @@ final class ClientLoad {
     private int unanswered;
 
     /** The 99th percentiles of the requests that ended in some stretch of time. */
-    record Waits(long promoteNs, long otherNs, int unanswered) {}
+    record Waits(long promoteNs, long otherNs, int unanswered) {
+        long longerNs() {
+            return Math.max(promoteNs, otherNs);
+        }
+    }
 
     ClientLoad(Pool pool, int perSecond) {
         this.pool = pool;

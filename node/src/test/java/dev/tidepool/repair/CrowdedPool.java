@@ -113,6 +113,17 @@ final class CrowdedPool {
 
     /** Its switches lose power first, so every seat in it must be renewed. */
     Course rebootAZone(long limitNs) {
+        return rebootAZone(0, limitNs);
+    }
+
+    /** Clients begin to ask once the zone's nodes have found each other. */
+    Course rebootAZone(int requestsPerSecond, long limitNs) {
+        cutPowerOfAZone();
+        pool.clock.after(2 * SECOND, () -> clients = new ClientLoad(pool, requestsPerSecond));
+        return follow(this::isWhole, true, limitNs);
+    }
+
+    void cutPowerOfAZone() {
         List<Integer> zone = zone("z1").stream().map(NodeInfo::id).toList();
         stopped.addAll(zone);
         pool.losePowerOutOfTouch(zone);
@@ -121,7 +132,6 @@ final class CrowdedPool {
             pool.start(node);
             pool.at(node).host().runOn(coreOf(node));
         }
-        return follow(this::isWhole, true, limitNs);
     }
 
     Course drainHalfAZone(long limitNs) {

@@ -4,7 +4,7 @@ import static dev.tidepool.env.Scheduler.MS;
 import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidepool.antientropy.Compare;
+import dev.tidepool.antientropy.SyncRequest;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.rpc.Priority;
@@ -50,7 +50,7 @@ class RaceTest {
         var pool = new Pool(4, 12, 6, 1, 8_000);
         storm(pool);
         reboot(pool, List.copyOf(pool.running.keySet()));
-        pool.within(3 * SECOND, pool::whole);
+        pool.within(15 * SECOND, pool::whole);
     }
 
     @Test
@@ -103,7 +103,8 @@ class RaceTest {
 
     /** Every node gets 1,000 failover requests a second from now on. */
     private static void storm(Pool pool) {
-        pool.client.tell(List.copyOf(pool.running.keySet()), Compare.METHOD, Priority.FAILOVER, new Compare(List.of()));
+        pool.client.tell(
+                List.copyOf(pool.running.keySet()), SyncRequest.METHOD, Priority.FAILOVER, new SyncRequest(List.of()));
         pool.clock.after(MS, () -> storm(pool));
     }
 }

@@ -31,6 +31,7 @@ final class RepairFigures {
             case "death", "slow-death" -> crowd.kill(1, 0, LIMIT_NS);
             case "deaths" -> crowd.kill(3, 3 * SECOND, LIMIT_NS);
             case "power", "slow" -> crowd.rebootAZone(LIMIT_NS);
+            case "felt" -> crowd.rebootAZone(200, LIMIT_NS);
             case "drain" -> crowd.drainHalfAZone(LIMIT_NS);
             default -> throw new IllegalArgumentException("there is no case " + name);
         };

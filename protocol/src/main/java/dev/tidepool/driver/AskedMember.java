@@ -1,17 +1,7 @@
 package dev.tidepool.driver;
 
-import dev.tidepool.consensus.AcceptorState;
-import org.jspecify.annotations.Nullable;
-
 /** What a {@link QuorumCall} knows of one node of the route's location. */
-final class AskedMember {
-    final int node;
-
-    @Nullable
-    AcceptorState reply;
-
-    long heardNs;
-
+final class AskedMember extends MemberReply {
     /** Not asked so far. */
     boolean spared = true;
 
@@ -22,7 +12,7 @@ final class AskedMember {
     long quietUntilNs;
 
     AskedMember(int node) {
-        this.node = node;
+        super(node);
     }
 
     boolean isAwaited() {

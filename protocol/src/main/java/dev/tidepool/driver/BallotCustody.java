@@ -6,7 +6,7 @@ import dev.tidepool.env.Scheduler;
  * Whether a ballot is still this process's alone. After a jump of the wall clock it may be a resumed copy of a process
  * that has given the ballot another value.
  */
-final class BallotCustody {
+public final class BallotCustody {
     /** Far above the wall clock's grain. A false alarm costs one round trip. */
     private static final long CLOCK_JUMP_NS = 50 * Scheduler.MS;
 
@@ -16,15 +16,15 @@ final class BallotCustody {
     private final Scheduler scheduler;
     private long wallOffsetNs;
 
-    BallotCustody(Scheduler scheduler) {
+    public BallotCustody(Scheduler scheduler) {
         this.scheduler = scheduler;
     }
 
-    void ballotDrawn() {
+    public void ballotDrawn() {
         wallOffsetNs = scheduler.wallOffsetNs();
     }
 
-    boolean isUnbroken() {
+    public boolean isUnbroken() {
         return !clockJumpedSince(wallOffsetNs);
     }
 

@@ -36,14 +36,6 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
     /** Client work with no reply at all is repeated to only this many members, in turn, until one of them is heard. */
     private static final int PROBED = 2;
 
-    /**
-     * Less than it takes to restore a member's disk and start its node, after which what it said may no longer hold.
-     * The limit doubles each time that it bites, so that members with very slow disks still make a quorum.
-     */
-    private static final long REPLY_LIFE_NS = Scheduler.SECOND;
-
-    private static final long LONGEST_REPLY_LIFE_NS = 8 * Scheduler.SECOND;
-
     /** Builds the request. */
     interface Question<Q> {
         Q with(@Nullable CellState carried);
@@ -56,13 +48,13 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
     private final Question<Q> question;
     private final Rpc.Exchange<Q, AcceptorState> exchange;
     private final AskedMember[] members = new AskedMember[Seat.PER_CELL];
+    private final ReplyLife replyLife = new ReplyLife();
     private final long startNs;
     private Scheduler.Timer timer = () -> {};
     private long sentNs;
     private int sends;
     private boolean probing;
     private boolean closed;
-    private long replyLifeNs = REPLY_LIFE_NS;
 
     /** The first phase, for as long as it listens for one more member on behalf of this second phase. */
     private @Nullable QuorumCall<?> predecessor;
@@ -254,16 +246,10 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
     }
 
     private void dropOldReplies() {
-        long oldestNs = rpc.scheduler().nowNs() - replyLifeNs;
-        boolean dropped = false;
-        for (AskedMember member : members) {
-            if (member.reply != null && member.heardNs - oldestNs < 0) {
-                member.reply = null;
-                dropped = true;
-                repeatTo(member);
-            }
+        int dropped = replyLife.dropOld(members, rpc.scheduler().nowNs());
+        for (; dropped != 0; dropped &= dropped - 1) {
+            repeatTo(members[Integer.numberOfTrailingZeros(dropped)]);
         }
-        replyLifeNs = dropped ? Math.min(2 * replyLifeNs, LONGEST_REPLY_LIFE_NS) : replyLifeNs;
     }
 
     @Override

@@ -2,6 +2,8 @@ package dev.tidepool.repair.batch;
 
 import dev.tidepool.cell.CellState;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.rpc.Priority;
+import dev.tidepool.rpc.Rpc;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,6 +28,7 @@ final class Link {
     private final int node;
     private final Links links;
     private final Scheduler scheduler;
+    private final ArrayDeque<Entry> urgent = new ArrayDeque<>(0);
     private final ArrayDeque<Entry> waiting = new ArrayDeque<>(0);
     private final HintedHandoff hints = new HintedHandoff();
     private Backoff backoff = new Backoff();
@@ -53,10 +56,10 @@ final class Link {
         scheduler = links.rpc.scheduler();
     }
 
-    boolean hasRoom() {
+    boolean hasRoom(boolean forUrgent) {
         wantedAtNs = scheduler.nowNs();
         sendWhenFree();
-        return takesSteps() && waiting.size() < ROOMY_STEPS;
+        return takesSteps() && (forUrgent ? urgent : waiting).size() < ROOMY_STEPS;
     }
 
     boolean isSlow() {
@@ -66,9 +69,9 @@ final class Link {
     /** Returns false if the node is not worth asking. The call then hears nothing from it. */
     boolean add(StepCall call) {
         wantedAtNs = scheduler.nowNs();
-        boolean taken = takesSteps() && waiting.size() < MAX_STEPS;
+        boolean taken = takesSteps() && lineOf(call).size() < MAX_STEPS;
         if (taken) {
-            waiting.add(new Entry(call));
+            lineOf(call).add(new Entry(call));
         } else {
             remember(call);
         }
@@ -119,6 +122,10 @@ final class Link {
         return !backoff.isSlow();
     }
 
+    private ArrayDeque<Entry> lineOf(StepCall call) {
+        return call.urgent ? urgent : waiting;
+    }
+
     private boolean takesSteps() {
         return !backoff.hasGivenUp() && links.isUp(node);
     }
@@ -126,7 +133,7 @@ final class Link {
     private List<Entry> nextBatch() {
         var entries = new ArrayList<Entry>();
         for (int bytes = 0; bytes < mostBytes && entries.size() < StepBatch.MAX_STEPS; ) {
-            Entry entry = waiting.isEmpty() ? nextHint() : waiting.remove();
+            Entry entry = !urgent.isEmpty() ? urgent.remove() : !waiting.isEmpty() ? waiting.remove() : nextHint();
             if (entry == null) {
                 break;
             }
@@ -142,7 +149,7 @@ final class Link {
         while (!hints.isEmpty()) {
             CellState state = links.replicas.state(hints.take());
             if (state != null) {
-                return new Entry(new StepCall(new Step.InstallState(state), (by, answer) -> {}));
+                return new Entry(new StepCall(new Step.InstallState(state), false, (by, answer) -> {}));
             }
         }
         return null;
@@ -155,7 +162,9 @@ final class Link {
     }
 
     private void giveUp() {
-        List<Entry> entries = List.copyOf(waiting);
+        var entries = new ArrayList<>(urgent);
+        entries.addAll(waiting);
+        urgent.clear();
         waiting.clear();
         entries.forEach(entry -> settle(entry, null));
     }
@@ -179,26 +188,35 @@ final class Link {
     }
 
     private void sendWhenFree() {
-        if (timer == null && (!waiting.isEmpty() || !hints.isEmpty() || (backoff.hasGivenUp() && links.isUp(node)))) {
+        boolean hasSteps = !urgent.isEmpty() || !waiting.isEmpty() || !hints.isEmpty();
+        if (timer == null && (hasSteps || (backoff.hasGivenUp() && links.isUp(node)))) {
             links.ready(this);
         }
     }
 
     /** One batch, sent once, so that its answer tells how long the node takes. */
-    private final class Flight {
+    private final class Flight implements Rpc.Listener<StepBatch.Answers> {
         private final List<Entry> entries;
         private final long sentNs = scheduler.nowNs();
-        private final Runnable close;
+        private final Rpc.Exchange<StepBatch, StepBatch.Answers> exchange;
 
         Flight(List<Entry> entries) {
             this.entries = entries;
             var steps = new ArrayList<Step>(entries.size());
             entries.forEach(entry -> steps.add(entry.call.step));
-            close = links.batches.send(node, steps, this::answered);
+            exchange = links.rpc.open(StepBatch.METHOD, Priority.BACKGROUND, this);
+            exchange.send(List.of(node), new StepBatch(steps));
         }
 
-        private void answered(List<Step.Answer> answers) {
-            close.run();
+        @Override
+        public void busy(int from, long retryAfterNs) {
+            links.waves.heardOfStorm(retryAfterNs);
+        }
+
+        @Override
+        public void answered(int from, StepBatch.Answers reply) {
+            List<Step.Answer> answers = reply.answers();
+            exchange.close();
             long pauseNs = backoff.answered(scheduler.nowNs() - sentNs, links.rpc.random());
             mostBytes = Math.min(2 * mostBytes, StepBatch.MAX_BYTES);
             for (int i = 0; i < Math.min(answers.size(), entries.size()); i++) {
@@ -211,7 +229,7 @@ final class Link {
         }
 
         private void missed() {
-            scheduler.after(Backoff.LONGEST_NS, close); // A late answer is as good as any.
+            scheduler.after(Backoff.LONGEST_NS, exchange::close); // A late answer is as good as any.
             backoff.missed(scheduler.nowNs() - sentNs);
             mostBytes = LEAST_BYTES;
             putBack();
@@ -224,7 +242,7 @@ final class Link {
         private void putBack() {
             for (int i = entries.size() - 1; i >= 0; i--) {
                 if (!entries.get(i).settled) {
-                    waiting.addFirst(entries.get(i));
+                    lineOf(entries.get(i).call).addFirst(entries.get(i));
                 }
             }
         }

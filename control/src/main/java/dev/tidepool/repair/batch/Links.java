@@ -4,6 +4,7 @@ import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Install;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.health.Diagnosis;
 import dev.tidepool.health.Health;
 import dev.tidepool.health.NodeState;
 import dev.tidepool.member.Replicas;
@@ -35,7 +36,8 @@ public final class Links {
     final Rpc rpc;
     final Health health;
     final Replicas replicas;
-    final BatchRpc batches;
+    final WaveGauge waves;
+    private final RosterView roster;
     private final Scheduler scheduler;
     private final Map<Integer, Link> byNode = new HashMap<>();
     private final Set<Link> ready = new LinkedHashSet<>();
@@ -56,7 +58,8 @@ public final class Links {
         this.health = health;
         this.replicas = replicas;
         scheduler = rpc.scheduler();
-        batches = new BatchRpc(rpc, roster, waves);
+        this.waves = waves;
+        this.roster = roster;
         health.onChange(node -> {
             Link link = byNode.get(node);
             if (link != null) {
@@ -74,11 +77,6 @@ public final class Links {
         });
     }
 
-    /** Whether prepares and accepts may be sent. */
-    public boolean carryConsensus() {
-        return batches.carriesConsensus();
-    }
-
     /** Returns how many of the nodes took the call. The others are silent, or far behind with their steps. */
     public int send(Collection<Integer> nodes, StepCall call) {
         int taken = 0;
@@ -93,24 +91,29 @@ public final class Links {
      * Hands the state to the nodes, and later to those that miss it now. {@code done} hears true as soon as a majority
      * of its members has synced it.
      */
-    public void install(CellState state, Collection<Integer> nodes, InstallListener listener, Consumer<Boolean> done) {
+    public void install(
+            CellState state,
+            Collection<Integer> nodes,
+            boolean urgent,
+            InstallListener listener,
+            Consumer<Boolean> done) {
         var progress = new InstallProgress(state, listener, done);
-        progress.unheard = send(nodes, new StepCall(new Step.InstallState(state), progress));
+        progress.unheard = send(nodes, new StepCall(new Step.InstallState(state), urgent, progress));
         if (progress.unheard == 0) {
             scheduler.soon(() -> done.accept(false));
         }
     }
 
     /** Whether a new swap that needs the node would get an answer, if perhaps late. */
-    public boolean haveRoomFor(int node) {
+    public boolean haveRoomFor(int node, boolean urgent) {
         Link link = byNode.get(node);
-        return link == null || link.hasRoom();
+        return link == null || link.hasRoom(urgent);
     }
 
     /** Whether the node has missed its last batch, or is being left alone for longer than a swap should take. */
     public boolean isSlow(int node) {
         Link link = byNode.get(node);
-        return link != null && (!link.hasRoom() || link.isSlow());
+        return link != null && (!link.hasRoom(false) || link.isSlow());
     }
 
     public long slowNodes() {
@@ -130,8 +133,10 @@ public final class Links {
         sendIfAllAreIn();
     }
 
+    /** An outdated node passes for dead, but it runs, and must hear that it has lost its seats. */
     boolean isUp(int node) {
-        return health.state(node) == NodeState.UP;
+        return health.state(node) == NodeState.UP
+                || (roster.outdated(node) && health.diagnosis(node) == Diagnosis.FIT && !health.cutOff());
     }
 
     void ready(Link link) {

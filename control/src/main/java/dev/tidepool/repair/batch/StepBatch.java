@@ -6,7 +6,7 @@ import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
 import java.util.List;
 
-/** Steps for any number of cells, which a node takes in order. It is sent only at protocol level 2. */
+/** Steps for any number of cells, which a node takes in order. */
 public record StepBatch(List<Step> steps) implements Writable {
     public static final Method<StepBatch, Answers> METHOD =
             new Method<>(62, "repair.steps", StepBatch::read, Answers::read);

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 public final class StepCall {
     final Step step;
     final int bytes;
+    final boolean urgent;
     private final Listener listener;
     private boolean wanted = true;
 
@@ -15,7 +16,9 @@ public final class StepCall {
         void heard(int node, Step.@Nullable Answer answer);
     }
 
-    public StepCall(Step step, Listener listener) {
+    /** An urgent step, which is for a cell with no slack, passes the others that wait for a node. */
+    public StepCall(Step step, boolean urgent, Listener listener) {
+        this.urgent = urgent;
         this.step = step;
         this.listener = listener;
         bytes = step.encode().length;

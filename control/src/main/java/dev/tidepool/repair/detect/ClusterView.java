@@ -54,6 +54,7 @@ public final class ClusterView {
                     || before.state() == NodeState.DOWN
                     || after.state() == NodeState.DOWN
                     || before.incarnation() != after.incarnation()
+                    || !before.standings().equals(after.standings())
                     || before.draining() != after.draining();
         }
 
@@ -61,10 +62,6 @@ public final class ClusterView {
             boolean wasUsable = before != null && before.usable();
             boolean relabelled = before != null && !before.info().equals(after.info());
             return wasUsable != after.usable() || (wasUsable && relabelled);
-        }
-
-        boolean isOfStandingsOnly() {
-            return staysUp() && !callsForSwaps() && !altersUsable();
         }
 
         private boolean staysUp() {
@@ -161,11 +158,6 @@ public final class ClusterView {
         return cutOff == earlier.cutOff
                 && !changes.isEmpty()
                 && changes.stream().allMatch(change -> change.worsens() && !change.callsForSwaps());
-    }
-
-    /** Standings change how cells are counted, and nothing of what repair does. */
-    public boolean differsOnlyInStandingsFrom(ClusterView earlier) {
-        return cutOff == earlier.cutOff && changesSince(earlier).stream().allMatch(Change::isOfStandingsOnly);
     }
 
     /** How many nodes may be given seats. */

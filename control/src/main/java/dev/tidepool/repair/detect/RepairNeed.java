@@ -37,54 +37,60 @@ public final class RepairNeed {
         return new CellHealth(Arrays.asList(members));
     }
 
-    /** The seats that need no swap. */
-    int healthy() {
-        return count(SeatHealth.HEALTHY) + count(SeatHealth.DRAINING);
+    /** As {@link CellHealth#healthyMembers}, by which a stale seat counts for what its disk is worth. */
+    public int healthy() {
+        return count(SeatHealth.STALE) > 0 ? health().healthyMembers() : sound();
     }
 
-    /** Whether the cell has no majority that is surely good, and some of its members are silent. */
-    private boolean mayBeStuck() {
-        return healthy() < Seat.MAJORITY && healthy() + count(SeatHealth.STALE) < Seat.PER_CELL;
+    /** The seats that need no swap. */
+    private int sound() {
+        return count(SeatHealth.HEALTHY) + count(SeatHealth.DRAINING);
     }
 
     /** The swap that the cell needs and could get, if any. */
     public @Nullable RepairTask task() {
-        if (count(SeatHealth.HEALTHY) == Seat.PER_CELL) {
-            return null;
-        }
-        int healthy = healthy();
+        int sound = sound();
         int stale = count(SeatHealth.STALE);
-        if (healthy + stale < Seat.MAJORITY) {
+        if (count(SeatHealth.HEALTHY) == Seat.PER_CELL || sound + stale < Seat.MAJORITY) {
             return null;
         }
         if (stale > 0 || (count(SeatHealth.DOWN) > 0 && hasSpare())) {
-            if (mayBeStuck()) {
-                return RepairTask.MEND_IN_DOUBT; // Only the stale members know whether their disks were vouched for.
+            int slack = healthy() - Seat.MAJORITY;
+            if (slack < 0) {
+                // Until rebooted nodes have said what their disks are worth, they look wiped. All seven may well do.
+                boolean untold = sound + stale == Seat.PER_CELL && health().count(Presence.LOST) == stale;
+                return untold ? RepairTask.MEND_NO_SLACK : RepairTask.MEND_IN_DOUBT;
             }
-            int missing = Seat.PER_CELL - healthy;
-            return missing == 1 ? RepairTask.MEND_ONE : missing == 2 ? RepairTask.MEND_TWO : RepairTask.MEND_NO_SLACK;
+            return slack == 0 ? RepairTask.MEND_NO_SLACK : slack == 1 ? RepairTask.MEND_TWO : RepairTask.MEND_ONE;
         }
-        return healthy == Seat.PER_CELL && hasSpare() ? RepairTask.DRAIN : null;
+        return sound == Seat.PER_CELL && hasSpare() ? RepairTask.DRAIN : null;
     }
 
     /**
      * The node's place in the line of members that may drive the cell; 7 if it is not in it. The line starts at a seat
-     * picked by the cell's id, so that the work is spread evenly. Stale members come last, as they may have been wiped.
+     * picked by the cell's id, so that the work is spread evenly. Stale members come later, and last those that may
+     * have been wiped.
      */
     public int turnOf(int node) {
         int first = Math.floorMod(cell, Seat.PER_CELL);
         int turn = 0;
-        for (int step = 0; step < 2 * Seat.PER_CELL; step++) {
+        for (int step = 0; step < 3 * Seat.PER_CELL; step++) {
             int i = (first + step) % Seat.PER_CELL;
-            boolean inLine = step < Seat.PER_CELL
-                    ? conditions[i] == SeatHealth.HEALTHY || conditions[i] == SeatHealth.DRAINING
-                    : conditions[i] == SeatHealth.STALE;
+            boolean inLine = rankOf(i) == step / Seat.PER_CELL;
             if (inLine && seats.get(i).node() == node) {
                 return turn;
             }
             turn += inLine ? 1 : 0;
         }
         return Seat.PER_CELL;
+    }
+
+    private int rankOf(int position) {
+        return switch (conditions[position]) {
+            case HEALTHY, DRAINING -> 0;
+            case STALE -> view.presenceOf(seats.get(position)) == Presence.LOST ? 2 : 1;
+            case HELD, DOWN -> -1;
+        };
     }
 
     List<Integer> nodes(SeatHealth... wanted) {

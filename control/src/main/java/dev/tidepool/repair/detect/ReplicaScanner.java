@@ -11,8 +11,10 @@ import dev.tidepool.repair.schedule.RepairTask;
 import dev.tidepool.store.Store;
 import dev.tidepool.store.Table;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +49,7 @@ public final class ReplicaScanner implements Replicas.Listener {
     private final Pacer pacer;
     private final TaskSelector selector;
     private final int self;
+    private final Set<Long> leftovers = new HashSet<>();
     private Consumer<CellState> onPointer = state -> {};
     private RowCounts counts;
     private @Nullable Pass pass;
@@ -122,7 +125,21 @@ public final class ReplicaScanner implements Replicas.Listener {
         recount(cell, before, Replica.NOTHING);
     }
 
-    private void recount(long cell, Replica before, Replica after) {
+    /** Leaves a row that no volume uses out of the counts and of repair, until its seats change or it is dropped. */
+    public void setAside(long cell) {
+        Replica replica = replicas.get(cell);
+        if (replica != null) {
+            recount(cell, replica, Replica.NOTHING);
+            leftovers.add(cell);
+        }
+    }
+
+    public boolean isSetAside(long cell) {
+        return leftovers.contains(cell);
+    }
+
+    private void recount(long cell, Replica was, Replica after) {
+        Replica before = leftovers.remove(cell) ? Replica.NOTHING : was;
         counts.count(before, -1);
         counts.count(after, 1);
         if (pass != null) {
@@ -170,7 +187,11 @@ public final class ReplicaScanner implements Replicas.Listener {
             if (cursor != 0) {
                 long wantedNs = lookForMoves ? SLOW_SLICE_PAUSE_NS : gentle ? GENTLE_PASS_NS * rows / size : 0;
                 long calmNs = Math.max(SLICE_PAUSE_NS, Math.min(SLOW_SLICE_PAUSE_NS, wantedNs));
-                pacer.pause(calmNs, SLICE_COST_NS, this::slice);
+                if (mayWaitForWaves) {
+                    pacer.pause(calmNs, SLICE_COST_NS, this::slice);
+                } else {
+                    pacer.pauseBriefly(calmNs, SLICE_COST_NS, this::slice);
+                }
                 return;
             }
             counts = next;
@@ -189,6 +210,9 @@ public final class ReplicaScanner implements Replicas.Listener {
             Replica earlier = atStart.isEmpty() ? null : atStart.get(cell);
             if (earlier != null) {
                 next.count(earlier, 1);
+            }
+            if (!leftovers.isEmpty() && leftovers.contains(cell)) {
+                return;
             }
             ReplicaRow row = ReplicaRow.of(bytes, self);
             Seat seat = row == null || row.deleted() ? null : row.seat();

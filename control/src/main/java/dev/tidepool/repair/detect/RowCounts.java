@@ -3,27 +3,24 @@ package dev.tidepool.repair.detect;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.health.CellHealth;
+import dev.tidepool.health.Prognosis;
 import dev.tidepool.member.Replica;
-import dev.tidepool.repair.detect.ClusterView.SeatHealth;
 import dev.tidepool.repair.schedule.RepairTask;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 
 /** Counts of a node's rows, all judged by one {@link ClusterView}. */
 public final class RowCounts {
-    private static final int MAX_AWAITED_SHOWN = 64;
 
     public final ClusterView view;
     private final int self;
     private final long[] cellsByHealthyMembers = new long[Seat.PER_CELL + 1];
-    private final Map<Integer, Long> stuckCellsByAwaitedNode = new TreeMap<>();
 
     private final long[] seatsByMissing = new long[Seat.PER_CELL + 1];
     private long seats;
     private long inNeed;
     private long endangered;
+    private long awaitingProof;
 
     RowCounts(int self, ClusterView view) {
         this.self = self;
@@ -48,10 +45,7 @@ public final class RowCounts {
         if (needs.turnOf(self) == 0) {
             CellHealth health = needs.health();
             cellsByHealthyMembers[health.healthyMembers()] += weight;
-            if (!health.commits()) {
-                needs.nodes(SeatHealth.DOWN, SeatHealth.HELD)
-                        .forEach(node -> stuckCellsByAwaitedNode.merge(node, (long) weight, Long::sum));
-            }
+            awaitingProof += health.prognosis() == Prognosis.NEEDS_PROOF ? weight : 0;
         }
     }
 
@@ -69,6 +63,11 @@ public final class RowCounts {
         return endangered;
     }
 
+    /** Of the cells that this node counts. */
+    public long awaitingProof() {
+        return Math.max(0, awaitingProof);
+    }
+
     /** False only if no cell can by now have lost all its slack and be in need of a swap. */
     boolean mayBeEndangeredIn(ClusterView now) {
         int mostMissing = Seat.PER_CELL;
@@ -84,14 +83,6 @@ public final class RowCounts {
         return Arrays.stream(cellsByHealthyMembers)
                 .map(cells -> Math.max(0, cells))
                 .boxed()
-                .toList();
-    }
-
-    public List<Integer> awaitedNodes() {
-        return stuckCellsByAwaitedNode.entrySet().stream()
-                .filter(node -> node.getValue() > 0)
-                .map(Map.Entry::getKey)
-                .limit(MAX_AWAITED_SHOWN)
                 .toList();
     }
 }

@@ -1,6 +1,5 @@
 package dev.tidepool.repair.gc;
 
-import dev.tidepool.antientropy.Compare;
 import dev.tidepool.antientropy.SyncRequest;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.env.Scheduler;
@@ -58,7 +57,7 @@ public final class OrphanSeatGc {
 
     /** {@code done} hears whether the node answered for all. */
     private void pull(int node, List<SyncRequest.Known> cells, Consumer<Boolean> done) {
-        Compare.ask(rpc, node, cells, ASK_NS, reply -> {
+        SyncRequest.askForStates(rpc, node, cells, ASK_NS, reply -> {
             if (reply == null || reply.compared() == 0) {
                 done.accept(false);
                 return;

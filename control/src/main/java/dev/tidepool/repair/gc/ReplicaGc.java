@@ -132,7 +132,7 @@ public final class ReplicaGc {
                 done.run();
                 return;
             }
-            links.install(newest, newest.membership().nodes(), (node, holding) -> {}, synced -> {
+            links.install(newest, newest.membership().nodes(), false, (node, holding) -> {}, synced -> {
                 if (synced) {
                     locations.publish(newest, published -> dropIf(published, newest));
                 }

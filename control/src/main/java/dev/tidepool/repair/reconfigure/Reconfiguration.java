@@ -11,6 +11,9 @@ import dev.tidepool.consensus.AcceptorState;
 import dev.tidepool.consensus.Ballot;
 import dev.tidepool.consensus.Prepare;
 import dev.tidepool.consensus.Vote;
+import dev.tidepool.driver.BallotCustody;
+import dev.tidepool.driver.MemberReply;
+import dev.tidepool.driver.ReplyLife;
 import dev.tidepool.driver.Route;
 import dev.tidepool.driver.Tally;
 import dev.tidepool.env.FaultHandler;
@@ -20,6 +23,7 @@ import dev.tidepool.repair.batch.Step;
 import dev.tidepool.repair.batch.StepCall;
 import dev.tidepool.repair.detect.Plan;
 import dev.tidepool.rpc.Rpc;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,8 +33,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides one cell's next generation by steps that travel in batches: the offers together with the first phase, and
- * then the second. A cell that turns out to be contended is left to the {@link CellDriver}, and so is every cell of a
- * cluster that is below protocol level 2.
+ * then the second. A cell that turns out to be contended is left to the {@link CellDriver}.
  */
 final class Reconfiguration {
     /** Enough to outbid a promise that was left over, and to bring the members up to a decision that they lacked. */
@@ -39,15 +42,13 @@ final class Reconfiguration {
     /** How long the other members have to make up a quorum, once a majority has answered and is none. */
     private static final long GRACE_NS = 50 * Scheduler.MS;
 
-    /** After a jump of the clock this may be a resumed copy of a process that gave the ballot another value. */
-    private static final long CLOCK_JUMP_NS = 50 * Scheduler.MS;
-
     private final Rpc rpc;
     private final Links links;
     private final CellDriver driver;
     private final Plan plan;
     private final long generation;
-    private final long wallOffsetNs;
+    private final boolean hasNoSlack;
+    private final BallotCustody custody;
     private final Consumer<@Nullable CellState> done;
     private final Map<Integer, Seat> granted = new HashMap<>();
     private CellState state;
@@ -63,7 +64,13 @@ final class Reconfiguration {
 
     /** {@code done} gets a state past this one's generation, whether this plan or a rival's decided it; or null. */
     Reconfiguration(
-            Rpc rpc, Links links, CellDriver driver, CellState state, Plan plan, Consumer<@Nullable CellState> done) {
+            Rpc rpc,
+            Links links,
+            CellDriver driver,
+            CellState state,
+            Plan plan,
+            boolean hasNoSlack,
+            Consumer<@Nullable CellState> done) {
         this.rpc = rpc;
         this.links = links;
         this.driver = driver;
@@ -71,18 +78,17 @@ final class Reconfiguration {
         this.plan = plan;
         this.done = done;
         generation = state.generation();
-        wallOffsetNs = rpc.scheduler().wallOffsetNs();
+        this.hasNoSlack = hasNoSlack;
+        custody = new BallotCustody(rpc.scheduler());
     }
 
-    void start(boolean hasNoSlack) {
+    void start() {
         offers = new StepCall(
-                new Step.OfferSeat(state, hasNoSlack), (node, answer) -> guard(() -> onOfferAnswered(node, answer)));
+                new Step.OfferSeat(state, hasNoSlack),
+                hasNoSlack,
+                (node, answer) -> guard(() -> onOfferAnswered(node, answer)));
         offersAwaited = links.send(plan.asked(), offers);
-        if (links.carryConsensus()) {
-            prepare(Ballot.NONE);
-        } else if (offersAwaited == 0) {
-            rpc.scheduler().soon(this::advance);
-        }
+        prepare(Ballot.NONE);
     }
 
     /** A fault ends this swap alone. One in what follows its end is no longer the cell's. */
@@ -108,6 +114,7 @@ final class Reconfiguration {
 
     private void prepare(Ballot rival) {
         Ballot ballot = Ballot.draw(rival.round() + 1, false, rpc.random());
+        custody.ballotDrawn();
         CellState carried = ballots++ == 0 ? null : state;
         var prepare = new Prepare(state.cell(), state.slot(), ballot, Action.ANY_EPOCH, null, carried);
         begin(new Phase(ballot, null, carried != null, new Step.AskPromise(prepare)));
@@ -140,7 +147,7 @@ final class Reconfiguration {
     }
 
     private void count(Phase counted, @Nullable Membership next) {
-        var tally = new Tally(state, counted.replies::get);
+        Tally tally = counted.tally();
         Ballot ballot = counted.ballot;
         if (counted.value != null) {
             if (state.slot() == counted.slot && tally.votedIn(ballot)) {
@@ -149,7 +156,7 @@ final class Reconfiguration {
             }
         } else if (tally.promised(ballot) && promisersKnowNoVote(tally, ballot)) {
             counted.stopTimer();
-            if (Math.abs(rpc.scheduler().wallOffsetNs() - wallOffsetNs) > CLOCK_JUMP_NS) {
+            if (!custody.isUnbroken()) {
                 end(null);
             } else if (next != null) {
                 accept(ballot, next);
@@ -167,7 +174,7 @@ final class Reconfiguration {
         }
         if (counted.awaited == 0) {
             missedQuorum(counted);
-        } else if (counted.timer == null && counted.replies.size() >= Seat.MAJORITY && mayDoBetter(counted, tally)) {
+        } else if (counted.timer == null && counted.replies().size() >= Seat.MAJORITY && mayDoBetter(counted, tally)) {
             counted.timer = rpc.scheduler().after(GRACE_NS, () -> guard(() -> missedQuorum(counted)));
         }
     }
@@ -180,12 +187,12 @@ final class Reconfiguration {
         boolean carried = counted.carries && counted.slot == state.slot();
         return tally.highestPromise().outranks(counted.ballot)
                 || (counted.value == null ? tally.highestVote(status -> true) != null : state.slot() > counted.slot)
-                || (!carried && counted.replies.values().stream().anyMatch(status -> status.slot() < state.slot()));
+                || (!carried && counted.replies().stream().anyMatch(status -> status.slot() < state.slot()));
     }
 
     private void missedQuorum(Phase counted) {
-        var tally = new Tally(state, counted.replies::get);
-        if (counted.replies.size() < Seat.MAJORITY || !mayDoBetter(counted, tally)) {
+        Tally tally = counted.tally();
+        if (counted.replies().size() < Seat.MAJORITY || !mayDoBetter(counted, tally)) {
             end(null);
         } else if (counted.value == null && tally.highestVote(status -> true) != null) {
             leaveToDriver(); // Another's value may have to be finished first.
@@ -259,7 +266,9 @@ final class Reconfiguration {
         final boolean carries;
         final long slot = state.slot();
         final StepCall call;
-        final Map<Integer, AcceptorState> replies = new HashMap<>();
+        final MemberReply[] members =
+                state.membership().nodes().stream().map(MemberReply::new).toArray(MemberReply[]::new);
+        final ReplyLife life = new ReplyLife();
         int awaited;
         Scheduler.@Nullable Timer timer;
 
@@ -267,7 +276,33 @@ final class Reconfiguration {
             this.ballot = ballot;
             this.value = value;
             this.carries = carries;
-            call = new StepCall(step, (node, answer) -> guard(() -> heard(node, answer)));
+            call = new StepCall(step, hasNoSlack, (node, answer) -> guard(() -> heard(node, answer)));
+        }
+
+        Tally tally() {
+            int dropped = life.dropOld(members, rpc.scheduler().nowNs());
+            for (; dropped != 0; dropped &= dropped - 1) {
+                awaited += links.send(List.of(members[Integer.numberOfTrailingZeros(dropped)].node), call);
+            }
+            return new Tally(state, node -> member(node).reply);
+        }
+
+        List<AcceptorState> replies() {
+            var replies = new ArrayList<AcceptorState>(members.length);
+            for (MemberReply member : members) {
+                if (member.reply != null) {
+                    replies.add(member.reply);
+                }
+            }
+            return replies;
+        }
+
+        private MemberReply member(int node) {
+            int at = 0;
+            while (members[at].node != node) {
+                at++;
+            }
+            return members[at];
         }
 
         void stopTimer() {
@@ -285,9 +320,10 @@ final class Reconfiguration {
                 return;
             }
             if (status != null && status.slot() <= state.slot()) {
-                replies.put(node, status);
+                member(node).reply = status;
+                member(node).heardNs = rpc.scheduler().nowNs();
             }
-            if (awaited == 0 || replies.size() >= Seat.MAJORITY) {
+            if (awaited == 0 || replies().size() >= Seat.MAJORITY) {
                 advance();
             }
         }

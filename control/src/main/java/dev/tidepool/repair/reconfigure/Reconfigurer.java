@@ -58,10 +58,19 @@ public final class Reconfigurer {
         if (need == null) {
             return false;
         }
+        if (task.urgent() && need.urgent() && need.compareTo(task) > 0) {
+            queue.add(need, state.cell()); // It has more slack than when it was found, so weaker cells go first.
+            return false;
+        }
         // A drain that can never succeed must not go on at a drain's pace.
-        Runnable again = need.urgent()
-                ? () -> queue.retry(need, state.cell())
-                : () -> queue.add(RepairTask.MEND_IN_DOUBT, state.cell());
+        Runnable again = () -> {
+            if (need.urgent()) {
+                queue.retry(need, state.cell());
+            } else {
+                queue.add(RepairTask.MEND_IN_DOUBT, state.cell());
+            }
+            queue.add(RepairTask.LOOK_UP, state.cell());
+        };
         Plan plan = need == RepairTask.MEND_IN_DOUBT && task != need ? null : planMending(state, need);
         return swap(state, needs, plan, done, again);
     }
@@ -113,8 +122,9 @@ public final class Reconfigurer {
     }
 
     private boolean swap(CellState state, RepairNeed needs, @Nullable Plan whole, Runnable done, Runnable again) {
-        Plan plan = whole == null ? null : withoutWaiting(whole);
-        if (plan == null || !canReachMajority(state)) {
+        boolean urgent = needs.task() == RepairTask.MEND_NO_SLACK;
+        Plan plan = whole == null ? null : withoutWaiting(whole, urgent);
+        if (plan == null || !canReachMajority(state, urgent)) {
             again.run();
             return false;
         }
@@ -123,35 +133,35 @@ public final class Reconfigurer {
                 again.run();
                 done.run();
             } else {
-                install(state, plan, next, done);
+                install(state, plan, next, urgent, done);
             }
         };
-        new Reconfiguration(rpc, links, driver, state, plan, decided).start(needs.task() == RepairTask.MEND_NO_SLACK);
+        new Reconfiguration(rpc, links, driver, state, plan, urgent, decided).start();
         return true;
     }
 
     /** A slow node gets its seat in a swap of its own, so that the others need not wait for theirs. */
-    private @Nullable Plan withoutWaiting(Plan whole) {
+    private @Nullable Plan withoutWaiting(Plan whole, boolean urgent) {
         Plan quick = whole.askingOnly(node -> !links.isSlow(node));
-        return quick != null ? quick : whole.askingOnly(links::haveRoomFor);
+        return quick != null ? quick : whole.askingOnly(node -> links.haveRoomFor(node, urgent));
     }
 
-    private boolean canReachMajority(CellState state) {
+    private boolean canReachMajority(CellState state, boolean urgent) {
         int reachable = 0;
         for (Seat seat : state.membership().seats()) {
-            reachable += links.haveRoomFor(seat.node()) ? 1 : 0;
+            reachable += links.haveRoomFor(seat.node(), urgent) ? 1 : 0;
         }
         return reachable >= Seat.MAJORITY;
     }
 
-    private void install(CellState before, Plan plan, CellState next, Runnable done) {
+    private void install(CellState before, Plan plan, CellState next, boolean urgent, Runnable done) {
         // Those that left learn where the cell went, and those that were passed over free their seats.
         List<Integer> former = before.membership().nodes();
         List<Integer> members = next.membership().nodes();
         var concerned = new LinkedHashSet<>(members);
         concerned.addAll(former);
         concerned.addAll(plan.asked());
-        links.install(next, concerned, (node, holding) -> {}, synced -> {
+        links.install(next, concerned, urgent, (node, holding) -> {}, synced -> {
             swapped++;
             if (!synced) {
                 queue.add(RepairTask.SCRUB, next.cell());

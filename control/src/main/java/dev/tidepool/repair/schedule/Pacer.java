@@ -52,13 +52,18 @@ public final class Pacer {
         return switch (task) {
             case MEND_NO_SLACK, MEND_IN_DOUBT -> 0;
             case MEND_TWO, MEND_ONE, DRAIN, RENEW -> mending.leftNs();
-            case FOLLOW_UP, FOLLOW, REBALANCE, RETIRE, SCRUB, RESTORE_SHORTCUTS -> chores.leftNs();
+            case LOOK_UP, FOLLOW_UP, FOLLOW, REBALANCE, RETIRE, SCRUB, RESTORE_SHORTCUTS -> chores.leftNs();
         };
     }
 
     /** Runs the next piece of some long work, after the pause that it costs at this load, or the least pause. */
     public void pause(long leastNs, long costNs, Runnable next) {
         after(Math.max(leastNs, (long) (costNs * slowdown())), next);
+    }
+
+    /** The same for a search that may find cells with no slack. */
+    public void pauseBriefly(long leastNs, long costNs, Runnable next) {
+        after(Math.max(leastNs, (long) (costNs * Math.min(slowdown(), MOST_SLOWDOWN_IF_AT_RISK))), next);
     }
 
     /** Runs the task now, or once repair has sat out the storm. */

@@ -21,6 +21,8 @@ public enum RepairTask {
     FOLLOW(1),
     /** The usable nodes have changed. */
     REBALANCE(1),
+    /** The cell has no quorum, or cannot be mended. That is no trouble if the catalog shows it to be a leftover. */
+    LOOK_UP(0.4),
     /** The row may be of no more use. */
     RETIRE(0.4),
     SCRUB(0.4),
@@ -55,7 +57,7 @@ public enum RepairTask {
     }
 
     public boolean changesSeats() {
-        return this != FOLLOW_UP && this != RETIRE && this != SCRUB;
+        return this != FOLLOW_UP && this != LOOK_UP && this != RETIRE && this != SCRUB;
     }
 
     long delayNs(RepairSettings settings) {
@@ -64,6 +66,8 @@ public enum RepairTask {
             case MEND_IN_DOUBT -> 2 * Scheduler.SECOND;
             // Longer than a swap takes, so that none under way is fenced.
             case FOLLOW_UP -> 5 * Scheduler.SECOND;
+            // Most cells are mended or created by then, and no alert has fired.
+            case LOOK_UP -> 20 * Scheduler.SECOND;
             case FOLLOW -> settings.followNs();
             case RETIRE -> settings.retentionNs();
         };

@@ -1,6 +1,5 @@
 package dev.tidepool.repair.sync;
 
-import dev.tidepool.antientropy.Compare;
 import dev.tidepool.antientropy.PartnerSync;
 import dev.tidepool.antientropy.SyncRequest;
 import dev.tidepool.cell.Seat;
@@ -108,7 +107,7 @@ public final class CatchUp {
         @Override
         public void ask(
                 int node, List<SyncRequest.Known> cells, long patienceNs, Consumer<SyncRequest.@Nullable Reply> done) {
-            Compare.ask(rpc, node, cells, patienceNs, done);
+            SyncRequest.askForStates(rpc, node, cells, patienceNs, done);
         }
 
         @Override

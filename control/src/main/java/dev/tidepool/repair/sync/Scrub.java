@@ -139,7 +139,11 @@ public final class Scrub {
                 queue.add(RepairTask.FOLLOW, state.cell());
             }
             links.install(
-                    state, needs.answering(), (node, holding) -> judge(state, node, holding), synced -> done.run());
+                    state,
+                    needs.answering(),
+                    false,
+                    (node, holding) -> judge(state, node, holding),
+                    synced -> done.run());
         });
     }
 

@@ -4,39 +4,61 @@ import static dev.tidepool.env.Scheduler.SECOND;
 
 import dev.tidepool.catalog.ShardMap;
 import dev.tidepool.cell.Action;
+import dev.tidepool.cell.Transaction;
+import dev.tidepool.cell.Verdict;
 import dev.tidepool.creation.Creator;
 import dev.tidepool.creation.Founder;
 import dev.tidepool.creation.NewVolume;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
+import dev.tidepool.env.Claims;
+import dev.tidepool.env.Role;
 import dev.tidepool.health.HealthSettings;
 import dev.tidepool.node.Node;
 import dev.tidepool.repair.RepairSettings;
+import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.server.EventLog;
 import dev.tidepool.store.Store;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.topology.Site;
+import dev.tidepool.transport.KeyRing;
+import dev.tidepool.transport.RingSigner;
 import dev.tidepool.volumes.Volumes;
 import dev.tidepool.volumes.WaitReporter;
+import dev.tidepool.wire.Bytes;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.slf4j.LoggerFactory;
 import org.slf4j.helpers.NOPLogger;
 
 /**
- * Takes whole nodes through the loss of a rack and of a node. The first run of that code loads classes and links
- * lambdas for tens of milliseconds, which would otherwise stop all members of a cell at once, in the middle of a storm.
+ * Takes whole nodes through the loss of a rack, with its wave of promotes, attaches and checks, and through the loss of a
+ * node. Loading and compiling that code would otherwise stop all members of a cell at once, in the middle of a storm.
  */
 final class Drill {
     private static final int ZONES = 3;
     private static final int RACKS = 6;
     private static final int NODES = 2 * RACKS;
-    private static final int VOLUMES = 2 * RACKS;
     private static final int CLIENT = 0;
+
+    /** Each runs a member's code some six times, and every branch must run often enough to get its final form. */
+    static final int VOLUMES = 240;
+
+    /** These go first, and the compiler catches up before the rest. */
+    private static final int FIRST_VOLUMES = 20;
+
+    /** These get enough writes to drop receipts, and to be answered in outline. */
+    private static final int BUSY_VOLUMES = 4;
+
+    private static final int FIRST_WRITES = 5;
+    private static final int BUSY_WRITES = 80;
+    private static final long NOW_SECONDS = 1;
+    private static final Bytes KEY = Bytes.utf8("key");
 
     private final Sandbox sandbox = new Sandbox();
     private final SplittableRandom random = new SplittableRandom(1);
@@ -46,14 +68,17 @@ final class Drill {
     private final List<Integer> ids = infos.stream().map(NodeInfo::id).toList();
     private final List<Node> nodes = new ArrayList<>();
     private final Rpc client = new Rpc(sandbox.connect(CLIENT), sandbox, random.split());
-    private int answered;
+    private final List<Volumes> servers = new ArrayList<>();
+    private final KeyRing keys = KeyRing.generate();
+    private int granted;
+    private int refused;
 
     /** What the make-believe cluster got done. */
-    record Score(int promotesAnswered, long seatsSwapped) {}
+    record Score(int granted, int refused, long seatsSwapped) {}
 
     private Drill() {}
 
-    /** Takes under a second of the calling thread. A failure is only logged, as cold code is as right as warm code. */
+    /** Takes a second or two of the calling thread. A failure is only logged, as cold code is as right as warm code. */
     static void run() {
         try {
             var unused = play();
@@ -65,11 +90,16 @@ final class Drill {
     static Score play() {
         var drill = new Drill();
         drill.infos.forEach(drill::start);
-        Volumes volumes = drill.foundAndFill();
-        drill.loseRack(volumes);
+        drill.foundAndFill();
+        CompilerWait.untilIdle();
+        drill.write(0, FIRST_WRITES);
+        CompilerWait.untilIdle();
+        drill.write(FIRST_WRITES, BUSY_WRITES);
+        drill.loseRack();
         drill.loseNode();
         return new Score(
-                drill.answered,
+                drill.granted,
+                drill.refused,
                 drill.nodes.stream()
                         .mapToLong(node -> node.repair().census().swapped())
                         .sum());
@@ -79,41 +109,81 @@ final class Drill {
         Store store = Nowhere.store(info.id(), sandbox, random.split());
         var config = new Node.Config(info, ids, HealthSettings.DEFAULT, () -> false, RepairSettings.DEFAULT, false);
         var node = new Node(config, sandbox, sandbox.connect(info.id()), store, random.split());
+        node.access().use(() -> NOW_SECONDS, new RingSigner(() -> keys));
         EventLog.follow(node, store, NOPLogger.NOP_LOGGER);
         nodes.add(node);
     }
 
-    private Volumes foundAndFill() {
-        var servers = new HashMap<String, Site>();
-        IntStream.range(0, RACKS).forEach(rack -> servers.put(serverIn(rack), siteOf(rack)));
+    private void foundAndFill() {
+        var sites = new HashMap<String, Site>();
+        IntStream.range(0, RACKS).forEach(rack -> sites.put(serverIn(rack), siteOf(rack)));
         var founder = new Founder(client, ids, node -> {});
-        founder.found(infos, servers, 1, problem -> {});
+        founder.found(infos, sites, 1, problem -> {});
         sandbox.runFor(2 * SECOND);
         List<NewVolume> wanted = IntStream.range(0, VOLUMES)
                 .mapToObj(v -> new NewVolume("volume-" + v, serverIn(v), serverIn(v + ZONES)))
                 .toList();
         new Creator(client, founder.roster()).createAll(wanted, Creator.Share.ALL, (position, made) -> {}, () -> {});
         sandbox.runFor(SECOND);
-        var volumes = new Volumes(client, new ShardMap(founder.roster(), null));
-        volumes.onFailover(new WaitReporter(client, () -> ids));
+        IntStream.range(0, RACKS).forEach(rack -> servers.add(connect(rack, founder.roster())));
+    }
+
+    private Volumes connect(int rack, RosterView roster) {
+        Claims claims = Claims.of(Role.SERVER, serverIn(rack), 0, NOW_SECONDS + 3_600);
+        var rpc = new Rpc(sandbox.connect(CLIENT + 1 + rack, claims), sandbox, random.split());
+        var volumes = new Volumes(rpc, new ShardMap(roster, null));
+        volumes.onFailover(new WaitReporter(rpc, () -> ids));
         return volumes;
     }
 
-    private void loseRack(Volumes volumes) {
-        sandbox.cutOff.addAll(List.of(ids.get(0), ids.get(RACKS)));
-        for (int v = 0; v < VOLUMES; v++) {
-            volumes.submit("volume-" + v, Request.of(new Action.Promote(serverIn(v), 1), 2 * SECOND), outcome -> {
-                answered += outcome instanceof Outcome.Answered ? 1 : 0;
-            });
+    private void write(int from, int to) {
+        for (int i = from; i < to; i++) {
+            Bytes value = Bytes.utf8("value-" + i);
+            step(0, BUSY_VOLUMES, v -> submit(v, v, Transaction.put(serverIn(v), 1, KEY, value)));
         }
-        sandbox.runFor(5 * SECOND);
+    }
+
+    private void loseRack() {
+        sandbox.cutOff.addAll(List.of(ids.get(0), ids.get(RACKS)));
+        wave(0, FIRST_VOLUMES);
+        CompilerWait.untilIdle();
+        wave(FIRST_VOLUMES, VOLUMES);
+        sandbox.runFor(12 * SECOND);
         sandbox.cutOff.clear();
         sandbox.runFor(2 * SECOND);
+    }
+
+    private void wave(int from, int to) {
+        step(from, to, v -> submit(v, survivorOf(v), new Action.Promote(serverIn(survivorOf(v)), 1)));
+        step(from, to, v -> submit(v, survivorOf(v), new Action.Attach(serverIn(survivorOf(v)), 2, serverIn(v + 1))));
+        step(from, to, v -> {
+            int deposed = survivorOf(v) + ZONES;
+            submit(v, deposed, Transaction.check(serverIn(deposed), 1));
+        });
     }
 
     private void loseNode() {
         sandbox.cutOff.add(ids.get(1));
         sandbox.runFor(5 * SECOND);
+    }
+
+    private void step(int from, int to, IntConsumer request) {
+        IntStream.range(from, to).forEach(request);
+        sandbox.runFor(SECOND / 50);
+    }
+
+    private void submit(int volume, int rack, Action action) {
+        servers.get(rack % RACKS).submit("volume-" + volume, Request.of(action, 2 * SECOND), outcome -> {
+            if (outcome instanceof Outcome.Answered answered) {
+                granted += answered.result().verdict() == Verdict.OK && !(action instanceof Transaction) ? 1 : 0;
+                refused += answered.result().verdict() == Verdict.REFUSED ? 1 : 0;
+            }
+        });
+    }
+
+    /** The rack of the primary or of the secondary, in turns. */
+    private static int survivorOf(int volume) {
+        return volume + (volume % 4 < 2 ? 0 : ZONES);
     }
 
     private static Site siteOf(int rack) {

@@ -1,5 +1,6 @@
 package dev.tidepool.server.drill;
 
+import dev.tidepool.env.Claims;
 import dev.tidepool.env.Network;
 import dev.tidepool.env.Scheduler;
 import java.util.Comparator;
@@ -8,6 +9,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** Make-believe time, and a network in memory, for any number of parties on the calling thread. */
 final class Sandbox implements Scheduler {
@@ -53,7 +55,14 @@ final class Sandbox implements Scheduler {
     }
 
     Network connect(int party) {
-        return ports.computeIfAbsent(party, Port::new);
+        return connect(party, null);
+    }
+
+    /** The party asks under a credential with these claims, if any. */
+    Network connect(int party, @Nullable Claims claims) {
+        var port = new Port(party, claims);
+        ports.put(party, port);
+        return port;
     }
 
     private void carry(int from, int to, Runnable arrival) {
@@ -64,11 +73,18 @@ final class Sandbox implements Scheduler {
 
     private final class Port implements Network {
         private final int party;
+        private final @Nullable Claims claims;
         private RequestListener requests = (caller, request) -> {};
         private ReplyListener replies = (node, reply) -> {};
 
-        Port(int party) {
+        Port(int party, @Nullable Claims claims) {
             this.party = party;
+            this.claims = claims;
+        }
+
+        @Override
+        public @Nullable Claims claims() {
+            return claims;
         }
 
         @Override
@@ -84,6 +100,11 @@ final class Sandbox implements Scheduler {
                 @Override
                 public long id() {
                     return party;
+                }
+
+                @Override
+                public @Nullable Claims claims() {
+                    return claims;
                 }
 
                 @Override

@@ -13,16 +13,25 @@ import dev.tidepool.transport.RingSigner;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 
-/** Readies a node's code for a storm: the {@link Drill} loads it, and a rehearsal on real members has it compiled. */
+/**
+ * Readies a node's code for a storm. The {@link Drill} runs all of the protocol, and a rehearsal on loopback the
+ * transport. See journal/cheap-node.md.
+ */
 public final class WarmUp {
-    /** A member's code runs 7 times for each of a volume's 7 operations, and a node's JVM compiles early. */
+    /** Each calls 7 members as a stranger, and the code for strangers must run over 1,000 times to get its final form. */
     private static final int VOLUMES = 160;
+
+    /** Enough to have the code compiled at all. */
+    private static final int FIRST_VOLUMES = 16;
 
     private WarmUp() {}
 
-    /** It runs in the background, and never fails. */
+    /** It runs in the background, and never fails. Its parts take turns, which leaves a core to the compiler. */
     public static CompletableFuture<Void> start() {
-        return CompletableFuture.allOf(CompletableFuture.runAsync(Drill::run), Rehearsal.start(VOLUMES, WarmUp::serve));
+        return Rehearsal.start(FIRST_VOLUMES, WarmUp::serve)
+                .thenRunAsync(CompilerWait::untilIdle)
+                .thenRun(Drill::run)
+                .thenCompose(drilled -> Rehearsal.start(VOLUMES, WarmUp::serve));
     }
 
     static void serve(int node, Dispatcher dispatcher, Scheduler scheduler) {

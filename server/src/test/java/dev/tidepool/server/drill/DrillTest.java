@@ -11,7 +11,8 @@ class DrillTest {
     void reachesFailoversAndRepair() {
         Drill.Score score = Drill.play();
 
-        assertThat(score.promotesAnswered()).isEqualTo(12);
+        assertThat(score.granted()).as("promotes and attaches").isEqualTo(2 * Drill.VOLUMES);
+        assertThat(score.refused()).as("deposed copies").isEqualTo(Drill.VOLUMES);
         assertThat(score.seatsSwapped()).isPositive();
     }
 

@@ -62,12 +62,14 @@ public class OneHotNode {
             for (String build : List.of(args).subList(4, args.length)) {
                 builds.add(bench.start(build, builds.size(), args[1], scratch, marks));
             }
+            long startNs = System.nanoTime();
             for (Build build : builds) {
                 bench.fill(build);
             }
+            System.out.printf("started and filled in %d ms%n", (System.nanoTime() - startNs) / 1_000_000);
             Thread.sleep(Integer.getInteger("settleMs", 2_000));
             for (Build build : builds) {
-                System.out.printf("%-30s start: %d ms of CPU%n", build.name, sum(cpuNs(build.process)) / 1_000_000);
+                System.out.printf("%-30s start: %d ms of CPU%n", build.name, build.process.info().totalCpuDuration().orElseThrow().toMillis());
             }
             for (String wave : args[3].split(",")) {
                 String[] parts = wave.split(":");
@@ -141,7 +143,7 @@ public class OneHotNode {
 
     <Q extends Writable, R extends Writable> R ask(Rpc rpc, Method<Q, R> method, Q request) {
         var reply = new CompletableFuture<R>();
-        loop.execute(() -> rpc.ask(List.of(NODE), method, Priority.BACKGROUND, request, 40 * Scheduler.SECOND, reply::complete));
+        loop.execute(() -> rpc.ask(List.of(NODE), method, Priority.BACKGROUND, request, 120 * Scheduler.SECOND, reply::complete));
         return Objects.requireNonNull(reply.join());
     }
 
@@ -200,7 +202,7 @@ public class OneHotNode {
         for (int turn = 0; turn < count; turn++, puts++) {
             int v = puts % WRITTEN_VOLUMES;
             long slot = puts / WRITTEN_VOLUMES + 1;
-            Ballot ballot = Ballot.draw(1, false, random);
+            Ballot ballot = Ballot.draw(slot, false, random);
             Batch put = batch(slot, Transaction.put("east-" + v, 1, Bytes.utf8("k" + slot % 4), Bytes.utf8("value-" + puts)));
             var prepare = new Prepare(cells[v], slot - 1, ballot, 1, null, null);
             var accept = new Accept(cells[v], slot, new Vote(ballot, put), null);

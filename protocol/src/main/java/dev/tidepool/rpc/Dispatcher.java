@@ -30,6 +30,14 @@ public final class Dispatcher {
     private static final int LEAST_PER_TURN = 8;
 
     /**
+     * Failovers that have had a queue for this long are no wave, but go on for seconds, as when a zone dies. Other work
+     * cannot sit that out, so each of the clients' two lanes then gets a larger share.
+     */
+    private static final long LONG_STORM_NS = 500 * Scheduler.MS;
+
+    private static final int LEAST_PER_TURN_IN_LONG_STORM = 24;
+
+    /**
      * So many requests between two turns mean that more wait in the socket, where a failover or a heartbeat cannot pass
      * them. Until it is drained, the other lanes get a shorter turn.
      */
@@ -257,7 +265,7 @@ public final class Dispatcher {
                         : BACKGROUND_BYTES_PER_TURN;
             }
             if (mayServe(lane)) {
-                left -= serveFrom(lane, Math.max(left, LEAST_PER_TURN), backedUp);
+                left -= serveFrom(lane, Math.max(left, leastShareOf(lane)), backedUp);
                 othersWait |= !lane.isEmpty();
             }
         }
@@ -268,6 +276,12 @@ public final class Dispatcher {
         if (draining) {
             scheduler.after(0, drain);
         }
+    }
+
+    private int leastShareOf(Lane lane) {
+        return (lane == clients || lane == sequels) && failovers.backlogNs(scheduler.nowNs()) >= LONG_STORM_NS
+                ? LEAST_PER_TURN_IN_LONG_STORM
+                : LEAST_PER_TURN;
     }
 
     private boolean mayServe(Lane lane) {

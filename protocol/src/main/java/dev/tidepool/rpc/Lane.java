@@ -1,5 +1,6 @@
 package dev.tidepool.rpc;
 
+import dev.tidepool.env.LongMap;
 import dev.tidepool.env.Network;
 import java.util.ArrayDeque;
 
@@ -13,11 +14,12 @@ final class Lane {
     private final ArrayDeque<Job<?, ?>> jobs = new ArrayDeque<>();
 
     /** Of the jobs that came while there was a queue. A short one is gone before anything is sent again. */
-    private final Fingerprints fingerprints = new Fingerprints();
+    private final LongMap<Job<?, ?>> byFingerprint = new LongMap<>();
 
     private int maxBytes;
     private int freeBytes;
     private boolean backlogged;
+    private long backloggedAtNs;
     private long turnEndedNs;
     private long perJobNs;
 
@@ -46,13 +48,13 @@ final class Lane {
     }
 
     boolean holdsCopyOf(Job<?, ?> job) {
-        return fingerprints.contains(job.fingerprint());
+        return !byFingerprint.isEmpty() && byFingerprint.get(job.fingerprint()) != null;
     }
 
     void add(Job<?, ?> job) {
         freeBytes -= JOB_BYTES + job.sizeBytes();
         if (job.wantsReply() && delayNs(job.arrivedNs()) >= Congestion.NOTICEABLE_NS) {
-            fingerprints.add(job.fingerprint());
+            byFingerprint.put(job.fingerprint(), job);
         }
         jobs.add(job);
     }
@@ -60,7 +62,9 @@ final class Lane {
     Job<?, ?> take() {
         Job<?, ?> job = jobs.remove();
         freeBytes += JOB_BYTES + job.sizeBytes();
-        fingerprints.remove(job.fingerprint());
+        if (!byFingerprint.isEmpty()) {
+            byFingerprint.remove(job.fingerprint());
+        }
         return job;
     }
 
@@ -71,6 +75,7 @@ final class Lane {
         } else if (backlogged) {
             perJobNs += ((nowNs - turnEndedNs) / served - perJobNs) / TURNS_AVERAGED;
         }
+        backloggedAtNs = backlogged ? backloggedAtNs : nowNs;
         backlogged = !jobs.isEmpty();
         turnEndedNs = nowNs;
     }
@@ -78,5 +83,10 @@ final class Lane {
     /** The age of the oldest job, or the time that all will take if that is more, as it is when a flood begins. */
     long delayNs(long nowNs) {
         return jobs.isEmpty() ? 0 : Math.max(nowNs - jobs.peek().arrivedNs(), jobs.size() * perJobNs);
+    }
+
+    /** For how long no turn has emptied the lane. */
+    long backlogNs(long nowNs) {
+        return backlogged ? nowNs - backloggedAtNs : 0;
     }
 }

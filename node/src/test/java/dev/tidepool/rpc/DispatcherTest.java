@@ -131,7 +131,7 @@ class DispatcherTest {
         private int replies;
 
         Stalled() {
-            dispatcher.serveAbout(Numbered::number, BEGIN, (request, responder) -> served.add(request.number()));
+            dispatcher.serveBySubject(BEGIN, (request, responder) -> served.add(request.number()));
             dispatcher.serveSequels(FINISH, (request, responder) -> served.add(request.number()));
             loop.pause();
         }

@@ -12,11 +12,8 @@ import dev.tidepool.wire.Writable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.BiConsumer;
-import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The answering side of a node: queues requests by priority, refuses what it cannot serve soon, runs the rest. */
@@ -59,7 +56,7 @@ public final class Dispatcher {
     /** By the code of the method, which is one byte. */
     private final @Nullable Service<?, ?>[] services = new Service<?, ?>[256];
 
-    private final RequestCount.Counter[] unknownMethods = newCounters();
+    private final RequestCount.Counters unknownMethods = new RequestCount.Counters();
     private final Lane heartbeats = new Lane(MIB);
 
     /** Some 100,000 promotes: a storm is the job, and must queue. */
@@ -88,19 +85,19 @@ public final class Dispatcher {
 
     public <Q extends Writable, R extends Writable> void serve(
             Method<Q, R> method, BiConsumer<Q, Responder<R>> handler) {
-        serveAbout(request -> Admission.NO_SUBJECT, method, handler);
+        add(method, handler, Service.Kind.PLAIN);
     }
 
-    /** Serves requests that each concern one subject, such as a cell, which may not crowd out the others. */
-    public <Q extends Writable, R extends Writable> void serveAbout(
-            ToLongFunction<Q> subject, Method<Q, R> method, BiConsumer<Q, Responder<R>> handler) {
-        add(new Service<>(method, handler, subject, false, newCounters()));
+    /** Serves requests whose first 8 bytes name their subject, such as a cell, which may not crowd out the others. */
+    public <Q extends Writable, R extends Writable> void serveBySubject(
+            Method<Q, R> method, BiConsumer<Q, Responder<R>> handler) {
+        add(method, handler, Service.Kind.ABOUT_A_SUBJECT);
     }
 
     /** Serves requests that finish work already begun. They go before new client work, and are not shed with it. */
     public <Q extends Writable, R extends Writable> void serveSequels(
             Method<Q, R> method, BiConsumer<Q, Responder<R>> handler) {
-        add(new Service<>(method, handler, request -> Admission.NO_SUBJECT, true, newCounters()));
+        add(method, handler, Service.Kind.SEQUEL);
     }
 
     /** For requests whose reading throws. */
@@ -132,31 +129,19 @@ public final class Dispatcher {
     /** Since the start, for each method and priority that has been asked for. */
     public List<RequestCount> counts() {
         var counts = new ArrayList<RequestCount>();
-        Stream.of(services)
-                .filter(Objects::nonNull)
-                .forEach(service -> addCounts(service.method().name(), service.counters(), counts));
-        addCounts("unknown", unknownMethods, counts);
+        for (Service<?, ?> service : services) {
+            if (service != null) {
+                counts.addAll(service.counters().read(service.method().name()));
+            }
+        }
+        counts.addAll(unknownMethods.read("unknown"));
         return counts;
     }
 
-    private static void addCounts(String method, RequestCount.Counter[] counters, List<RequestCount> counts) {
-        for (Priority priority : Priority.ALL) {
-            if (counters[priority.code].received > 0) {
-                counts.add(counters[priority.code].read(method, priority));
-            }
-        }
-    }
-
-    /** One for each priority. */
-    private static RequestCount.Counter[] newCounters() {
-        return Stream.generate(RequestCount.Counter::new)
-                .limit(Priority.ALL.size())
-                .toArray(RequestCount.Counter[]::new);
-    }
-
-    private void add(Service<?, ?> service) {
-        Invariant.check(services[service.method().code()] == null, "a code is served twice");
-        services[service.method().code()] = service;
+    private <Q extends Writable, R extends Writable> void add(
+            Method<Q, R> method, BiConsumer<Q, Responder<R>> handler, Service.Kind kind) {
+        Invariant.check(services[method.code()] == null, "a code is served twice");
+        services[method.code()] = new Service<>(method, handler, kind, new RequestCount.Counters());
     }
 
     private void heard(Network.Caller caller, byte[] message) {
@@ -167,7 +152,7 @@ public final class Dispatcher {
             Priority priority = in.oneOf(Priority.ALL);
             long exchange = in.int64();
             Denial denial = objectionTo(caller.claims(), service, priority);
-            RequestCount.Counter counter = (service == null ? unknownMethods : service.counters())[priority.code];
+            RequestCount.Counter counter = (service == null ? unknownMethods : service.counters()).of(priority);
             counter.received++;
             if (priority == Priority.FAILOVER && denial == null) {
                 waves.heardFailover();
@@ -196,22 +181,11 @@ public final class Dispatcher {
 
     private <Q extends Writable, R extends Writable> void admit(
             Service<Q, R> service, Responder<R> responder, WireReader body, int sizeBytes) {
-        Q request;
-        try {
-            request = body.whole(service.method().request());
-        } catch (MalformedException e) {
-            responder.notUnderstood();
-            return;
-        } catch (RuntimeException | AssertionError fault) {
-            faults.contain("a request to " + service.method().name() + " that cannot be read is refused", fault);
-            responder.notUnderstood();
-            return;
-        }
         long nowNs = scheduler.nowNs();
-        Lane lane =
-                service.sequel() && responder.priority() == Priority.CLIENT ? sequels : laneOf(responder.priority());
-        var job = new Job<>(
-                service.handler(), request, responder, service.subject().applyAsLong(request), sizeBytes, nowNs);
+        Lane lane = service.kind() == Service.Kind.SEQUEL && responder.priority() == Priority.CLIENT
+                ? sequels
+                : laneOf(responder.priority());
+        var job = new Job<>(service, body, responder, service.subjectOf(body), sizeBytes, nowNs);
         if (lane.holdsCopyOf(job)) {
             if (admission.mayTell(job)) {
                 responder.queued();
@@ -296,18 +270,10 @@ public final class Dispatcher {
             if (lane == clients) {
                 admission.leave(job);
             }
-            job.run();
+            job.run(faults);
         }
         // The pace of a short turn will not last, and would report a queue as several times its length.
         lane.endTurn(backedUp ? TURN : served, scheduler.nowNs());
         return served;
     }
-
-    @SuppressWarnings("ArrayRecordComponent") // Never compared.
-    private record Service<Q extends Writable, R extends Writable>(
-            Method<Q, R> method,
-            BiConsumer<Q, Responder<R>> handler,
-            ToLongFunction<Q> subject,
-            boolean sequel,
-            RequestCount.Counter[] counters) {}
 }

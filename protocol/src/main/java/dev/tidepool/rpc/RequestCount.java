@@ -1,5 +1,8 @@
 package dev.tidepool.rpc;
 
+import java.util.List;
+import java.util.stream.Stream;
+
 /** How many requests of one method and priority have arrived, and how many of them were turned away. */
 public record RequestCount(String method, Priority priority, long received, long refused, long notUnderstood) {
     /** Includes those that are still queued. */
@@ -12,9 +15,24 @@ public record RequestCount(String method, Priority priority, long received, long
         long received;
         long refused;
         long notUnderstood;
+    }
 
-        RequestCount read(String method, Priority priority) {
-            return new RequestCount(method, priority, received, refused, notUnderstood);
+    /** One method's, by priority. */
+    static final class Counters {
+        private final Counter[] byPriority =
+                Stream.generate(Counter::new).limit(Priority.ALL.size()).toArray(Counter[]::new);
+
+        Counter of(Priority priority) {
+            return byPriority[priority.code];
+        }
+
+        /** Of the priorities that have been asked for. */
+        List<RequestCount> read(String method) {
+            return Priority.ALL.stream()
+                    .filter(each -> of(each).received > 0)
+                    .map(each ->
+                            new RequestCount(method, each, of(each).received, of(each).refused, of(each).notUnderstood))
+                    .toList();
         }
     }
 }

@@ -161,6 +161,10 @@ public final class WireReader {
         return position;
     }
 
+    public int remaining() {
+        return buffer.length - position;
+    }
+
     public boolean hasMore() {
         return position < buffer.length;
     }

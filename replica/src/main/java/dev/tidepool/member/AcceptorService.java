@@ -30,7 +30,7 @@ final class AcceptorService {
     }
 
     void serve(Dispatcher dispatcher) {
-        dispatcher.serveAbout(Prepare::cell, Consensus.PREPARE, replicas.unlessFaulty(this::onPrepare));
+        dispatcher.serveBySubject(Consensus.PREPARE, replicas.unlessFaulty(this::onPrepare));
         dispatcher.serveSequels(Consensus.ACCEPT, replicas.unlessFaulty(this::onAccept));
         dispatcher.serveSequels(Consensus.DECIDE, replicas.unlessFaulty(this::onDecision));
     }

@@ -50,7 +50,7 @@ final class Attestations {
     }
 
     void serve(Dispatcher dispatcher) {
-        dispatcher.serveAbout(Attestation.Request::cell, Consensus.ATTEST, replicas.unlessFaulty(this::attest));
+        dispatcher.serveBySubject(Consensus.ATTEST, replicas.unlessFaulty(this::attest));
         dispatcher.serveSequels(Consensus.RELAY, replicas.unlessFaulty(this::take));
     }
 

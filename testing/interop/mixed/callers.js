@@ -1,5 +1,7 @@
 // One try of a request through each interface. All give { outcome, reason, record, value, twinValue }.
 import { spawn } from 'node:child_process';
+import { request as httpRequest } from 'node:http';
+import { json } from 'node:stream/consumers';
 import { createInterface } from 'node:readline';
 import grpc from '@grpc/grpc-js';
 import protoLoader from '@grpc/proto-loader';
@@ -38,6 +40,26 @@ export function httpCaller(address, authorization) {
   };
 }
 
+/** An agent that runs until this process ends. It retries by itself, so it takes no request key. */
+export function agentCaller(checkout, server, credential, folder) {
+  const args = ['agent', '--server', server, '--data', folder, '--cluster', credential, '--no-rehearsal'];
+  endWithThis(spawn(`${checkout}/tidepool`, args, { stdio: ['ignore', 'ignore', 'inherit'] }), `the agent of ${server}`);
+  return (request) => {
+    const { op, ...fields } = onTheWire(request, String);
+    const options = { socketPath: `${folder}/agent.sock`, path: `/v1/${op}`, method: 'POST', headers: { 'content-type': 'application/json' } };
+    return new Promise((resolve, reject) => httpRequest(options, resolve).on('error', reject).end(JSON.stringify(fields)))
+      .then(json)
+      .then(normal, () => BROKEN);
+  };
+}
+
+function endWithThis(child, name) {
+  process.on('exit', () => child.kill());
+  child.on('exit', (code) => {
+    throw new Error(`${name} ended with ${code}`);
+  });
+}
+
 const definition = protoLoader.loadSync(`${root}server/src/main/protobuf/tidepool.proto`, {
   longs: Number,
   enums: String,
@@ -71,9 +93,7 @@ function fromTrailers(trailers) {
 export function javaCaller(checkout) {
   const args = ['-Xmx256m', '-cp', `${checkout}/cli/target/tidepool.jar`, `${root}testing/interop/mixed/Bridge.java`];
   const bridge = spawn('java', [...args, process.env.TIDEPOOL_CLUSTER], { stdio: ['pipe', 'pipe', 'inherit'] });
-  bridge.on('exit', (code) => {
-    throw new Error(`the Java client's process ended with ${code}`);
-  });
+  endWithThis(bridge, "the Java client's process");
   const waiting = new Map();
   let nextId = 0;
   createInterface(bridge.stdout).on('line', (line) => {

@@ -94,12 +94,13 @@ async function throughGateways(request, random) {
   return ending;
 }
 
+/** An agent speaks only for its own server, and cannot create or delete. */
+const agentFor = ({ volume, server }) => VOLUMES.includes(volume) && cluster.agents?.[server];
+
 async function perform(request, via, random) {
   const startUs = nowUs();
-  const ending =
-    via === 'java'
-      ? { ...(await random.of(javaClients)(request)), attempts: 1, endUs: nowUs() }
-      : await throughGateways(request, random);
+  const retrying = via === 'java' ? random.of(javaClients) : via === 'agent' && agentFor(request);
+  const ending = retrying ? { ...(await retrying(request)), attempts: 1, endUs: nowUs() } : await throughGateways(request, random);
   const row = { request, via, startUs, ...ending };
   rows.push(row);
   if (answered(row) && row.record && !row.repeat) {
@@ -114,7 +115,7 @@ async function keepCalling(index, stop) {
   const random = randomFor(index);
   while (!stop.aborted) {
     const request = index < CALLERS ? nextRequest(random) : nextReuse(random);
-    await perform(request, index % 4 === 0 ? 'java' : 'http+grpc', random);
+    await perform(request, index % 4 === 0 ? 'java' : index % 4 === 1 && agentFor(request) ? 'agent' : 'http+grpc', random);
     await sleep(random.below(20));
   }
 }
@@ -124,8 +125,6 @@ function writeCsv(name, header, lines) {
 }
 
 function writeForVerify() {
-  // Before 0.4.0, a reused name was not linearizable.
-  const judged = rows.filter((row) => sceneName !== 'upgrade' || VOLUMES.includes(row.request.volume));
   copyFileSync(cluster.nodesFile, `${work}/nodes.csv`);
   writeCsv('servers', 'server,zone,rack', SERVERS.map((server) => [server, 'z1', 'r1']));
   writeCsv('volumes', 'volume,primary,secondary', VOLUMES.map((volume) => [volume, 's1', 's2']));
@@ -134,7 +133,7 @@ function writeForVerify() {
     'history',
     'op,volume,server,epoch,key,expect,value,due_us,start_us,end_us,outcome,' +
       'got_epoch,got_primary,got_secondary,got_value,attempts,redirects,hints',
-    judged.map(({ request: { op, volume, primary = 's1', server = primary, epoch, key, expected, value, secondary }, record, ...row }) => [
+    rows.map(({ request: { op, volume, primary = 's1', server = primary, epoch, key, expected, value, secondary }, record, ...row }) => [
       ...[op, volume, server, epoch, key, expected, value ?? secondary, row.startUs, row.startUs, row.endUs],
       row.outcome !== 'not_applied' ? row.outcome : row.reason === 'no_such_volume' ? 'refused' : 'failed',
       ...[record?.epoch, record?.primary, record?.secondary, op === 'get' ? row.value : '', row.attempts, 0, 0],
@@ -163,7 +162,7 @@ for (const volume of VOLUMES) {
   }
 }
 writeForVerify();
-await cluster.finish?.();
+await cluster.finish?.(rows.filter((row) => VOLUMES.includes(row.request.volume)));
 problems.push(...findings(rows));
 
 console.log(`seed ${seed}: ${rows.length} operations; faults: ${faults.join(', ')}`);

@@ -2,10 +2,12 @@
 import assert from 'node:assert/strict';
 import { readFileSync, readdirSync, rmSync, writeFileSync } from 'node:fs';
 import { setTimeout as sleep } from 'node:timers/promises';
-import { javaCaller } from './callers.js';
+import { agentCaller, javaCaller } from './callers.js';
+import { answered } from './judge.js';
 import { root, tidepool, tidepoolOf, up } from './cluster.js';
 
 const IDLE_VOLUMES = Array.from({ length: 3000 }, (_, index) => `idle-${index}`);
+const AGENTS = ['s1', 's2', 's3'];
 const MAX_POLLS = 120;
 const NODES_GOING_BACK = 4;
 /** Longer than the level takes to rise when nothing holds it. */
@@ -16,6 +18,8 @@ export async function start(work, old, manner) {
   const nodesFile = `${cluster.data}/nodes.csv`;
   const nodes = readFileSync(nodesFile, 'utf8').trim().split('\n').slice(1).map((line) => line.split(',')[0]);
   await writeIdleVolumes(work, old);
+  const agents = await startAgents(work, old);
+  let risenUs;
 
   async function restart(node, checkout, random) {
     await stop(node);
@@ -53,9 +57,10 @@ export async function start(work, old, manner) {
     assert.deepEqual(upgrade.old_nodes, [...some].sort());
     assert(upgrade.protocol < upgrade.latest_protocol);
     const headers = { authorization: `Bearer ${(await tidepool('token', 'monitor', 'upgrade')).token}` };
+    const oldSeries = new RegExp(`^tidepool_node_version\\{node="(\\w+)",protocol="${upgrade.protocol}"`, 'gm');
     await until(`the metrics name ${some} as old`, async () => {
       const pages = await Promise.all(cluster.api.map(async (api) => (await fetch(`http://${api}/metrics`, { headers })).text()));
-      const series = pages.join('').matchAll(/^tidepool_node_version\{node="(\w+)",protocol="1"/gm);
+      const series = pages.join('').matchAll(oldSeries);
       return String([...series].map(([, node]) => node).sort()) === String(upgrade.old_nodes);
     });
   }
@@ -66,13 +71,13 @@ export async function start(work, old, manner) {
     }
   }
 
-  /** Once the level is on, the old program refuses its folder, and on an empty one is left with no seat. */
+  /** Once the level is on, the old program refuses its folder, and stops on an empty one. */
   async function tooLateToGoBack(node) {
     const folder = `${cluster.data}/${readdirSync(cluster.data).find((name) => name.startsWith(`${node}.`))}`;
     await assert.rejects(tidepool('upgrade', 'hold'), { code: 1 });
     await stop(node);
     const before = contentsOf(`${folder}/data`);
-    await assert.rejects(up(old), ({ stdout, stderr }) => /only a newer Tidepool can read/.test(stdout + stderr));
+    await assert.rejects(up(old), ({ stdout, stderr }) => /newer Tidepool/.test(stdout + stderr));
     assert.deepEqual(contentsOf(`${folder}/data`), before);
     await up();
     const verdicts = readFileSync(`${folder}/node.log`, 'utf8').match(/Node \S+ read .*/g);
@@ -80,12 +85,11 @@ export async function start(work, old, manner) {
 
     await stop(node);
     rmSync(folder, { recursive: true });
-    await up(old);
-    await until(`${node} is outdated, and no cell counts on it`, async () => {
-      const { condition, seats } = await statusOf(node);
-      return condition === 'OUTDATED' && seats === 0 && (await status()).repair.cells_short === 0;
+    await up(old).catch(() => {}); // It may answer once before it has the roster.
+    await until(`${node} has stopped, and no cell counts on it`, async () => {
+      const stopped = /the cluster is at protocol level/.test(readFileSync(`${folder}/node.log`, 'utf8'));
+      return stopped && (await statusOf(node)).condition === 'DOWN' && (await status()).repair.cells_short === 0;
     });
-    await stop(node);
     await up();
     await until('the cluster is healthy', async () => (await status()).healthy);
   }
@@ -99,17 +103,26 @@ export async function start(work, old, manner) {
     api: cluster.api,
     nodesFile,
     clientCheckouts: [old, root],
+    agents,
     async disturb(random) {
       await drainAndBack(old, random.of(nodes));
       assertAllRun(old, cluster);
       await (manner === 'rolling' ? oneAtATime(random) : allAtOnce());
       await until('the level has risen', async () => (await status()).upgrade.advice.length === 0);
+      risenUs = performance.now() * 1000;
       await tooLateToGoBack(random.of(nodes));
       assertAllRun(root, cluster);
       await drainAndBack(root, random.of(nodes));
       return [`${manner} upgrade`];
     },
-    finish: readIdleVolumes,
+    async finish(rows) {
+      await readIdleVolumes();
+      const late = rows.filter((row) => row.startUs > risenUs && row.outcome === 'ok');
+      assert(late.some((row) => row.via === 'agent' && row.request.op === 'promote'), 'old agents promote at the new level');
+      // A rolling upgrade always leaves a quorum, so whoever retries by itself must get an answer.
+      const unanswered = rows.filter((row) => row.via !== 'http+grpc' && !answered(row) && row.reason !== 'forbidden');
+      if (manner === 'rolling') assert.deepEqual(unanswered.slice(0, 5), []);
+    },
   };
 }
 
@@ -153,6 +166,15 @@ async function writeIdleVolumes(work, old) {
     assert.equal((await java({ op: 'promote', volume, server: 's4', epoch: 1 })).outcome, 'ok');
     assert.equal((await java({ op: 'put', volume, server: 's4', epoch: 2, key: 'k', value: volume })).outcome, 'ok');
   }
+}
+
+async function startAgents(work, old) {
+  const { files } = await tidepoolOf(old, 'credential', 'issue', 'server', ...AGENTS, '--days=1', `--out=${work}`);
+  const agents = Object.fromEntries(AGENTS.map((server) => [server, agentCaller(old, server, files[server], `${work}/${server}`)]));
+  for (const [server, agent] of Object.entries(agents)) {
+    await until(`the agent of ${server} answers`, async () => answered(await agent({ op: 'read', volume: IDLE_VOLUMES[0] })));
+  }
+  return agents;
 }
 
 async function readIdleVolumes() {

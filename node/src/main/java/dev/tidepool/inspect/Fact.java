@@ -28,6 +28,10 @@ public enum Fact {
     FAULTS(72),
     /** When the process started by its own clock, in milliseconds since 1970. */
     STARTED_MS(73),
+    /** How many prepares and accepts clients have sent it since it started. */
+    ASKED(78),
+    /** How many of those it has answered. */
+    ANSWERED(79),
     /** The size of the void data that starts have kept, if any. */
     SET_ASIDE_BYTES(30);
 

@@ -1,5 +1,6 @@
 package dev.tidepool.inspect;
 
+import dev.tidepool.consensus.Consensus;
 import dev.tidepool.consensus.Standing;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.inspect.InspectMethods.Vouch;
@@ -10,6 +11,8 @@ import dev.tidepool.roster.NodeVersion;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Nothing;
 import dev.tidepool.rpc.PathProbe;
+import dev.tidepool.rpc.Priority;
+import dev.tidepool.rpc.RequestCount;
 import dev.tidepool.rpc.Responder;
 import dev.tidepool.store.Store;
 import dev.tidepool.volumes.Volumes;
@@ -23,6 +26,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A node's side of inspection. */
@@ -66,6 +70,8 @@ public final class InspectService {
         report(Fact.DISK, this::diskFinding);
         report(Fact.HOLD_LEFT, this::holdLeftSeconds);
         report(Fact.TWIN, parts.roster().own()::recentTwin);
+        report(Fact.ASKED, () -> clientRounds(RequestCount::received));
+        report(Fact.ANSWERED, () -> clientRounds(RequestCount::answered));
         Dispatcher dispatcher = parts.dispatcher();
         dispatcher.serve(InspectMethods.VITALS, (nothing, responder) -> vitals(responder::answer));
         dispatcher.serve(InspectMethods.OPINION, (nothing, responder) -> responder.answer(opinion()));
@@ -131,6 +137,14 @@ public final class InspectService {
     private @Nullable Long holdLeftSeconds() {
         long seconds = parts.health().holdLeftNs() / Scheduler.SECOND;
         return seconds == 0 || parts.health().cutOff() ? null : seconds;
+    }
+
+    private long clientRounds(ToLongFunction<RequestCount> which) {
+        List<String> methods = List.of(Consensus.PREPARE.name(), Consensus.ACCEPT.name());
+        return parts.dispatcher().counts().stream()
+                .filter(count -> methods.contains(count.method()) && count.priority() != Priority.BACKGROUND)
+                .mapToLong(which)
+                .sum();
     }
 
     private Facts facts() {

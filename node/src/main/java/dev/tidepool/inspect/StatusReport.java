@@ -69,7 +69,7 @@ public record StatusReport(
      * @param twin the address of a process that was lately refused this node's name
      * @param narrowPathTo a node that it reaches with small datagrams, and not with full ones
      * @param quarantined the replicas that refuse all work, since the code threw on them
-     * @param startedMs when its process started, since 1970 by its own clock. A node of 0.3.0 does not say
+     * @param startedMs when its process started, since 1970 by its own clock
      * @param faults the bugs that the node has contained since it started
      */
     public record NodeStatus(

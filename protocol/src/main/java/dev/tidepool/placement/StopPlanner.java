@@ -3,6 +3,7 @@ package dev.tidepool.placement;
 import dev.tidepool.cell.Seat;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +46,19 @@ public final class StopPlanner {
             }
         }
         return step;
+    }
+
+    /** The share of the cells that have a majority among these nodes, and so fail if they do. */
+    public double shareDecidedBy(Collection<Integer> nodes) {
+        var members = new byte[cells];
+        long decided = 0;
+        for (int node : nodes) {
+            Cells held = byNode.get(node);
+            for (int i = 0; held != null && i < held.size; i++) {
+                decided += ++members[held.numbers[i]] == Seat.MAJORITY ? 1 : 0;
+            }
+        }
+        return (double) decided / Math.max(1, cells);
     }
 
     /** Changes the counts only if all the nodes fit. */

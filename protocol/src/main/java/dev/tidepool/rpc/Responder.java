@@ -101,6 +101,9 @@ public final class Responder<R extends Writable> {
     }
 
     private void send(int kind, Writable body) {
+        if (kind == Envelope.ANSWER || kind == Envelope.DENIED || kind == Envelope.QUEUED) {
+            counter.answered++;
+        }
         if (exchange != Envelope.ONE_WAY) {
             caller.reply(
                     Envelope.reply(dispatcher.scratch, exchange, priority, dispatcher.delayMs(priority), kind, body));

@@ -9,6 +9,7 @@ import dev.tidepool.inspect.Roll;
 import dev.tidepool.inspect.Scope;
 import dev.tidepool.inspect.Sighting;
 import dev.tidepool.inspect.StatusReport;
+import dev.tidepool.inspect.Vitals;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.transport.ClusterFile;
@@ -44,6 +45,11 @@ public final class Lookout implements AutoCloseable {
     public StatusReport status() {
         Sighting sighting = survey(List.of());
         return StatusReport.of(null, operator.fromRoster(Roll::of), sighting, operator.connection.obstacles());
+    }
+
+    /** What each node that answers says of itself, by its id. No cell is counted. */
+    public Map<Integer, Vitals> vitals() {
+        return operator.<Map<Integer, Vitals>>inspect(Inspector::vitals).join();
     }
 
     public StatusReport statusFrom(String node) {

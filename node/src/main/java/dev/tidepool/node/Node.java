@@ -32,6 +32,7 @@ import dev.tidepool.repair.batch.StepService;
 import dev.tidepool.retry.DroppedReceipts;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.Roster;
+import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.RequestCount;
 import dev.tidepool.rpc.Rpc;
@@ -140,6 +141,11 @@ public final class Node {
         new DroppedReceipts(replicas, scheduler).serve(dispatcher);
         // Its cells may have been recovered without it, and must not answer beside their successors.
         replicas.abstainWhile(() -> roster.view().role(replicas.node()) == NodeRole.REMOVED);
+        RosterView view = roster.view();
+        replicas.bars()
+                .follow(
+                        server -> view.barred(server) || view.removed(server),
+                        server -> roster.ready() && view.server(server) == null);
         roster.start();
         health.start();
         diskCheck.start();

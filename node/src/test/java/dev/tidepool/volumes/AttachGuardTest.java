@@ -128,6 +128,24 @@ class AttachGuardTest {
         assertThat(questions()).isEqualTo(asked);
     }
 
+    @Test
+    void theAttachAfterAFailoverAsksNobodyFirst() {
+        run(client, new Action.Promote("s0", 1));
+        assertThat(run(client, new Action.Attach("s0", 2, "s2")).record()).isEqualTo(new VolumeRecord(3, "s0", "s2"));
+        assertThat(questions()).isZero();
+    }
+
+    @Test
+    void theAttachAfterAFailoverIsStillRefusedAMistypedServerAndGrantedANewOne() {
+        run(client, new Action.Promote("s0", 1));
+        assertThat(run(client, new Action.Attach("s0", 2, "s22")))
+                .isEqualTo(new Result(Verdict.NO_SUCH_SERVER, new VolumeRecord(2, "s0", null), List.of()));
+
+        run(client, new Action.Promote("s0", 2));
+        assertThat(addServerUnheard("new")).filteredOn(members::contains).hasSizeGreaterThan(3);
+        assertThat(run(client, new Action.Attach("s0", 3, "new")).record()).isEqualTo(new VolumeRecord(4, "s0", "new"));
+    }
+
     /** Saves it on four nodes, between which and the others nothing passes. Returns the others. */
     private List<Integer> addServerUnheard(String server) {
         pool.network.cut(from -> from >= 0, to -> to >= 0);

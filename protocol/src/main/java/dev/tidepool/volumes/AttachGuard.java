@@ -6,6 +6,7 @@ import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Result;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.Verdict;
+import dev.tidepool.driver.Driver;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
@@ -22,7 +23,8 @@ import java.util.function.Consumer;
 
 /**
  * Refuses an attach whose secondary is known not to exist, as it would drop the real one. The cell's own members are
- * asked first, so an attach needs nobody that it did not need anyway. If they cannot say, it goes ahead.
+ * asked first, so an attach needs nobody that it did not need anyway. If they cannot say, it goes ahead. The attach
+ * that follows a failover asks nobody first, as members check that one when they vote.
  */
 final class AttachGuard {
     /** A server that was found is not asked about again for this long, after which it may be barred or removed. */
@@ -33,6 +35,7 @@ final class AttachGuard {
     private final Rpc rpc;
     private final Contacts contacts;
     private final RouteCache routes;
+    private final Driver driver;
     private final Runner runner;
     private final Set<String> found = new LinkedHashSet<>();
     private long foundSinceNs;
@@ -42,7 +45,8 @@ final class AttachGuard {
         void run(String name, Request request, Consumer<Outcome> done);
     }
 
-    AttachGuard(Rpc rpc, Contacts contacts, RouteCache routes, Runner runner) {
+    AttachGuard(Rpc rpc, Contacts contacts, RouteCache routes, Driver driver, Runner runner) {
+        this.driver = driver;
         this.rpc = rpc;
         this.contacts = contacts;
         this.routes = routes;
@@ -54,12 +58,30 @@ final class AttachGuard {
         if (rpc.scheduler().nowNs() - foundSinceNs > REMEMBERED_NS) {
             found.clear();
         }
-        if (contacts.hasServer(server) || found.contains(server)) {
+        if (contacts.hasServer(server) || found.contains(server) || attach.namesStandIn()) {
             runner.run(name, request, done);
             return;
         }
-        Names.check("volume", name);
         long deadlineNs = rpc.scheduler().nowNs() + request.timeoutNs();
+        Route route = routes.get(name);
+        // A veto may come of members that are behind, and would bind a keyed request for good.
+        if (route == null || request.key() != null || !driver.keepsBallotFor(route, attach)) {
+            lookUpFirst(Names.check("volume", name), request, attach, deadlineNs, done);
+            return;
+        }
+        runner.run(name, request, outcome -> {
+            if (outcome instanceof Outcome.Answered answered
+                    && answered.result().verdict() == Verdict.NO_SUCH_SERVER) {
+                lookUpFirst(name, request, attach, deadlineNs, done);
+            } else {
+                done.accept(outcome);
+            }
+        });
+    }
+
+    private void lookUpFirst(
+            String name, Request request, Action.Attach attach, long deadlineNs, Consumer<Outcome> done) {
+        String server = attach.secondary();
         Runnable goAhead = () ->
                 runner.run(name, new Request(attach, request.priority(), leftNs(deadlineNs), request.key()), done);
         Consumer<ServerSearch.Finding> decide = finding -> {
@@ -73,7 +95,7 @@ final class AttachGuard {
                 goAhead.run();
             }
         };
-        new ServerSearch(rpc, server, () -> toAsk(name), contacts::met, decide).start(request.timeoutNs());
+        new ServerSearch(rpc, server, () -> toAsk(name), contacts::met, decide).start(leftNs(deadlineNs));
     }
 
     /** A refusal carries the current record. Past its epoch an attach is harmless, and may be a retry with a receipt. */

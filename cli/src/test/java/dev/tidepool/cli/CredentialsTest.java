@@ -1,6 +1,7 @@
 package dev.tidepool.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.client.Reply;
@@ -94,6 +95,14 @@ class CredentialsTest {
                 assertThat(as(s1, "read v0 --timeout 1").exitsWith(Exit.NOT_APPLIED))
                         .contains("key-unknown");
             }
+
+            ClusterFile cluster = ClusterFile.read(yard.file);
+            String revoked = yard.ok("token server s2 --days 1");
+            assertThat(get("/v1/whoami", cluster, revoked)).contains("s2");
+            yard.ok("credential revoke server s2");
+            assertThatThrownBy(() -> get("/v1/whoami", cluster, revoked)).hasMessageContaining("401");
+            assertThat(get("/v1/whoami", cluster, yard.ok("token server s2 --days 1")))
+                    .contains("s2");
         }
     }
 
@@ -103,7 +112,11 @@ class CredentialsTest {
     }
 
     private static String metrics(ClusterFile cluster, String token) throws IOException {
-        var connection = URI.create("http://" + cluster.seeds().get(0).address() + "/metrics")
+        return get("/metrics", cluster, token);
+    }
+
+    private static String get(String path, ClusterFile cluster, String token) throws IOException {
+        var connection = URI.create("http://" + cluster.seeds().get(0).address() + path)
                 .toURL()
                 .openConnection();
         connection.setRequestProperty("Authorization", "Bearer " + token);

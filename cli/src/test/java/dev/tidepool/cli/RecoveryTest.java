@@ -76,6 +76,31 @@ class RecoveryTest {
     }
 
     @Test
+    void aRestoreKeepsBars() throws IOException {
+        Path backup = folder.resolve("backup");
+        try (var old = new Yard(folder.resolve("old"))) {
+            old.createVolumes(1);
+            old.ok("create alone s1");
+            old.run("bar s1").exitsWith(Exit.REFUSED);
+            old.ok("backup", backup);
+        }
+        try (var fresh = new Yard(folder.resolve("new"))) {
+            Path plan = Files.writeString(folder.resolve("plan.csv"), "volume,primary,secondary\nv0,s1,s2\n");
+            fresh.ok("restore", backup, "--copies", plan);
+            fresh.ok("restore --trust-records", backup);
+            VolumeRecord shared = recordOf(fresh, "v0");
+            assertThat(shared).isEqualTo(new VolumeRecord(shared.epoch(), "s2", null));
+            fresh.run("attach v0 s1 --server s2 --epoch " + shared.epoch()).exitsWith(Exit.REFUSED);
+            fresh.run("promote alone --server s1 --epoch "
+                            + recordOf(fresh, "alone").epoch())
+                    .exitsWith(Exit.REFUSED);
+
+            fresh.ok("unbar s1");
+            assertThat(recordOf(fresh, "alone").primary()).isEqualTo("s1");
+        }
+    }
+
+    @Test
     void aClusterThatReturnsAtNewAddressesNeedsOnlyItsFilesCorrected() throws IOException, InterruptedException {
         try (var yard = new Yard(folder)) {
             yard.createVolumes(1);

@@ -4,9 +4,11 @@ import dev.tidepool.env.Claims;
 import dev.tidepool.env.Role;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.env.Signer;
+import dev.tidepool.roster.Roster;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.CredentialCheck;
 import dev.tidepool.rpc.Denial;
+import dev.tidepool.topology.Names;
 import dev.tidepool.wire.Bytes;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +19,7 @@ public final class Access implements CredentialCheck, Signer {
     private static final long EXPIRY_KEPT_NS = 300 * Scheduler.SECOND;
 
     private final Scheduler scheduler;
+    private final Roster roster;
     private final RosterView view;
     private final Revocations revocations;
     private final RefusalLog refusals;
@@ -25,14 +28,15 @@ public final class Access implements CredentialCheck, Signer {
     private long soonestExpiry = Long.MAX_VALUE;
     private long soonestSeenNs;
 
-    public Access(Scheduler scheduler, RosterView view) {
+    public Access(Scheduler scheduler, Roster roster) {
+        this.roster = roster;
         this.scheduler = scheduler;
-        this.view = view;
+        this.view = roster.view();
         this.revocations = new Revocations(view);
         this.refusals = new RefusalLog(scheduler);
     }
 
-    /** The clock gives 0 while the time is not known, and then no credential counts as expired. */
+    /** The clock is in seconds since 1970. Call this before the first request. */
     public void use(LongSupplier clock, Signer nodesSigner) {
         nowSeconds = clock;
         signer = nodesSigner;
@@ -56,18 +60,32 @@ public final class Access implements CredentialCheck, Signer {
 
     @Override
     public @Nullable Denial objectionTo(Claims claims) {
-        if (revocations.covers(claims)) {
+        if (revocations.covers(claims.holder(), claims.generation())) {
             return Denial.REVOKED;
         }
         long expiry = claims.expirySeconds();
         if (nowSeconds() >= expiry) {
             return Denial.EXPIRED;
         }
+        if (!roster.ready()) {
+            return Denial.UNPROVEN; // The part that it lacks may hold a revocation.
+        }
         if (expiry <= soonestExpiry) {
             soonestExpiry = expiry;
             soonestSeenNs = scheduler.nowNs();
         }
         return null;
+    }
+
+    /**
+     * Why a server's token is not good here, or null. Any thread may ask. One gateway's word is all that a token needs,
+     * so a node that has been away must first catch up with the revocations that it missed.
+     */
+    public @Nullable Denial objectionToToken(String server, long generation) {
+        if (revocations.covers(Names.hash(server), generation)) {
+            return Denial.REVOKED;
+        }
+        return roster.gossip().caughtUp() ? null : Denial.UNPROVEN;
     }
 
     @Override

@@ -5,18 +5,19 @@ import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterListener;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.topology.Names;
-import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * For each holder that has been revoked, the lowest generation of its credentials that is still good. They are settings
+ * For each holder that has been revoked, the lowest generation of its credentials and tokens that is still good. They are settings
  * of the roster, so every node keeps them on disk and needs no clock for them.
  */
 public final class Revocations {
-    private static final String PREFIX = "revoked.";
+    public static final String PREFIX = "revoked.";
 
     private final RosterView view;
-    private final Map<Long, Long> leastByHolder = new HashMap<>();
+    private final Map<Long, Long> leastByHolder = new ConcurrentHashMap<>();
 
     Revocations(RosterView view) {
         this.view = view;
@@ -34,14 +35,20 @@ public final class Revocations {
         return view.number(settingOf(holder), 0);
     }
 
-    /** Ends all the holder's credentials so far. The time makes it count even if the view lacks the last revocation. */
-    public static RosterChange revoke(String holder, RosterView view, long nowSeconds) {
-        long next = Math.max(generationOf(holder, view) + 1, Math.min(nowSeconds, Claims.MAX_GENERATION - (1 << 20)));
-        return new RosterChange().set(settingOf(holder), Long.toString(next));
+    /** Ends all that the holders were issued so far. The time makes it count even if the view lacks the last revocation. */
+    public static RosterChange revoke(List<String> holders, RosterView view, long nowSeconds) {
+        var change = new RosterChange();
+        for (String holder : holders) {
+            long next =
+                    Math.max(generationOf(holder, view) + 1, Math.min(nowSeconds, Claims.MAX_GENERATION - (1 << 20)));
+            change.enforce(settingOf(holder), Long.toString(next));
+        }
+        return change;
     }
 
-    boolean covers(Claims claims) {
-        return !leastByHolder.isEmpty() && claims.generation() < leastByHolder.getOrDefault(claims.holder(), 0L);
+    /** Any thread may ask. The holder is the hash of its name. */
+    public boolean covers(long holder, long generation) {
+        return !leastByHolder.isEmpty() && generation < leastByHolder.getOrDefault(holder, 0L);
     }
 
     private static String settingOf(String holder) {

@@ -50,7 +50,7 @@ final class NewShard implements Courier.Recipient<Optional<Seat>> {
 
     record Plan(int shard, long cell, long generation, Keys entries) {}
 
-    /** {@code done} hears null unless a majority has synced the state. */
+    /** {@code done} hears null unless every member that still has its seat has synced the state. */
     NewShard(Rpc rpc, Seeder seeder, Plan plan, List<Integer> nodes, Consumer<@Nullable Location> done) {
         this.rpc = rpc;
         this.seeder = seeder;
@@ -93,12 +93,16 @@ final class NewShard implements Courier.Recipient<Optional<Seat>> {
         }
     }
 
+    /** A cell that an earlier run began may have lost disks since, which is for repair to mend. */
     private void install(@Nullable CellState state) {
         if (state == null) {
             done.accept(null);
         } else {
-            Location location = state.location();
-            seeder.install(location.nodes(), state, synced -> done.accept(synced >= Seat.MAJORITY ? location : null));
+            int needed = holders.isEmpty() ? Seat.PER_CELL : Seat.MAJORITY;
+            seeder.install(
+                    state,
+                    (answered, synced) ->
+                            done.accept(answered == Seat.PER_CELL && synced >= needed ? state.location() : null));
         }
     }
 }

@@ -20,7 +20,7 @@ public final class Refounder {
         this.seeder = new Seeder(rpc, Priority.CLIENT, placer::avoid);
     }
 
-    /** Needs 7 active nodes. {@code done} hears null unless a majority has synced the state. */
+    /** Needs 7 active nodes. {@code done} hears null unless all of them have synced the state. */
     public void remake(int shard, long generation, Keys entries, Consumer<@Nullable Location> done) {
         long cell = rpc.random().nextLong();
         new NewShard(rpc, seeder, new NewShard.Plan(shard, cell, generation, entries), placer.spread(cell), done)

@@ -64,6 +64,7 @@ public final class Gossip {
     private long newcomersSinceNs;
     private int newcomers;
     private boolean whole;
+    private volatile boolean caughtUp;
     private boolean pushDue;
     private boolean pulling;
     private @Nullable Integer pullNext;
@@ -115,7 +116,13 @@ public final class Gossip {
         return whole;
     }
 
+    /** Whether this copy has been level with a peer's since the start. Any thread may ask. */
+    public boolean caughtUp() {
+        return caughtUp;
+    }
+
     public void becomeWhole() {
+        caughtUp = true;
         if (!whole) {
             whole = true;
             // Invites the peers to pull, so that a new cluster fills by doubling and not from its seeds.
@@ -136,6 +143,9 @@ public final class Gossip {
 
     /** Takes note of a peer's root that came with another message. */
     public void sawRoot(int node, long root) {
+        if (whole && root == ledger.root()) {
+            caughtUp = true;
+        }
         if (root != ledger.root() && (isQuiet() || scheduler.nowNs() - burstFromNs >= LONG_BURST_NS)) {
             pullFrom(node);
             // The difference may be this node's own new address, without which the peer could never pull in turn.

@@ -1,31 +1,50 @@
 package dev.tidepool.clock;
 
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.store.Store;
+import dev.tidepool.store.Table;
+import dev.tidepool.wire.WireReader;
+import dev.tidepool.wire.WireWriter;
 import java.util.function.LongSupplier;
 
 /**
  * The time by which credentials expire. It is the cluster's, but follows a jump ahead only after an hour: if all clocks
- * are set wrong at once, failovers go on while somebody sets them right.
+ * are set wrong at once, failovers go on while somebody sets them right. Until the nodes have told their time, it is the
+ * later of this machine's and the last that the node knew, so nothing that has expired comes back with a restart.
  */
 public final class ExpiryClock implements LongSupplier {
     static final long DOUBT_NS = 3_600 * Scheduler.SECOND;
 
     private static final long US_PER_SECOND = 1_000_000;
 
+    /** The row of {@link Table#NODE} that holds the last known time, in seconds. */
+    private static final long ROW = 13;
+
+    private static final long SAVE_EVERY_SECONDS = 600;
+
     private final Scheduler scheduler;
     private final LongSupplier clusterUs;
-    private long nowSeconds;
+    private final LongSupplier ownUs;
+    private final Store store;
+    private volatile long nowSeconds;
+    private boolean told;
+    private long savedSeconds;
     private long offsetUs;
     private long agreedNs;
 
-    /** {@code clusterUs} is in microseconds since 1970, or 0 while the nodes have not told their time. */
-    public ExpiryClock(Scheduler scheduler, LongSupplier clusterUs) {
+    /** Both clocks are in microseconds since 1970. The cluster's is 0 while the nodes have not told their time. */
+    public ExpiryClock(Scheduler scheduler, LongSupplier clusterUs, LongSupplier ownUs, Store store) {
         this.scheduler = scheduler;
         this.clusterUs = clusterUs;
-        scheduler.soon(this::tick);
+        this.ownUs = ownUs;
+        this.store = store;
+        byte[] row = store.get(Table.NODE, ROW);
+        savedSeconds = row == null ? 0 : new WireReader(row).varint();
+        offsetUs = savedSeconds * US_PER_SECOND - scheduler.nowNs() / 1_000;
+        tick();
     }
 
-    /** In seconds since 1970, or 0 while it is not known. */
+    /** In seconds since 1970. Any thread may ask. */
     @Override
     public long getAsLong() {
         return nowSeconds;
@@ -36,13 +55,19 @@ public final class ExpiryClock implements LongSupplier {
         long toldUs = clusterUs.getAsLong();
         if (toldUs > 0) {
             long toldOffsetUs = toldUs - nowNs / 1_000;
-            if (nowSeconds == 0 || toldOffsetUs <= offsetUs || nowNs - agreedNs >= DOUBT_NS) {
+            if (!told || toldOffsetUs <= offsetUs || nowNs - agreedNs >= DOUBT_NS) {
                 offsetUs = toldOffsetUs;
             }
             if (toldOffsetUs - offsetUs < 2 * US_PER_SECOND) {
                 agreedNs = nowNs;
             }
-            nowSeconds = (offsetUs + nowNs / 1_000) / US_PER_SECOND;
+            told = true;
+        }
+        long knownUs = offsetUs + nowNs / 1_000;
+        nowSeconds = (told ? knownUs : Math.max(knownUs, ownUs.getAsLong())) / US_PER_SECOND;
+        if (told && Math.abs(nowSeconds - savedSeconds) >= SAVE_EVERY_SECONDS && store.fault() == null) {
+            savedSeconds = nowSeconds;
+            store.put(Table.NODE, ROW, new WireWriter().varint(savedSeconds).toArray());
         }
         scheduler.after(Scheduler.SECOND, this::tick);
     }

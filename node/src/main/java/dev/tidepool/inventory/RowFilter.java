@@ -1,6 +1,7 @@
 package dev.tidepool.inventory;
 
 import dev.tidepool.cell.Seat;
+import dev.tidepool.roster.RosterView;
 import dev.tidepool.wire.Bytes;
 import dev.tidepool.wire.WireReader;
 import java.util.Arrays;
@@ -16,18 +17,17 @@ final class RowFilter {
     private final byte[] server;
     private final byte[] after;
     private final boolean oneCopy;
-    private final int[] silent;
+    private final Coverage coverage;
     private final TreeSet<Bytes> names = new TreeSet<>();
     private byte @Nullable [] last;
-    private boolean stranded;
 
-    RowFilter(Candidates.Search search) {
+    RowFilter(Candidates.Search search, RosterView roster) {
         this.search = search;
         prefix = search.prefix().toArray();
         server = search.server().toArray();
         oneCopy = search.oneCopy();
         after = search.after().toArray();
-        silent = search.silent().stream().mapToInt(node -> node).sorted().toArray();
+        coverage = new Coverage(roster, search.silent());
     }
 
     /** Follows the layout of {@link Replica}. A {@link WireReader} took twice as long: see journal/listing.md. */
@@ -48,9 +48,12 @@ final class RowFilter {
         int nameAt = afterNumber(row, at);
         int nameEnd = nameAt + number(row, at);
         if (row[nameAt] == 0) {
-            return; // A system cell.
+            coverage.visitShard(row);
+            return;
         }
-        stranded = stranded || (silent.length >= Seat.MAJORITY && hasSilentMajority(row, seatsAt));
+        var seats = new WireReader(row);
+        seats.skip(seatsAt);
+        coverage.visitCell(seats.list(Seat::read));
         int primaryAt = afterNumber(row, nameEnd);
         at = afterNumber(row, primaryAt) + number(row, primaryAt);
         boolean hasSecondary = row[at] != 0;
@@ -61,7 +64,7 @@ final class RowFilter {
     }
 
     Candidates candidates() {
-        return new Candidates(List.copyOf(names), last != null, stranded);
+        return new Candidates(List.copyOf(names), last != null, coverage.stranded());
     }
 
     private void add(byte[] row, int from, int to) {
@@ -74,16 +77,6 @@ final class RowFilter {
         if (names.size() > search.most()) {
             last = Objects.requireNonNull(names.pollLast()).toArray();
         }
-    }
-
-    private boolean hasSilentMajority(byte[] row, int seatsAt) {
-        var in = new WireReader(row);
-        in.skip(seatsAt);
-        int count = 0;
-        for (long left = in.varint(); left > 0; left--) {
-            count += Arrays.binarySearch(silent, Seat.read(in).node()) >= 0 ? 1 : 0;
-        }
-        return count >= Seat.MAJORITY;
     }
 
     /** Names mostly differ at their ends. */

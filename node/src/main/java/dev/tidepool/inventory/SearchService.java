@@ -6,6 +6,8 @@ import dev.tidepool.env.Claims;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.member.Replica;
 import dev.tidepool.member.Replicas;
+import dev.tidepool.roster.Roster;
+import dev.tidepool.roster.RosterListener;
 import dev.tidepool.rpc.Denial;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Responder;
@@ -18,17 +20,30 @@ public final class SearchService {
     private static final int MAX_WAITING = 64;
 
     /** About a tenth of a millisecond each, which is all that a promote waits for. */
-    private static final int ROWS_PER_SLICE = 512;
+    private static final int ROWS_PER_SLICE = 128;
 
     private static final int VOTES_PER_SLICE = 32;
 
+    /** Several times what gossip takes to reach every node. */
+    private static final long ANNOUNCEMENT_NS = 5 * Scheduler.SECOND;
+
     private final Replicas replicas;
+    private final Roster roster;
     private final Scheduler scheduler;
     private final Map<Long, Pass> waiting = new LinkedHashMap<>();
+    private long silentUntilNs;
 
-    public SearchService(Replicas replicas, Scheduler scheduler) {
+    public SearchService(Replicas replicas, Roster roster, Scheduler scheduler) {
         this.replicas = replicas;
+        this.roster = roster;
         this.scheduler = scheduler;
+        silentUntilNs = scheduler.nowNs();
+        roster.view().listen(new RosterListener() {
+            @Override
+            public void tookName() {
+                silentUntilNs = scheduler.nowNs() + ANNOUNCEMENT_NS;
+            }
+        });
     }
 
     public void serve(Dispatcher dispatcher) {
@@ -40,6 +55,11 @@ public final class SearchService {
         Claims claims = responder.claims();
         if (claims != null && !claims.isServer(new String(search.server().toArray(), StandardCharsets.UTF_8))) {
             responder.deny(Denial.FORBIDDEN);
+            return;
+        }
+        // Until the others know that this node has a new disk or boot, they would take its answer for that of its old
+        // seats.
+        if (!roster.own().holdsName() || scheduler.nowNs() - silentUntilNs < 0) {
             return;
         }
         boolean hasOwnWaiting =
@@ -63,7 +83,7 @@ public final class SearchService {
 
         Pass(Candidates.Search search, Responder<Candidates> responder) {
             this.id = search.id();
-            this.filter = new RowFilter(search);
+            this.filter = new RowFilter(search, roster.view());
             this.responder = responder;
         }
 

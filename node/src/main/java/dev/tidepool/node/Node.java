@@ -112,7 +112,7 @@ public final class Node {
                 ProtocolMode.DEFAULT == ProtocolMode.TAKEOVERS ? ProtocolMode.LIGHT_PROMISES : ProtocolMode.DEFAULT;
         volumes = new Volumes(
                 rpc, new ShardMap(roster.view(), config.self().site()), shortcuts, Volumes.DEFAULT_CACHED_ROUTES);
-        access = new Access(scheduler, roster.view());
+        access = new Access(scheduler, roster);
         dispatcher.checkCredentialsWith(access);
         acceptor.serve(
                 dispatcher,
@@ -136,7 +136,7 @@ public final class Node {
         new RemnantService(store, replicas, roster.view(), faults).serve(dispatcher);
         new Upgrader(roster, rpc, dispatcher, refusal::refuse);
         new Turnstile().serve(dispatcher);
-        new SearchService(replicas, scheduler).serve(dispatcher);
+        new SearchService(replicas, roster, scheduler).serve(dispatcher);
         new WatchService(store, replicas, scheduler, dispatcher).serve();
         new DroppedReceipts(replicas, scheduler).serve(dispatcher);
         // Its cells may have been recovered without it, and must not answer beside their successors.

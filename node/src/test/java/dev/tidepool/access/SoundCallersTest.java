@@ -174,7 +174,7 @@ class SoundCallersTest {
     @Test
     void revocationEndsOneHoldersCredentialsSoFarAndOutlastsARestart() {
         RosterView view = cluster.pool.at(members.get(0)).node().roster().view();
-        cluster.pool.change(Revocations.revoke("s1", view, cluster.nowSeconds()));
+        cluster.pool.change(Revocations.revoke(List.of("s1"), view, cluster.nowSeconds()));
         cluster.pool.clock.runFor(30 * SECOND);
         for (int node : members) {
             cluster.pool.kill(node);

@@ -1,11 +1,14 @@
 package dev.tidepool.catalog;
 
 import static org.junit.jupiter.api.Assertions.*;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
 
 import dev.tidepool.catalog.CatalogClient.Fate;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.CatalogEntry;
 import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Location;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.Verdict;
 import dev.tidepool.creation.Creation;
@@ -13,6 +16,9 @@ import dev.tidepool.creation.Creation.Status;
 import dev.tidepool.creation.Creator;
 import dev.tidepool.creation.NewVolume;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.member.Replica;
+import dev.tidepool.roster.RosterChange;
+import dev.tidepool.roster.RosterEditor;
 import dev.tidepool.store.Table;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -133,21 +139,49 @@ class CreationTest {
     }
 
     @Test
-    void theSmallestClusterCreatesWithFourNodesAndNotWithThree() {
+    void noVolumeIsMadeOnFewerThanSevenNodes() {
         World world = World.founded(5, 7, 1);
-        world.ids.subList(4, 7).forEach(node -> world.member(node).host().kill());
+        world.network.cut(party -> party < 0, party -> party == world.ids.get(6));
+        Creation refused = world.create("v");
+        assertEquals(Status.FAILED, refused.status());
+        assertTrue(refused.problem().contains("needs 7 nodes"), refused.problem());
+        world.createAll(World.some(20)).forEach(creation -> assertEquals(Status.FAILED, creation.status()));
+        world.network.heal();
+        assertEquals(CatalogEntry.ABSENT, world.entry("v"));
         world.created("v");
-        assertEquals(
-                Verdict.OK,
-                world.answer(world.volumes(), "v", new Action.Promote("s1", 1))
-                        .result()
-                        .verdict());
+    }
 
-        World cut = World.founded(5, 7, 1);
-        cut.network.cut(party -> party < 0, cut.ids.subList(3, 7)::contains);
-        assertEquals(Status.FAILED, cut.create("v").status());
-        cut.network.heal();
-        assertEquals(CatalogEntry.ABSENT, cut.entry("v"));
+    @Test
+    void whatIsCreatedIsOnSevenDisksWheneverNodesDie() {
+        for (int diesAfterMs = 0; diesAfterMs < 12; diesAfterMs++) {
+            World world = World.founded(diesAfterMs, 10, 1);
+            var results = new ArrayList<Creation>();
+            world.creator(world.client()).create(new NewVolume("v", "s0", "s1"), results::add);
+            world.clock.runFor(diesAfterMs * Scheduler.MS / 2);
+            world.ids.subList(7, 10).forEach(node -> world.member(node).host().kill());
+            world.clock.runFor(2 * World.TIMEOUT_NS);
+
+            assertEquals(Status.CREATED, results.get(0).status(), results.get(0).problem());
+            Location location = Objects.requireNonNull(results.get(0).route()).location();
+            for (int node : location.nodes()) {
+                Replica replica = world.member(node).replicas().get(location.cell());
+                assertNotNull(Objects.requireNonNull(replica).seat(node));
+            }
+        }
+    }
+
+    @Test
+    void anOutdatedNodeGetsNoSeat() {
+        World world = World.founded(5, 9, 1);
+        int outdated = world.ids.get(8);
+        world.network.cut(party -> party >= 0, party -> party == outdated);
+        var editor = new RosterEditor(world.client().rpc(), world.ids.subList(0, 3), node -> {});
+        world.await(done ->
+                editor.apply(new RosterChange().set("version." + outdated, "2 0.4.0"), problem -> done.accept(true)));
+        for (Creation creation : world.createAll(World.some(30))) {
+            assertFalse(
+                    Objects.requireNonNull(creation.route()).location().nodes().contains(outdated));
+        }
     }
 
     @Test

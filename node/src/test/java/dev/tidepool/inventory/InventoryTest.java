@@ -3,21 +3,38 @@ package dev.tidepool.inventory;
 import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidepool.catalog.Contacts;
 import dev.tidepool.catalog.ShardMap;
 import dev.tidepool.cell.Action;
+import dev.tidepool.cell.Batch;
+import dev.tidepool.cell.Command;
 import dev.tidepool.cell.Result;
+import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.Verdict;
 import dev.tidepool.cell.VolumeRecord;
+import dev.tidepool.consensus.Accept;
+import dev.tidepool.consensus.Ballot;
+import dev.tidepool.consensus.Consensus;
+import dev.tidepool.consensus.Vote;
 import dev.tidepool.creation.Creation;
 import dev.tidepool.creation.Creator;
 import dev.tidepool.creation.NewVolume;
+import dev.tidepool.driver.Driver;
+import dev.tidepool.driver.Outcome;
+import dev.tidepool.driver.Request;
+import dev.tidepool.driver.Route;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterView;
+import dev.tidepool.rpc.Rpc;
+import dev.tidepool.testing.SimHost;
 import dev.tidepool.topology.Names;
 import dev.tidepool.topology.Site;
+import dev.tidepool.volumes.Volumes;
+import dev.tidepool.wire.Bytes;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -34,7 +51,7 @@ class InventoryTest {
     private final Pool pool = new Pool(1, 30, RACKS, 1, VOLUMES);
     private final RosterView roster = pool.at(pool.id(0)).node().roster().view();
     private final Inventory inventory =
-            new Inventory(pool.client, new ShardMap(roster, null), roster::nodes, List.of(pool.id(0)), node -> {});
+            new Inventory(pool.client, new ShardMap(roster, null), roster::nodes, roster.nodeIds(), node -> {});
 
     @ParameterizedTest
     @ValueSource(ints = {1, 7, 1_000})
@@ -103,13 +120,138 @@ class InventoryTest {
     }
 
     @Test
-    void aLastCopyIsReportedAndLeftAlone() {
+    void aLastCopyIsGrantedNothingUntilItIsLetInAgain() {
         change(inventory::bar, "s0");
         ServerChange second = change(inventory::bar, "s1");
+
         assertThat(second.status()).isEqualTo(ServerChange.Status.IN_USE);
         assertThat(second.remaining())
                 .extracting(VolumePage.Volume::name)
                 .containsExactlyElementsOf(named(i -> i % RACKS == 0));
+        for (long epoch = 1; epoch <= recordOf(0).epoch(); epoch++) {
+            for (Action action : List.of(
+                    new Action.Promote("s1", epoch),
+                    new Action.Attach("s1", epoch, "s2"),
+                    Transaction.check("s1", epoch),
+                    Transaction.put("s1", epoch, Bytes.utf8("k"), Bytes.utf8("v")))) {
+                assertThat(pool.answer(0, action).result().verdict()).isEqualTo(Verdict.REFUSED);
+            }
+        }
+        assertThat(change(inventory::remove, "s1").status()).isEqualTo(ServerChange.Status.IN_USE);
+
+        assertThat(change(inventory::unbar, "s1").status()).isEqualTo(ServerChange.Status.OK);
+        assertThat(recordOf(0)).isEqualTo(new VolumeRecord(recordOf(0).epoch(), "s1", null));
+    }
+
+    /** The writer is paused at each point of its work in turn, and goes on after the bar. */
+    @Test
+    void noAttachOrCreationThatIsUnderWayNamesABarredServer() {
+        for (int step = 0; step < 16; step++) {
+            int volume = RACKS * step;
+            String name = "new" + step;
+            SimHost host = pool.network.start(-10 - step);
+            var rpc = new Rpc(host, host, new SplittableRandom(step));
+            var client = new Volumes(rpc, Contacts.among(roster::nodeIds, roster::node, null));
+            client.submit("v" + volume, Request.of(new Action.Attach("s0", 1, "s3"), 600 * SECOND), outcome -> {});
+            new Creator(rpc, roster).create(new NewVolume(name, "s3", "s4"), creation -> {});
+            pool.clock.runFor(step * SECOND / 1_000);
+            host.pause();
+            assertThat(change(inventory::bar, "s3").status()).isNotEqualTo(ServerChange.Status.UNKNOWN);
+            host.resume();
+            pool.clock.runFor(10 * SECOND);
+
+            assertThat(names(VolumeQuery.ALL.onServer("s3")))
+                    .as("paused after %d ms", step)
+                    .isEmpty();
+            change(inventory::unbar, "s3");
+        }
+    }
+
+    @Test
+    void aVoteFromBeforeTheBarIsClearedAwayOrElseTheBarDoesNotSucceed() {
+        List<Integer> members = pool.members(0);
+        var value = new Batch(List.of(new Command(1, 1, new Action.Attach("s0", 1, "s3"))));
+        var vote = new Vote(Ballot.draw(1, false, new SplittableRandom(1)), value);
+        pool.change(new RosterChange().stopRepair(true));
+        pool.ask(members.get(0), Consensus.ACCEPT, new Accept(pool.routes.get(0).cell(), 1, vote, null));
+        List<Integer> away = members.subList(4, 7);
+
+        pool.network.isolate(away::contains);
+        assertThat(change(inventory::bar, "s3").status()).isEqualTo(ServerChange.Status.UNKNOWN);
+        pool.network.heal();
+        assertThat(change(inventory::bar, "s3").status()).isEqualTo(ServerChange.Status.OK);
+
+        away.forEach(pool::kill);
+        assertThat(pool.answer(0, new Action.Promote("s0", 1)).result().record())
+                .isEqualTo(new VolumeRecord(2, "s0", null));
+    }
+
+    @Test
+    void theVotesOfMembersThatMissedABarNeitherWinNorBlockTheCell() {
+        List<Integer> away = pool.members(0).subList(4, 7);
+        pool.change(new RosterChange().stopRepair(true));
+        pool.network.isolate(away::contains);
+        assertThat(change(inventory::bar, "s3").status()).isEqualTo(ServerChange.Status.OK);
+        pool.network.heal();
+        pool.network.cut(from -> from >= 0, away::contains);
+
+        assertThat(pool.answer(0, new Action.Attach("s0", 1, "s3")).result())
+                .isEqualTo(new Result(Verdict.NO_SUCH_SERVER, new VolumeRecord(1, "s0", "s1"), List.of()));
+        assertThat(pool.answer(0, new Action.Promote("s1", 1)).result().verdict())
+                .isEqualTo(Verdict.OK);
+    }
+
+    @Test
+    void beforeItsVolumesAreHandedOverABarredServerWinsNoEpochAndHoldsUpNobody() {
+        pool.change(new RosterChange().barServer("s1", true));
+        var driver = new Driver(pool.client, (lost, priority) -> {});
+        var verdicts = new ArrayList<Verdict>();
+        var route = new Route("v0", pool.routes.get(0).location(), null);
+        for (Action action : List.of(new Action.Switchover("s0", 1), new Action.Attach("s0", 1, "s2"))) {
+            driver.submit(
+                    route,
+                    Request.of(action, 5 * SECOND),
+                    outcome ->
+                            verdicts.add(((Outcome.Answered) outcome).result().verdict()));
+        }
+        pool.clock.runFor(5 * SECOND);
+        assertThat(verdicts).hasSize(2).containsOnlyOnce(Verdict.OK);
+        assertThat(recordOf(0)).isEqualTo(new VolumeRecord(2, "s0", "s2"));
+
+        pool.run(RACKS, new Action.Promote("s1", 1));
+        assertThat(recordOf(RACKS)).isEqualTo(new VolumeRecord(1, "s0", "s1"));
+        assertThat(pool.answer(1, new Action.Attach("s1", 1, "s4")).result().verdict())
+                .isEqualTo(Verdict.NO_SUCH_SERVER);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 20})
+    void aWipedMemberDoesNotMakeAListComplete(int secondsAfterTheWipe) {
+        List<Integer> members = pool.members(0);
+        pool.change(new RosterChange().stopRepair(true));
+        pool.network.isolate(members.subList(4, 7)::contains);
+        pool.answer(0, new Action.Attach("s0", 1, "s3"));
+        members.subList(0, 4).forEach(pool::kill);
+        pool.network.heal();
+        pool.startEmpty(members.get(3));
+        pool.clock.runFor(secondsAfterTheWipe * SECOND);
+
+        assertThat(page(VolumeQuery.ALL.onServer("s3")).complete()).isFalse();
+        assertThat(change(inventory::bar, "s3").status()).isEqualTo(ServerChange.Status.UNKNOWN);
+    }
+
+    @Test
+    void aCellThatOnlyTheCatalogKnowsOfMakesAListIncomplete() {
+        var one = new Pool(1, 60, RACKS, 1, 1);
+        RosterView view = one.at(one.id(0)).node().roster().view();
+        one.members(0).forEach(one::kill);
+        var lister = new Inventory(one.client, new ShardMap(view, null), view::nodes, view.nodeIds(), node -> {});
+        VolumePage page = one.await(done -> lister.list(VolumeQuery.ALL.onServer("s0"), 10 * SECOND, done));
+        assertThat(page.complete()).isFalse();
+    }
+
+    private VolumeRecord recordOf(int volume) {
+        return pool.answer(volume, Transaction.READ).result().record();
     }
 
     private ServerChange change(BiConsumer<String, Consumer<ServerChange>> change, String server) {

@@ -121,7 +121,7 @@ public final class Creator {
                 throw new IllegalArgumentException("the first epoch must be from 1 to " + MAX_FIRST_EPOCH);
             }
             for (String server : volume.servers()) {
-                if (roster.barred(server) && volume.heritage().equals(Heritage.NONE)) {
+                if (roster.barred(server)) {
                     throw new IllegalArgumentException("the storage server " + server + " is barred");
                 }
             }
@@ -129,8 +129,8 @@ public final class Creator {
             return new ShardJob.Order(
                     volume,
                     leastEpoch,
-                    siteOf(volume.primary()),
-                    secondary == null ? null : siteOf(secondary),
+                    siteOf(volume.primary(), volume),
+                    secondary == null ? null : siteOf(secondary, volume),
                     key,
                     done);
         } catch (IllegalArgumentException e) {
@@ -139,7 +139,11 @@ public final class Creator {
         }
     }
 
-    private Site siteOf(String server) {
+    /** Null for the stand-in that a restored or recovered volume may name. */
+    private @Nullable Site siteOf(String server, NewVolume volume) {
+        if (Names.isStandIn(server) && !volume.heritage().equals(Heritage.NONE)) {
+            return null;
+        }
         Site site = roster.server(Names.check("server", server));
         if (site == null) {
             throw new IllegalArgumentException(

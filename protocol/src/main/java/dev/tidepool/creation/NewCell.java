@@ -7,16 +7,22 @@ import dev.tidepool.cell.Receipts;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.topology.Site;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** One try at making a volume's cell: seats from 7 nodes, or as many as answer, and then its first state on them. */
+/**
+ * One try at making a volume's cell: seats from 7 nodes, and then its first state on all of them. With fewer, the loss
+ * of 3 disks could end it. See journal/seven-seats.md.
+ */
 final class NewCell implements Courier.Recipient<Optional<Seat>> {
     /** Each round replaces the nodes that were silent in the one before. */
-    private static final int MAX_ROUNDS = 3;
+    private static final int MAX_ROUNDS = 10;
+    /** A creator that has no majority by then is probably cut off from the volume's racks. */
+    private static final int ROUNDS_FOR_MAJORITY = 3;
 
     private final Seeder seeder;
     private final Placer placer;
@@ -34,10 +40,10 @@ final class NewCell implements Courier.Recipient<Optional<Seat>> {
             VolumeRecord record,
             Receipts receipts,
             Keys keys,
-            Site primary,
+            @Nullable Site primary,
             @Nullable Site secondary) {}
 
-    /** {@code done} hears the first state once a majority has synced it, or else null. */
+    /** {@code done} hears the first state once every member has synced it, or else null. */
     NewCell(Seeder seeder, Placer placer, Plan plan, Consumer<@Nullable CellState> done) {
         this.seeder = seeder;
         this.placer = placer;
@@ -50,25 +56,18 @@ final class NewCell implements Courier.Recipient<Optional<Seat>> {
         askForSeats();
     }
 
-    /** Whether a full node is among those chosen, as it is when none can replace it. */
-    private boolean lacksRoom() {
-        return placer.anyFull(nodes);
-    }
-
     private void askForSeats() {
-        if (lacksRoom()) {
+        // An unfit node is among those chosen only if none can replace it.
+        if (!nodes.stream().allMatch(placer::isFit)) {
             done.accept(null);
             return;
         }
         rounds++;
         for (int i = 0; i < granted.length; i++) {
-            if (granted[i] == null && !placer.isSilent(nodes.get(i))) {
+            if (granted[i] == null) {
                 awaited++;
                 seeder.offer(nodes.get(i), plan.cell(), this);
             }
-        }
-        if (awaited == 0) {
-            install();
         }
     }
 
@@ -79,8 +78,13 @@ final class NewCell implements Courier.Recipient<Optional<Seat>> {
         if (--awaited > 0) {
             return;
         }
-        if (rounds == MAX_ROUNDS) {
-            install();
+        List<Seat> seats = Arrays.stream(granted).filter(Objects::nonNull).toList();
+        if (seats.size() == Seat.PER_CELL && nodes.stream().allMatch(placer::isFit)) {
+            install(seats);
+            return;
+        }
+        if (rounds >= (seats.size() < Seat.MAJORITY ? ROUNDS_FOR_MAJORITY : MAX_ROUNDS)) {
+            done.accept(null);
             return;
         }
         List<Integer> before = nodes;
@@ -93,22 +97,7 @@ final class NewCell implements Courier.Recipient<Optional<Seat>> {
         askForSeats();
     }
 
-    /** A node that gave no seat is named with one of no incarnation. That never votes, and repair replaces it. */
-    private void install() {
-        var seats = new ArrayList<Seat>(granted.length);
-        var seated = new ArrayList<Integer>(granted.length);
-        for (int i = 0; i < granted.length; i++) {
-            Seat seat = granted[i];
-            seats.add(seat == null ? new Seat(nodes.get(i), 0, 0) : seat);
-            if (seat != null) {
-                seated.add(nodes.get(i));
-            }
-        }
-        if (seated.size() < Seat.MAJORITY || (seated.size() < seats.size() && lacksRoom())) {
-            done.accept(null);
-            return;
-        }
-
+    private void install(List<Seat> seats) {
         var first = new CellState(
                 plan.cell(),
                 0,
@@ -119,6 +108,6 @@ final class NewCell implements Courier.Recipient<Optional<Seat>> {
                 false,
                 plan.keys(),
                 plan.receipts());
-        seeder.install(seated, first, synced -> done.accept(synced >= Seat.MAJORITY ? first : null));
+        seeder.install(first, (answered, synced) -> done.accept(synced == Seat.PER_CELL ? first : null));
     }
 }

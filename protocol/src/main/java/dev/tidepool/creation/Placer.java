@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Placement by a copy of the roster, avoiding for a while the nodes that have not answered or are full. */
+/** Placement by a copy of the roster, avoiding for a while the nodes that have not answered, are full or are outdated. */
 final class Placer {
     /** Each time that a dead node is tried again, the cells that wait for it lose a few seconds. */
     private static final long AVOID_NS = 30 * Scheduler.SECOND;
@@ -45,7 +45,7 @@ final class Placer {
         return ideal.canPlace();
     }
 
-    /** Needs {@link #canPlace}. Silent and full nodes remain only where there is no other. */
+    /** Needs {@link #canPlace}. Unfit nodes remain only where there is no other. */
     List<Integer> place(long cell, @Nullable Site primary, @Nullable Site secondary) {
         return replaceUnfit(cell, primary, secondary, ideal.place(cell, primary, secondary));
     }
@@ -56,14 +56,13 @@ final class Placer {
     }
 
     List<Integer> replaceUnfit(long cell, @Nullable Site primary, @Nullable Site secondary, List<Integer> nodes) {
-        List<Integer> mustGo = silent.isEmpty() && !anyFull(nodes)
-                ? List.of()
-                : nodes.stream()
-                        .filter(node -> isSilent(node) || !shortages.hasRoom(node))
-                        .toList();
-        return mustGo.isEmpty()
-                ? nodes
-                : available.replace(cell, primary, secondary, nodes, mustGo, shortages::hasRoom);
+        List<Integer> mustGo = nodes.stream().filter(node -> !isFit(node)).toList();
+        return mustGo.isEmpty() ? nodes : available.replace(cell, primary, secondary, nodes, mustGo, this::isFit);
+    }
+
+    /** An outdated node answers offers, but the others count it as down. */
+    boolean isFit(int node) {
+        return !silent.contains(node) && shortages.hasRoom(node) && !roster.outdated(node);
     }
 
     /** Whether so many nodes are full that no cell can be placed. */
@@ -75,12 +74,8 @@ final class Placer {
                         < Seat.PER_CELL;
     }
 
-    boolean anyFull(List<Integer> nodes) {
+    private boolean anyFull(List<Integer> nodes) {
         return shortages.worstAmong(nodes).atLeast(Pressure.FULL);
-    }
-
-    boolean isSilent(int node) {
-        return silent.contains(node);
     }
 
     void avoid(int node) {

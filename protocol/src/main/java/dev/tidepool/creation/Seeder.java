@@ -55,19 +55,27 @@ final class Seeder {
         offers.send(node, cell, recipient);
     }
 
-    /** Hands the state to the nodes, and once all have answered or stayed silent tells how many have synced it. */
-    void install(List<Integer> nodes, CellState state, IntConsumer done) {
+    /** Hears how many members answered, and how many of them hold a seat and have synced the state. */
+    interface Installed {
+        void on(int answered, int synced);
+    }
+
+    /** Hands the state to its members, and reports once all have answered or stayed silent. */
+    void install(CellState state, Installed done) {
+        List<Integer> nodes = state.membership().nodes();
         // A driver takes "writes until epoch 0" to mean that it only reads, so such a volume could never be promoted.
         Invariant.check(state.record().epoch() >= 1, "epochs start at 1");
         var tally = new Courier.Recipient<Install.Holding>() {
             private int heard;
+            private int answered;
             private int synced;
 
             @Override
             public void heard(int node, Install.@Nullable Holding holding) {
+                answered += holding == null ? 0 : 1;
                 synced += holding == Install.Holding.SEATED || holding == Install.Holding.AHEAD ? 1 : 0;
                 if (++heard == nodes.size()) {
-                    done.accept(synced);
+                    done.on(answered, synced);
                 }
             }
         };

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Creates volumes of one shard: reads their entries, makes cells for the free names, and claims them in one write. */
 final class ShardJob {
-    /** A name is tried again, with a new cell, if its cell got no majority or its entry changed meanwhile. */
+    /** A name is tried again, with a new cell, if its cell got too few seats or its entry changed meanwhile. */
     private static final int MAX_TRIES = 3;
 
     private final Workshop shop;
@@ -39,7 +39,7 @@ final class ShardJob {
     static final class Order {
         final NewVolume volume;
         final long leastEpoch;
-        final Site primary;
+        final @Nullable Site primary;
         final @Nullable Site secondary;
         final Request.@Nullable Key key;
         final Consumer<Creation> done;
@@ -50,7 +50,7 @@ final class ShardJob {
         Order(
                 NewVolume volume,
                 long leastEpoch,
-                Site primary,
+                @Nullable Site primary,
                 @Nullable Site secondary,
                 Request.@Nullable Key key,
                 Consumer<Creation> done) {
@@ -87,7 +87,8 @@ final class ShardJob {
         } else if (tries > 0 && shop.placer().isFull()) {
             fail(Creation.FULL.problem());
         } else if (++tries > MAX_TRIES) {
-            fail("fewer than " + Seat.MAJORITY + " of its nodes answered, or its name kept changing hands");
+            fail("a new volume needs " + Seat.PER_CELL + " nodes that answer and take it, and fewer did;"
+                    + " or one of its servers has just been barred, or its name kept changing hands");
         } else {
             List<String> names = open.stream().map(order -> order.volume.name()).toList();
             shop.catalog().lookUp(names, true, shop.priority(), shop.timeoutNs(), reply -> build(reply.answer()));

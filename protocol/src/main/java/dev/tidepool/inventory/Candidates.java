@@ -12,7 +12,7 @@ import java.util.List;
  * The first names that match a search, by one node's states and votes.
  *
  * @param more whether it has further ones
- * @param stranded whether one of its cells has a majority among the silent nodes
+ * @param stranded whether it knows of a cell in which the nodes that are not silent make no quorum
  */
 record Candidates(List<Bytes> names, boolean more, boolean stranded) implements Writable {
     static final Method<Search, Candidates> METHOD =

@@ -1,114 +1,148 @@
 package dev.tidepool.inventory;
 
+import dev.tidepool.catalog.Entries;
 import dev.tidepool.cell.Action;
+import dev.tidepool.cell.Amendment;
+import dev.tidepool.cell.Result;
+import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.Verdict;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.env.Scheduler;
-import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.BoundedWork;
 import dev.tidepool.rpc.Priority;
+import dev.tidepool.rpc.Rpc;
+import dev.tidepool.topology.Names;
 import dev.tidepool.volumes.Volumes;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes a barred server out of its volumes' records, by promoting each other copy. From then on the cells themselves
- * refuse it, whatever client it runs.
+ * Takes a name out of every volume's record, in favour of the other copy or else an heir. From then on the cells
+ * themselves refuse it, whatever client it runs. Members must be vetoing new copies already, or more could follow.
  */
 final class Eviction {
-    private static final int PROMOTES_AT_ONCE = 64;
+    private static final int VOLUMES_AT_ONCE = 64;
     private static final long TIMEOUT_NS = 10 * Scheduler.SECOND;
-
     /** A record may change between its listing and its promote. The last pass only has to find nothing. */
     private static final int MAX_PASSES = 4;
 
-    private final Inventory inventory;
+    private final Rpc rpc;
     private final Volumes volumes;
-    private final RosterView roster;
-    private final String server;
-    private final Consumer<ServerChange> done;
-    private final List<VolumePage.Volume> remaining = new ArrayList<>();
+    private final Lister lister;
+    private final Plan plan;
+    private final Consumer<Report> done;
+    private final List<VolumePage.Volume> unanswered = new ArrayList<>();
     private int passes;
-    private int dropped;
-    private int lastCopies;
+    private int handedOver;
     private boolean settled;
 
-    Eviction(Inventory inventory, Volumes volumes, RosterView roster, String server, Consumer<ServerChange> done) {
-        this.inventory = inventory;
+    /** Prepares the listing of one page. */
+    interface Lister {
+        Listing of(VolumeQuery query, Consumer<VolumePage> done);
+    }
+
+    /** The heir gets each volume that has no other copy, or only one that is barred. */
+    record Plan(String evicted, String heir, Predicate<String> barred) {}
+
+    /** If it is settled, no volume names the evicted, and nothing that is under way can make one do so. */
+    record Report(boolean settled, int handedOver, List<VolumePage.Volume> unanswered) {}
+
+    Eviction(Rpc rpc, Volumes volumes, Lister lister, Plan plan, Consumer<Report> done) {
+        this.rpc = rpc;
         this.volumes = volumes;
-        this.roster = roster;
-        this.server = server;
+        this.lister = lister;
+        this.plan = plan;
         this.done = done;
     }
 
     void start() {
         passes++;
-        remaining.clear();
-        lastCopies = 0;
+        unanswered.clear();
         settled = true;
         list("");
     }
 
     private void list(String after) {
-        inventory.list(VolumeQuery.ALL.onServer(server).startingAfter(after), TIMEOUT_NS, page -> {
-            settled &= page.complete();
-            var shared = new ArrayList<VolumePage.Volume>();
-            for (VolumePage.Volume volume : page.volumes()) {
-                VolumeRecord record = volume.record();
-                if (record == null) {
-                    settled = false;
-                } else if (survivorOf(record) == null) {
-                    lastCopies++;
-                } else {
-                    settled = false;
-                    shared.add(volume);
-                    continue;
-                }
-                if (remaining.size() < VolumeQuery.MAX_LIMIT) {
-                    remaining.add(volume);
-                }
+        var steps = new ArrayList<Consumer<Runnable>>();
+        lister.of(VolumeQuery.ALL.onServer(plan.evicted()).startingAfter(after), page -> {
+                    settled &= page.complete() && page.volumes().isEmpty();
+                    for (VolumePage.Volume volume : page.volumes()) {
+                        VolumeRecord record = volume.record();
+                        if (record != null) {
+                            steps.add(then -> handOver(volume.name(), record, then));
+                        } else if (unanswered.size() < VolumeQuery.MAX_LIMIT) {
+                            unanswered.add(volume);
+                        }
+                    }
+                    String next = page.next();
+                    BoundedWork.over(
+                            steps, VOLUMES_AT_ONCE, Consumer::accept, next == null ? this::passed : () -> list(next));
+                })
+                .onPassedOver((name, read) -> steps.add(then -> defeatLateWriter(name, read, then)))
+                .start();
+    }
+
+    private void handOver(String name, VolumeRecord record, Runnable then) {
+        boolean isPrimary = plan.evicted().equals(record.primary());
+        String other = isPrimary ? record.secondary() : record.primary();
+        if (other != null && !plan.barred().test(other)) {
+            submit(name, new Action.Promote(other, record.epoch()), null, granted -> {
+                handedOver += granted != null && granted.verdict() == Verdict.OK ? 1 : 0;
+                then.run();
+            });
+            return;
+        }
+        // Only the primary can attach. If that is another barred server, the volume goes to its stand-in.
+        String heir = isPrimary ? plan.heir() : Names.standInFor(record.primary());
+        submit(name, new Action.Attach(record.primary(), record.epoch(), heir), null, attached -> {
+            if (attached != null && attached.verdict() == Verdict.OK) {
+                submit(name, new Action.Promote(heir, attached.record().epoch()), null, promoted -> then.run());
+            } else {
+                then.run();
             }
-            String next = page.next();
-            BoundedWork.over(shared, PROMOTES_AT_ONCE, this::promote, next == null ? this::passed : () -> list(next));
         });
     }
 
-    private @Nullable String survivorOf(VolumeRecord record) {
-        String other = server.equals(record.primary()) ? record.secondary() : record.primary();
-        return other == null || roster.barred(other) ? null : other;
+    /** A member has named the evicted for this volume, perhaps by a vote or a creation that could still be completed. */
+    private void defeatLateWriter(String name, Outcome read, Runnable then) {
+        if (read instanceof Outcome.Answered answered) {
+            // A write with a key always takes a slot.
+            var key = new Request.Key(
+                    rpc.random().nextLong() | 1,
+                    Math.max(1, answered.state().receipts().nextStamp()));
+            submit(name, Transaction.REFUSAL, key, result -> {
+                settled &= result != null && !result.record().hasCopyOn(plan.evicted());
+                then.run();
+            });
+        } else {
+            // Disowning any cell defeats every claim that was prepared before.
+            List<Amendment> disown =
+                    List.of(new Amendment.Disown(name, rpc.random().nextLong()));
+            volumes.catalog().amend(disown, Priority.CLIENT, TIMEOUT_NS, reply -> {
+                Entries entries = reply.answer();
+                settled &= entries != null && !entries.full() && entries.first().location() == null;
+                then.run();
+            });
+        }
     }
 
-    private void promote(VolumePage.Volume volume, Runnable then) {
-        VolumeRecord record = Objects.requireNonNull(volume.record());
-        var promote = new Action.Promote(Objects.requireNonNull(survivorOf(record)), record.epoch());
-        volumes.submit(volume.name(), new Request(promote, Priority.CLIENT, TIMEOUT_NS), outcome -> {
-            if (outcome instanceof Outcome.Answered answered
-                    && answered.result().verdict() == Verdict.OK) {
-                dropped++;
-            }
-            then.run();
-        });
+    private void submit(String name, Action action, Request.@Nullable Key key, Consumer<@Nullable Result> then) {
+        volumes.submit(
+                name,
+                new Request(action, Priority.CLIENT, TIMEOUT_NS, key),
+                outcome -> then.accept(outcome instanceof Outcome.Answered answered ? answered.result() : null));
     }
 
     private void passed() {
         if (!settled && passes < MAX_PASSES) {
             start();
-            return;
+        } else {
+            done.accept(new Report(settled, handedOver, List.copyOf(unanswered)));
         }
-        String message = server + " is barred; volumes handed to their other copy: " + dropped;
-        ServerChange.Status status = ServerChange.Status.OK;
-        if (!settled) {
-            status = ServerChange.Status.UNKNOWN;
-            message += "; some did not answer, and it may still promote there, so bar it again";
-        } else if (lastCopies > 0) {
-            status = ServerChange.Status.IN_USE;
-            message += "; volumes that have no other copy, and still name it: " + lastCopies;
-        }
-        done.accept(new ServerChange(status, message, List.copyOf(remaining)));
     }
 }

@@ -3,10 +3,13 @@ package dev.tidepool.inventory;
 import dev.tidepool.catalog.Contacts;
 import dev.tidepool.driver.ProtocolMode;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.roster.NodeVersion;
+import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterEditor;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Rpc;
+import dev.tidepool.topology.Names;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.volumes.Volumes;
 import java.util.List;
@@ -61,39 +64,109 @@ public final class Inventory {
                         fetched -> done.accept(fetched ? ServerPage.of(roster(), after) : ServerPage.UNANSWERED));
     }
 
-    /** Keeps new copies off the server, and hands each of its volumes to the other copy. */
+    /**
+     * Hands each volume of the server to its other copy, or else to a {@linkplain Names#standInFor stand-in}. Unless the
+     * status is unknown, the server is granted nothing from then on.
+     */
     public void bar(String server, Consumer<ServerChange> done) {
-        Runnable evict = () -> new Eviction(this, volumes, roster(), server, done).start();
-        ifKnown(server, done, () -> change(new RosterChange().barServer(server, true), done, evict));
+        ifKnown(
+                server,
+                done,
+                () -> change(new RosterChange().barServer(server, true), done, unreached -> {
+                    Set<Integer> unaware = new TreeSet<>(unreached);
+                    roster().nodeIds().stream().filter(this::ignoresBars).forEach(unaware::add);
+                    evict(server, Names.standInFor(server), unaware, report -> barred(server, report, done));
+                }));
     }
 
+    private boolean ignoresBars(int node) {
+        NodeVersion version = roster().version(node);
+        return version == null ? roster().protocol() < Protocol.V3 : version.protocol() < Protocol.V3;
+    }
+
+    private void barred(String server, Eviction.Report report, Consumer<ServerChange> done) {
+        String message = server + " is barred; volumes handed to their other copy: " + report.handedOver();
+        if (!report.settled()) {
+            String cause = roster().nodeIds().stream().anyMatch(this::ignoresBars)
+                    ? "; some cells did not answer, or have too many nodes of 0.4.0"
+                    : "; some cells did not answer";
+            done.accept(new ServerChange(
+                    ServerChange.Status.UNKNOWN,
+                    message + cause + ", and it may still promote there, so bar it again",
+                    report.unanswered()));
+            return;
+        }
+        String standIn = Names.standInFor(server);
+        firstNaming(
+                standIn,
+                "",
+                page -> done.accept(
+                        page.volumes().isEmpty()
+                                ? ServerChange.of(ServerChange.Status.OK, message)
+                                : new ServerChange(
+                                        ServerChange.Status.IN_USE,
+                                        message + "; some have no other copy, and name " + standIn + " until `unbar`",
+                                        page.volumes())));
+    }
+
+    /** Also gives the server back the volumes that its stand-in has. */
     public void unbar(String server, Consumer<ServerChange> done) {
-        Runnable report = () -> done.accept(ServerChange.of(ServerChange.Status.OK, server + " may take copies again"));
-        ifKnown(server, done, () -> change(new RosterChange().barServer(server, false), done, report));
+        Consumer<Eviction.Report> reply = report -> done.accept(
+                report.settled()
+                        ? ServerChange.of(ServerChange.Status.OK, server + " may take copies again")
+                        : new ServerChange(
+                                ServerChange.Status.UNKNOWN,
+                                server + " may take copies again; some cells did not answer, and it may lack volumes"
+                                        + " that had no other copy, so unbar it again",
+                                report.unanswered()));
+        ifKnown(
+                server,
+                done,
+                () -> change(
+                        new RosterChange().barServer(server, false),
+                        done,
+                        unreached -> evict(Names.standInFor(server), server, Set.of(), reply)));
     }
 
-    /** Refused while any volume names the server. */
+    private void evict(String evicted, String heir, Set<Integer> unaware, Consumer<Eviction.Report> done) {
+        Set<Integer> unheard = new TreeSet<>(unaware);
+        Eviction.Lister lister = (query, then) ->
+                new Listing(rpc, volumes, roster().nodes(), unheard, query, TIMEOUT_NS, then).discounting(unaware);
+        new Eviction(rpc, volumes, lister, new Eviction.Plan(evicted, heir, roster()::barred), done).start();
+    }
+
+    /** Refused while any volume names the server, or its stand-in. */
     public void remove(String server, Consumer<ServerChange> done) {
-        ifKnown(server, done, () -> removeIfUnused(server, "", done));
+        Runnable remove = () -> change(
+                new RosterChange().removeServer(server),
+                done,
+                unreached -> done.accept(ServerChange.of(ServerChange.Status.OK, server + " is removed")));
+        ifKnown(server, done, () -> ifUnused(server, done, () -> ifUnused(Names.standInFor(server), done, remove)));
     }
 
-    private void removeIfUnused(String server, String after, Consumer<ServerChange> done) {
-        list(VolumeQuery.ALL.onServer(server).startingAfter(after), TIMEOUT_NS, page -> {
-            String next = page.next();
+    private void ifUnused(String server, Consumer<ServerChange> refused, Runnable then) {
+        firstNaming(server, "", page -> {
             if (!page.volumes().isEmpty()) {
-                done.accept(new ServerChange(
+                refused.accept(new ServerChange(
                         ServerChange.Status.IN_USE, server + " still has copies of volumes", page.volumes()));
             } else if (!page.complete()) {
-                done.accept(ServerChange.of(
+                refused.accept(ServerChange.of(
                         ServerChange.Status.UNKNOWN,
                         "too many nodes are silent to tell whether " + server + " has copies"));
-            } else if (next != null) {
-                removeIfUnused(server, next, done);
             } else {
-                change(
-                        new RosterChange().removeServer(server),
-                        done,
-                        () -> done.accept(ServerChange.of(ServerChange.Status.OK, server + " is removed")));
+                then.run();
+            }
+        });
+    }
+
+    /** The first page of the server's volumes that has any, is incomplete or is the last. */
+    private void firstNaming(String server, String after, Consumer<VolumePage> done) {
+        list(VolumeQuery.ALL.onServer(server).startingAfter(after), TIMEOUT_NS, page -> {
+            String next = page.next();
+            if (page.volumes().isEmpty() && page.complete() && next != null) {
+                firstNaming(server, next, done);
+            } else {
+                done.accept(page);
             }
         });
     }
@@ -115,10 +188,12 @@ public final class Inventory {
         });
     }
 
-    private void change(RosterChange change, Consumer<ServerChange> failed, Runnable then) {
-        editor.apply(change, problem -> {
+    /** {@code then} hears which nodes have yet to learn of it. */
+    private void change(RosterChange change, Consumer<ServerChange> failed, Consumer<Set<Integer>> then) {
+        editor.applyAndReport(change, applied -> {
+            String problem = applied.problem();
             if (problem == null) {
-                then.run();
+                then.accept(applied.unreached());
             } else {
                 failed.accept(ServerChange.of(ServerChange.Status.UNKNOWN, problem));
             }

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +30,6 @@ import org.jspecify.annotations.Nullable;
 final class Listing {
     private static final int READS_AT_ONCE = 64;
     private static final long READ_TIMEOUT_NS = 2 * Scheduler.SECOND;
-    private static final int MAX_ROUNDS = 3;
 
     /** A node's share of a page varies, and the node with the largest ends the page. */
     private static final int SPARE_NAMES = 32;
@@ -48,6 +48,8 @@ final class Listing {
     private final List<String> names = new ArrayList<>();
     private final Map<String, Location> locations = new HashMap<>();
     private final List<VolumePage.Volume> found = new ArrayList<>();
+    private Set<Integer> discounted = Set.of();
+    private BiConsumer<String, Outcome> onPassedOver = (name, read) -> {};
     private boolean complete = true;
 
     /** {@code silent} are the nodes that the last search did not hear. This one updates them. */
@@ -69,9 +71,21 @@ final class Listing {
         this.done = done;
     }
 
+    /** The page is then complete only if each cell has a quorum without these nodes. */
+    Listing discounting(Set<Integer> unwanted) {
+        discounted = unwanted;
+        return this;
+    }
+
+    /** The listener hears of each name that a member gave, and that a read then showed to be gone or not to match. */
+    Listing onPassedOver(BiConsumer<String, Outcome> listener) {
+        onPassedOver = listener;
+        return this;
+    }
+
     void start() {
         if (query.hasConditions()) {
-            search(1);
+            search();
         } else {
             walkCatalog(Cursor.parse(query.after()));
         }
@@ -115,7 +129,7 @@ final class Listing {
         });
     }
 
-    private void search(int round) {
+    private void search() {
         int share = SPARE_NAMES + 2 * Seat.PER_CELL * query.limit() / nodes.size();
         var search = new Candidates.Search(
                 rpc.random().nextLong(),
@@ -126,18 +140,18 @@ final class Listing {
                 // A server's cells gather on the few nodes of its rack.
                 query.server() != null ? query.limit() : Math.min(share, query.limit()),
                 List.copyOf(silent));
-        new SearchRound(rpc, nodes, search, halfTimeNs, ended -> searched(ended, round)).start();
+        new SearchRound(rpc, nodes, discounted, search, halfTimeNs, this::searched).start();
     }
 
-    /** Every granted change is on 4 members, so it is seen unless 4 of one cell are silent. */
-    private void searched(SearchRound ended, int round) {
-        Set<Integer> unheard = Set.copyOf(ended.silent());
+    /** Every granted change is on a quorum of its cell, so it is seen if the members that answered are one too. */
+    private void searched(SearchRound ended) {
+        Set<Integer> unheard = ended.silent();
         boolean changed = !silent.equals(unheard);
         silent.clear();
         silent.addAll(unheard);
-        complete = unheard.size() < Seat.MAJORITY || (ended.reachedEveryCell() && heardEveryZone());
-        if (!complete && changed && round < MAX_ROUNDS && leftNs(halfTimeNs) > 0) {
-            search(round + 1);
+        complete = ended.reachedEveryCell() && (unheard.size() < Seat.MAJORITY || heardEveryZone());
+        if (!complete && changed && leftNs(halfTimeNs) > 0) {
+            search();
             return;
         }
         List<String> all = ended.names();
@@ -171,13 +185,17 @@ final class Listing {
             if (outcome instanceof Outcome.Answered answered) {
                 if (query.matches(answered.result().record())) {
                     found.add(new VolumePage.Volume(name, answered.result().record()));
+                } else {
+                    onPassedOver.accept(name, outcome);
                 }
             } else if (outcome instanceof Outcome.NotApplied busy
                     && busy.retryAfterNs() > 0
                     && busy.retryAfterNs() < leftNs(deadlineNs)) {
                 rpc.scheduler().after(busy.retryAfterNs(), () -> read(name, then));
                 return;
-            } else if (!(outcome instanceof Outcome.NotApplied failed && failed.reason() == Outcome.Reason.GONE)) {
+            } else if (outcome instanceof Outcome.NotApplied failed && failed.reason() == Outcome.Reason.GONE) {
+                onPassedOver.accept(name, outcome);
+            } else {
                 found.add(new VolumePage.Volume(name, null));
             }
             then.run();

@@ -30,6 +30,9 @@ final class SearchRound implements Rpc.Listener<Candidates> {
     /** For each node that has not answered, how many more requests it gets. */
     private final Map<Integer, Integer> awaited = new TreeMap<>();
 
+    /** Their names are taken, but they count as silent. */
+    private final Set<Integer> discounted;
+
     private final TreeSet<Bytes> names = new TreeSet<>();
 
     /** Past this, some node has not told all its names. */
@@ -38,7 +41,14 @@ final class SearchRound implements Rpc.Listener<Candidates> {
     private boolean stranded;
     private Scheduler.Timer timer = () -> {};
 
-    SearchRound(Rpc rpc, List<NodeInfo> nodes, Candidates.Search search, long deadlineNs, Consumer<SearchRound> done) {
+    SearchRound(
+            Rpc rpc,
+            List<NodeInfo> nodes,
+            Set<Integer> discounted,
+            Candidates.Search search,
+            long deadlineNs,
+            Consumer<SearchRound> done) {
+        this.discounted = discounted;
         this.scheduler = rpc.scheduler();
         this.exchange = rpc.open(Candidates.METHOD, Priority.CLIENT, this);
         this.search = search;
@@ -49,7 +59,7 @@ final class SearchRound implements Rpc.Listener<Candidates> {
     }
 
     void start() {
-        exchange.send(silent(), search);
+        exchange.send(List.copyOf(awaited.keySet()), search);
         awaited.replaceAll((node, left) -> Math.max(0, left - 1));
         timer = scheduler.after(REPEAT_NS, () -> {
             if (scheduler.nowNs() - deadlineNs < 0 && awaited.values().stream().anyMatch(left -> left > 0)) {
@@ -81,13 +91,15 @@ final class SearchRound implements Rpc.Listener<Candidates> {
         awaited.replace(node, PATIENCE);
     }
 
-    List<Integer> silent() {
-        return List.copyOf(awaited.keySet());
+    Set<Integer> silent() {
+        var silent = new TreeSet<>(awaited.keySet());
+        silent.addAll(discounted);
+        return silent;
     }
 
-    /** Whether the nodes were told of all the silent ones, and none has a cell whose majority is among those. */
+    /** Whether the nodes were told of all the silent ones, and none knows of a cell whose other members are no quorum. */
     boolean reachedEveryCell() {
-        return !stranded && Set.copyOf(search.silent()).containsAll(awaited.keySet());
+        return !stranded && Set.copyOf(search.silent()).containsAll(silent());
     }
 
     /** In order, and with no gap. */

@@ -14,7 +14,7 @@ public record ServerChange(Status status, String message, List<VolumePage.Volume
     /** What became of it. */
     public enum Status {
         OK,
-        /** Volumes still name the server. A bar is in force all the same. */
+        /** Volumes still name the server, or its stand-in. A bar has succeeded all the same. */
         IN_USE,
         NO_SUCH_SERVER,
         /** It may have been done, wholly or in part. */

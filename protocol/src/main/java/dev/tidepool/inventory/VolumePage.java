@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * Some volumes, in the order of their names. It may be short or empty although more follow.
  *
  * @param next where the next page starts, or null if this is the last
- * @param complete false if too many nodes were silent to rule out that a volume is missing
+ * @param complete false if too many nodes were silent, or have lost their disks, to rule out that a volume is missing
  */
 public record VolumePage(List<Volume> volumes, @Nullable String next, boolean complete) {
     public static final VolumePage UNANSWERED = new VolumePage(List.of(), null, false);

@@ -10,9 +10,11 @@ import dev.tidepool.topology.Site;
 import dev.tidepool.wire.Bytes;
 import dev.tidepool.wire.Writable;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +29,7 @@ public final class RosterChange {
     private final List<String> removedServers = new ArrayList<>();
     private final Map<String, String> settings = new LinkedHashMap<>();
     private final List<Entry> shards = new ArrayList<>();
+    private final Set<Long> enforced = new HashSet<>();
     private int protocol = Protocol.V1;
 
     /** Also relabels a node. A removed one stays removed. A running node has the last word on its own labels. */
@@ -45,18 +48,22 @@ public final class RosterChange {
 
     /** Also moves a server to another site. */
     public RosterChange addServer(String name, Site site) {
+        if (Names.isStandIn(name)) {
+            throw new IllegalArgumentException("the name " + name + " is kept for the stand-in of a barred server");
+        }
         servers.put(Names.check("server", name), check(site));
         return this;
     }
 
     public RosterChange removeServer(String name) {
         removedServers.add(Names.check("server", name));
+        enforced.add(Kind.SERVER.key(name));
         return barServer(name, false);
     }
 
     /** A bar outlasts {@link #addServer}, so that loading an old list of servers does not lift it. */
     public RosterChange barServer(String name, boolean barred) {
-        return set(RosterView.barSetting(Names.check("server", name)), Boolean.toString(barred));
+        return enforce(RosterView.barSetting(Names.check("server", name)), Boolean.toString(barred));
     }
 
     /** It has no effect if a later generation is known. */
@@ -71,6 +78,12 @@ public final class RosterChange {
         }
         settings.put(Names.check("setting", setting), value);
         return this;
+    }
+
+    /** Sets what each node applies from its own copy, so that the editor takes it to them all and not only to four. */
+    public RosterChange enforce(String setting, String value) {
+        enforced.add(Kind.SETTING.key(setting));
+        return set(setting, value);
     }
 
     public RosterChange holdRepair(int seconds) {
@@ -104,6 +117,13 @@ public final class RosterChange {
 
     List<NodeInfo> nodes() {
         return nodes;
+    }
+
+    /** The keys of the entries that shut a server out of that roster's cluster, or let it in again. */
+    Set<Long> enforcedKeys(RosterView view) {
+        var keys = new HashSet<>(enforced);
+        servers.keySet().stream().filter(view::removed).forEach(name -> keys.add(Kind.SERVER.key(name)));
+        return keys;
     }
 
     /** Why this change cannot be made to that roster, or null. */

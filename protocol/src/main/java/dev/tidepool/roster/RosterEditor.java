@@ -3,10 +3,15 @@ package dev.tidepool.roster;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.gossip.Entry;
 import dev.tidepool.gossip.Pull;
+import dev.tidepool.rpc.BoundedWork;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.topology.NodeInfo;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +24,9 @@ public final class RosterEditor {
 
     /** A change is sent again, with higher versions, if a node knows a later one. Only a rival makes that repeat. */
     private static final int MAX_ROUNDS = 5;
+
+    /** A dead zone of the largest cluster then costs two timeouts. */
+    private static final int NODES_AT_ONCE = 512;
 
     private final Rpc rpc;
     private final RosterReader reader;
@@ -37,15 +45,56 @@ public final class RosterEditor {
         return reader;
     }
 
+    /**
+     * How a change ended.
+     *
+     * @param problem why it is not confirmed, or null
+     * @param unreached the nodes that may lack what they are to {@linkplain RosterChange#enforce enforce}, until gossip
+     *     brings it
+     */
+    public record Applied(@Nullable String problem, Set<Integer> unreached) {}
+
     /** Changes the roster of a founded cluster. {@code done} hears null, or why the change is not confirmed. */
     public void apply(RosterChange change, Consumer<@Nullable String> done) {
+        applyAndReport(change, applied -> done.accept(applied.problem()));
+    }
+
+    public void applyAndReport(RosterChange change, Consumer<Applied> done) {
         reader.fetch(FETCH_TIMEOUT_NS, fetched -> {
-            if (fetched) {
-                write(change, false, 1, done);
-            } else {
-                done.accept("no node gave its roster: the nodes are unreachable, or the cluster is not founded yet");
+            if (!fetched) {
+                done.accept(new Applied(
+                        "no node gave its roster: the nodes are unreachable, or the cluster is not founded yet",
+                        Set.of()));
+                return;
             }
+            Set<Long> enforced = change.enforcedKeys(reader.view());
+            write(change, false, 1, problem -> {
+                if (problem == null && !enforced.isEmpty()) {
+                    saveOnEveryNode(enforced, done);
+                } else {
+                    done.accept(new Applied(problem, Set.of()));
+                }
+            });
         });
+    }
+
+    private void saveOnEveryNode(Set<Long> keys, Consumer<Applied> done) {
+        RosterView view = reader.view();
+        List<Entry> entries = keys.stream()
+                .sorted()
+                .map(key -> Objects.requireNonNull(view.ledger.get(key)))
+                .toList();
+        var unreached = new TreeSet<Integer>();
+        BiConsumer<Integer, Runnable> save = (node, next) -> {
+            var upload = new Upload(rpc, entries, false, List.of(node));
+            upload.start(() -> {
+                if (upload.shortfall() != null) {
+                    unreached.add(node);
+                }
+                next.run();
+            });
+        };
+        BoundedWork.over(view.nodeIds(), NODES_AT_ONCE, save, () -> done.accept(new Applied(null, unreached)));
     }
 
     /**

@@ -6,6 +6,7 @@ import dev.tidepool.clock.ExpiryClock;
 import dev.tidepool.node.Node;
 import dev.tidepool.rpc.Denial;
 import dev.tidepool.server.gateway.access.TokenLog;
+import dev.tidepool.store.Store;
 import dev.tidepool.transport.KeyRing;
 import dev.tidepool.transport.RingSigner;
 import dev.tidepool.transport.Transport;
@@ -17,9 +18,12 @@ final class AccessWiring {
     private AccessWiring() {}
 
     /** Runs on the loop. */
-    static TokenLog connect(Node node, Transport transport, ClusterClock clock, Supplier<KeyRing> keys) {
+    static TokenLog connect(Node node, Store store, Transport transport, ClusterClock clock, Supplier<KeyRing> keys) {
         Access access = node.access();
-        access.use(new ExpiryClock(transport.loop(), () -> clock.isKnown() ? clock.nowUs() : 0), new RingSigner(keys));
+        access.use(
+                new ExpiryClock(
+                        transport.loop(), () -> clock.isKnown() ? clock.nowUs() : 0, NodeProcess::wallClockUs, store),
+                new RingSigner(keys));
         transport.watchCallers(
                 claims -> access.objectionTo(claims) == null,
                 (claims, source) -> access.refusals()

@@ -100,7 +100,7 @@ public final class NodeProcess implements AutoCloseable {
         }
         keys = new KeyWatcher(config.clusterFile(), cluster, transport, LOG::info);
         clock = loop.call(() -> new ClusterClock(node.rpc(), node.roster().view()::nodeIds, NodeProcess::wallClockUs));
-        tokens = loop.call(() -> AccessWiring.connect(node, transport, clock, this::keys));
+        tokens = loop.call(() -> AccessWiring.connect(node, store(), transport, clock, this::keys));
         loop.runAndWait(() -> {
             node.reportKeys(this::keyUse);
             CredentialService.serve(node, transport, () -> cluster.withKeys(keys()));

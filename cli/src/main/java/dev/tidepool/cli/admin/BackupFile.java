@@ -32,7 +32,9 @@ public final class BackupFile {
     /** "TIDEBACK". */
     private static final long MAGIC = 0x5449_4445_4241_434BL;
 
-    private static final int VERSION = 1;
+    /** Version 2 added the heading's settings. */
+    private static final int VERSION = 2;
+
     private static final int VOLUME = 1;
     private static final int END = 2;
 
@@ -41,8 +43,12 @@ public final class BackupFile {
 
     private BackupFile() {}
 
-    /** Where and when a backup was begun. */
-    public record Heading(long clusterId, Instant begun, Map<String, Site> servers) {}
+    /**
+     * Where and when a backup was begun.
+     *
+     * @param exclusions the roster's settings for bars and revocations
+     */
+    public record Heading(long clusterId, Instant begun, Map<String, Site> servers, Map<String, String> exclusions) {}
 
     /** How many volumes a backup holds, and what it lacks. */
     public record Summary(long volumes, List<String> unreadVolumes, List<Integer> unlistedShards) {
@@ -74,7 +80,10 @@ public final class BackupFile {
                         .int64(heading.begun().toEpochMilli())
                         .list(
                                 heading.servers().entrySet(),
-                                (each, server) -> each.text(server.getKey()).value(server.getValue())));
+                                (each, server) -> each.text(server.getKey()).value(server.getValue()))
+                        .list(
+                                heading.exclusions().entrySet(),
+                                (each, setting) -> each.text(setting.getKey()).text(setting.getValue())));
         Summary summary = source.apply(
                 image -> writeFrame(out, frame -> frame.int8(VOLUME).value(image)));
         writeFrame(
@@ -93,11 +102,11 @@ public final class BackupFile {
                 throw new BadInputException(file + " is not a Tidepool backup");
             }
             int version = in.readInt();
-            if (version != VERSION) {
-                throw new BadInputException(file + " has format version " + version + ", but this program reads only "
-                        + VERSION + ": run a newer Tidepool");
+            if (version < 1 || version > VERSION) {
+                throw new BadInputException(file + " has format version " + version
+                        + ", but this program reads only up to " + VERSION + ": run a newer Tidepool");
             }
-            Heading heading = readFrame(in).whole(BackupFile::readHeading);
+            Heading heading = readFrame(in).whole(frame -> readHeading(frame, version));
             for (long count = 0; ; count++) {
                 WireReader frame = readFrame(in);
                 int kind = frame.int8();
@@ -120,10 +129,14 @@ public final class BackupFile {
         }
     }
 
-    private static Heading readHeading(WireReader in) {
-        var heading = new Heading(in.int64(), Instant.ofEpochMilli(in.int64()), new TreeMap<>());
+    private static Heading readHeading(WireReader in, int version) {
+        var heading = new Heading(in.int64(), Instant.ofEpochMilli(in.int64()), new TreeMap<>(), new TreeMap<>());
         in.list(each -> Map.entry(each.text(), Site.read(each)))
                 .forEach(server -> heading.servers().put(server.getKey(), server.getValue()));
+        if (version > 1) {
+            in.list(each -> Map.entry(each.text(), each.text()))
+                    .forEach(setting -> heading.exclusions().put(setting.getKey(), setting.getValue()));
+        }
         return heading;
     }
 

@@ -1,5 +1,6 @@
 package dev.tidepool.cli.admin;
 
+import dev.tidepool.access.Revocations;
 import dev.tidepool.catalog.Page;
 import dev.tidepool.catalog.Shards;
 import dev.tidepool.cell.Location;
@@ -16,6 +17,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -41,6 +43,19 @@ public final class Harvester {
             var servers = new TreeMap<String, Site>();
             roster.forEachServer(servers::put);
             return servers;
+        });
+    }
+
+    /** The settings that bar servers and revoke credentials. */
+    public Map<String, String> exclusions() {
+        return operator.fromRoster(roster -> {
+            var settings = new TreeMap<String, String>();
+            roster.forEachSetting(name -> {
+                if (name.startsWith(RosterView.BAR_PREFIX) || name.startsWith(Revocations.PREFIX)) {
+                    settings.put(name, Objects.requireNonNull(roster.setting(name)));
+                }
+            });
+            return settings;
         });
     }
 

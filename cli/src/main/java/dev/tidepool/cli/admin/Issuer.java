@@ -54,8 +54,9 @@ public final class Issuer {
         return Credential.issue(operator.connection.cluster, role, name, generationOf(name), now.plus(life));
     }
 
-    public void revoke(String name) {
-        operator.change(operator.fromRoster(view -> Revocations.revoke(name, view, now.getEpochSecond())));
+    /** Returns the names of the nodes that have yet to hear of it. */
+    public List<String> revoke(List<String> names) {
+        return operator.change(operator.fromRoster(view -> Revocations.revoke(names, view, now.getEpochSecond())));
     }
 
     private long generationOf(String name) {

@@ -1,5 +1,6 @@
 package dev.tidepool.cli.admin;
 
+import dev.tidepool.access.Revocations;
 import dev.tidepool.catalog.ShardMap;
 import dev.tidepool.catalog.Shards;
 import dev.tidepool.cli.console.CommandFailure;
@@ -92,6 +93,12 @@ public final class Operator implements AutoCloseable {
         return fromRoster(view -> view.number(name, otherwise));
     }
 
+    /** The generation in which to issue the holder's credentials and tokens now. */
+    public long generationOf(String holder) {
+        fetchRoster();
+        return fromRoster(view -> Revocations.generationOf(holder, view));
+    }
+
     /** The protocol level that is on. */
     public int protocol() {
         fetchRoster();
@@ -104,17 +111,23 @@ public final class Operator implements AutoCloseable {
         change(change);
     }
 
-    public void change(RosterChange change) {
+    /** Returns the names of the nodes that have yet to learn of what they are to enforce. */
+    public List<String> change(RosterChange change) {
         fetchRoster();
         String refusal = connection.call(() -> change.refusal(editor.reader().view()));
         if (refusal != null) {
             throw new BadInputException(refusal);
         }
-        String problem = tryChange(change);
-        if (problem != null) {
+        RosterEditor.Applied applied = connection.await(done -> editor.applyAndReport(change, done));
+        if (applied.problem() != null) {
             throw new CommandFailure(
-                    Exit.UNKNOWN, "the change is not confirmed, and is safe to make again: " + problem);
+                    Exit.UNKNOWN, "the change is not confirmed, and is safe to make again: " + applied.problem());
         }
+        return fromRoster(view -> view.nodes().stream()
+                .filter(node -> applied.unreached().contains(node.id()))
+                .map(NodeInfo::name)
+                .sorted()
+                .toList());
     }
 
     /** Returns null, or why the change is not confirmed. */

@@ -8,12 +8,13 @@ import dev.tidepool.driver.Route;
 import dev.tidepool.recovery.Image;
 import dev.tidepool.recovery.Wreck;
 import dev.tidepool.roster.RosterChange;
-import dev.tidepool.topology.Site;
+import dev.tidepool.roster.RosterView;
+import dev.tidepool.topology.Names;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Makes volumes anew from their images, in a {@link NewEra}. */
@@ -45,16 +46,26 @@ public final class Reviver {
         creator = operator.equip(Creator::new);
     }
 
-    /** Adds the servers that the cluster lacks. Those that it knows stay where they are. */
-    public void introduce(Map<String, Site> servers) {
-        var change = new RosterChange();
-        List<String> missing = operator.fromRoster(roster -> servers.keySet().stream()
-                .filter(name -> roster.server(name) == null)
-                .toList());
-        missing.forEach(name -> change.addServer(name, Objects.requireNonNull(servers.get(name))));
+    /** Adds the servers, bars and revocations that the cluster has never heard of. Its own word is the later one. */
+    public void introduce(BackupFile.Heading backup) {
+        // First and apart, as a change is not atomic, and a barred server must at no moment be merely known.
+        addMissing(backup.exclusions(), RosterView::setting, RosterChange::enforce);
+        addMissing(backup.servers(), RosterView::server, RosterChange::addServer);
+    }
+
+    private <V> void addMissing(
+            Map<String, V> wanted, BiFunction<RosterView, String, @Nullable V> find, Addition<V> addition) {
+        var missing = new TreeMap<>(wanted);
+        operator.fromRoster(roster -> missing.keySet().removeIf(name -> find.apply(roster, name) != null));
         if (!missing.isEmpty()) {
+            var change = new RosterChange();
+            missing.forEach((name, value) -> addition.add(change, name, value));
             operator.change(change);
         }
+    }
+
+    private interface Addition<V> {
+        void add(RosterChange change, String name, V value);
     }
 
     /** {@code replaces} is the sealed cell that has the name, or null to revive the volume only if the name is free. */
@@ -74,9 +85,21 @@ public final class Reviver {
         return new Tally(revived, existed, era.firstEpoch(), problems);
     }
 
+    /** As `bar` would have left it: with its other copy, or else with a stand-in. */
+    private static NewVolume withoutBarred(NewVolume volume, RosterView roster) {
+        List<String> left = volume.servers().stream()
+                .filter(server -> !roster.barred(server))
+                .toList();
+        String primary = left.isEmpty() ? Names.standInFor(volume.primary()) : left.get(0);
+        return new NewVolume(
+                volume.name(), primary, left.size() > 1 ? left.get(1) : null, volume.leastEpoch(), volume.heritage());
+    }
+
     private void flush() {
+        List<NewVolume> allowed = operator.fromRoster(roster ->
+                batch.stream().map(volume -> withoutBarred(volume, roster)).toList());
         operator.connection.<Boolean>await(
-                done -> creator.createAll(batch, Creator.Share.ALL, this::ended, () -> done.accept(true)));
+                done -> creator.createAll(allowed, Creator.Share.ALL, this::ended, () -> done.accept(true)));
         batch.clear();
     }
 

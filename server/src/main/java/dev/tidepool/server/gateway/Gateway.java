@@ -2,6 +2,7 @@ package dev.tidepool.server.gateway;
 
 import dev.tidepool.clock.ClusterClock;
 import dev.tidepool.roster.Roster;
+import dev.tidepool.access.Access;
 import dev.tidepool.server.NodeProcess;
 import dev.tidepool.server.gateway.access.Authority;
 import dev.tidepool.server.gateway.access.Tokens;
@@ -90,14 +91,14 @@ public final class Gateway implements AutoCloseable {
             }
         }
         backend = process.loop().call(() -> new NodeBackend(process));
-        ClusterClock clock = backend.clock();
+        Access access = process.node().access();
         new VolumeApi(backend, Quota.forMany()).addTo(routes);
         new MonitorApi(process).addTo(routes);
         var tokens = new Tokens(process.cluster().clusterId(), process::keys, process.tokens());
         server = new HttpServer(
                 config.bind(),
                 tls,
-                new TokenDoorman(tokens, () -> Instant.EPOCH.plus(clock.nowUs(), ChronoUnit.MICROS)),
+                new TokenDoorman(tokens, () -> Instant.ofEpochSecond(access.nowSeconds()), access::objectionToToken),
                 routes);
         url = (tls == null ? "http://" : "https://") + NetUtil.toSocketAddressString(host, server.port());
         boolean moved = !config.isForwardedTo() && (!host.equals(config.host()) || server.port() != udp.getPort());

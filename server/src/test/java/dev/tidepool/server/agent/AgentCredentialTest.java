@@ -140,7 +140,8 @@ class AgentCredentialTest extends AgentRig {
     private void revoke() {
         NodeProcess node = cluster.process(0);
         cluster.change(node.loop()
-                .call(() -> Revocations.revoke("west", node.node().roster().view(), 0)));
+                .call(() ->
+                        Revocations.revoke(List.of("west"), node.node().roster().view(), 0)));
     }
 
     private String promote() throws IOException {

@@ -3,7 +3,9 @@ package dev.tidepool.server.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidepool.access.Revocations;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.roster.RosterView;
 import dev.tidepool.server.gateway.access.Authority;
 import dev.tidepool.server.gateway.access.Caller;
 import dev.tidepool.server.gateway.access.Tokens;
@@ -179,6 +181,35 @@ class AccessTest extends ServedCluster {
                         .status())
                 .isEqualTo(415);
         assertThat(first.get("/v1/read?volume=v").at("/record/epoch")).isEqualTo("1");
+    }
+
+    @Test
+    void revokingAServerEndsItsTokensOnEveryNodeAndOnOneThatWasAway() throws IOException {
+        String stolen = mint(Caller.Role.SERVER, "west");
+        cluster.stop(cluster.nodes.get(6));
+        RosterView view = cluster.process(0).node().roster().view();
+        cluster.change(cluster.process(0).loop().call(() -> Revocations.revoke(List.of("west"), view, 1_000)));
+        assertThat(first.token(stolen).post("promote", PROMOTE).message()).contains("revoked");
+        assertThat(second.token(stolen).get("/v1/whoami").summary()).isEqualTo(STRANGER);
+        assertThat(second.token(mint(Caller.Role.SERVER, "east"))
+                        .get("/v1/whoami")
+                        .status())
+                .isEqualTo(200);
+
+        String renewed = new Tokens(cluster.cluster.clusterId(), cluster.cluster::keys)
+                .mint(new Caller(Caller.Role.SERVER, "west"), tomorrow(), 1_000);
+        assertThat(second.token(renewed).post("promote", PROMOTE).summary()).isEqualTo("200 ok");
+        assertThat(second.token(renewed.replace(".1000.", ".1001."))
+                        .get("/v1/whoami")
+                        .summary())
+                .isEqualTo(STRANGER);
+
+        gateways.forEach(Gateway::close);
+        gateways.clear();
+        cluster.nodes.subList(0, 6).forEach(cluster::stop);
+        cluster.start(cluster.nodes.get(6));
+        Http returned = Http.to(serve(6, Gateway.Security.AUTO).url());
+        assertThat(returned.token(stolen).get("/v1/whoami").status()).isEqualTo(503);
     }
 
     @Test

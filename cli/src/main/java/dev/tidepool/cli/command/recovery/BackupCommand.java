@@ -49,7 +49,10 @@ public final class BackupCommand implements Callable<Integer> {
         try (Operator operator = cluster.operator()) {
             var harvester = new Harvester(operator, console);
             var heading = new BackupFile.Heading(
-                    cluster.read().clusterId(), NewEra.timeForBackup(operator), harvester.servers());
+                    cluster.read().clusterId(),
+                    NewEra.timeForBackup(operator),
+                    harvester.servers(),
+                    harvester.exclusions());
             BackupFile.Summary summary = BackupFile.write(file, heading, images -> {
                 Harvester.Gaps gaps = harvester.readAll(Duration.ofSeconds(timeoutSeconds), images);
                 List<String> unread =

@@ -66,7 +66,7 @@ public final class RestoreCommand implements Callable<Integer> {
                 Progress progress =
                         console.progress("volumes restored", cover.summary().volumes())) {
             var reviver = new Reviver(operator, NewEra.begin(operator, ignoreDate ? Instant.EPOCH : begun));
-            reviver.introduce(cover.heading().servers());
+            reviver.introduce(cover.heading());
             var seen = new AtomicLong();
             BackupFile.read(file, image -> {
                 Reviver.Copies holders = copies.of(image);

@@ -8,6 +8,7 @@ import dev.tidepool.cli.console.Console;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.env.Role;
 import dev.tidepool.topology.Names;
+import dev.tidepool.topology.Words;
 import dev.tidepool.transport.ClusterFile;
 import dev.tidepool.transport.Credential;
 import dev.tidepool.transport.CredentialFile;
@@ -35,7 +36,7 @@ import picocli.CommandLine.Parameters;
             "A credential is a file that a Java client, an agent or a volume command takes in place of the cluster file. "
                     + "A server's reads any volume, and changes those of which that server has a copy. A reader's only reads.",
             "To renew one, issue it again and replace the file, which is reread within 2 s. "
-                    + "Revoking ends all that were issued under a name so far, and no later ones."
+                    + "Revoking ends all that were issued under a name so far, and no later ones. For a server it ends its tokens too."
         })
 public final class CredentialCommand implements Callable<Integer> {
     private static final int MAX_DAYS = 3_650;
@@ -88,8 +89,12 @@ public final class CredentialCommand implements Callable<Integer> {
             if (verb == Verb.ISSUE) {
                 issue(all ? issuer.servers() : names, life, issuer, file);
             } else {
-                names.forEach(issuer::revoke);
-                console.result("revoked " + String.join(", ", names), Map.of("revoked", names));
+                List<String> unreached = issuer.revoke(names);
+                if (!unreached.isEmpty()) {
+                    console.note("these nodes did not answer, and learn of it when they next hear from another: "
+                            + Words.some(unreached));
+                }
+                console.result("revoked " + String.join(", ", names), Map.of("revoked", names, "unreached", unreached));
             }
         }
         return Exit.OK;

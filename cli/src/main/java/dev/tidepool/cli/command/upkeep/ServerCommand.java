@@ -56,8 +56,8 @@ public abstract class ServerCommand implements Callable<Integer> {
             name = "bar",
             header = "Keep a storage server that has lost its data from promoting.",
             description = {
-                "Each of its volumes is handed to the other copy, in the next epoch, and no volume takes a new copy on it until `unbar`.",
-                "A volume with no other copy is left alone and listed, and the exit code is 1. It is safe to run again."
+                "Each of its volumes is handed to the other copy, in the next epoch, and it is granted nothing until `unbar`.",
+                "A volume with no other copy names barred:SERVER until then. Those are listed, and the exit code is 1. It is safe to run again."
             })
     public static final class Bar extends ServerCommand {
         @Override
@@ -66,7 +66,9 @@ public abstract class ServerCommand implements Callable<Integer> {
         }
     }
 
-    @Command(name = "unbar", header = "Let a barred storage server take new copies.")
+    @Command(
+            name = "unbar",
+            header = "Let a barred storage server take new copies, and give it back the volumes that had no other.")
     public static final class Unbar extends ServerCommand {
         @Override
         CompletableFuture<ServerChange> change(InventoryClient inventory, String name) {

@@ -1,13 +1,16 @@
 package dev.tidepool.cli.command.upkeep;
 
+import dev.tidepool.cli.admin.Operator;
 import dev.tidepool.cli.command.ClusterOption;
 import dev.tidepool.cli.console.BadInput;
+import dev.tidepool.cli.console.CommandFailure;
 import dev.tidepool.cli.console.Console;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.server.gateway.access.Caller;
 import dev.tidepool.server.gateway.access.Tokens;
 import dev.tidepool.transport.ClusterFile;
 import dev.tidepool.workload.format.BadInputException;
+import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -26,7 +29,8 @@ import picocli.CommandLine.Parameters;
         description = {
             "An operator's token allows everything. A server's reads any volume, and changes one only as that server. "
                     + "A monitor's sees status and metrics.",
-            "No node is asked. The token lasts until it expires, or until the key that is active now leaves the ring."
+            "The token lasts until it expires, or until the key that is active now leaves the ring. "
+                    + "A server's also ends with `credential revoke`, so for one of those the nodes are asked about earlier revocations."
         })
 public final class TokenCommand implements Callable<Integer> {
     private static final List<Caller.Role> ROLES =
@@ -53,7 +57,7 @@ public final class TokenCommand implements Callable<Integer> {
     private @Nullable Integer days;
 
     @Override
-    public Integer call() {
+    public Integer call() throws IOException {
         Caller.Role chosen = ROLES.stream()
                 .filter(each -> each.label().equals(role))
                 .findAny()
@@ -64,11 +68,22 @@ public final class TokenCommand implements Callable<Integer> {
         }
         ClusterFile file = cluster.read();
         Instant expiry = Instant.now().plus(Duration.ofDays(lifeDays)).truncatedTo(ChronoUnit.SECONDS);
-        String token =
-                new Tokens(file.clusterId(), file::keys).mint(BadInput.guard(() -> new Caller(chosen, name)), expiry);
+        Caller caller = BadInput.guard(() -> new Caller(chosen, name));
+        long generation = chosen == Caller.Role.SERVER ? generationOfServer(file) : 0;
+        String token = new Tokens(file.clusterId(), file::keys).mint(caller, expiry, generation);
         console.note("it expires at " + expiry);
         console.result(token, Map.of("token", token, "key", file.keys().activeId(), "expires", expiry.toString()));
         return Exit.OK;
+    }
+
+    /** Any revocation ends generation 0, so it is safe to give out unasked. */
+    private long generationOfServer(ClusterFile file) throws IOException {
+        try (var operator = new Operator(file)) {
+            return operator.generationOf(name);
+        } catch (CommandFailure silence) {
+            console.note("no node answered, so this token is refused if " + name + " was ever revoked");
+            return 0;
+        }
     }
 
     private static int defaultDays(Caller.Role role) {

@@ -16,12 +16,13 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Bearer tokens: {@code tp1.ROLE.NAME.EXPIRY.KEY.SIGNATURE}. Any node can check one from its key ring alone, also in a
- * partition, and removing a key from the ring revokes every token made under it.
+ * Bearer tokens: {@code tp1.ROLE.NAME.EXPIRY.KEY[.GENERATION].SIGNATURE}. Any node can check one with no look-up, also in
+ * a partition. Removing a key from the ring ends every token made under it, and revoking a server ends those of its
+ * earlier generations. Generation 0 is left out, as in 0.4.0.
  */
 public final class Tokens {
     private static final Pattern FORM = Pattern.compile(
-            "(tp1\\.(monitor|server|operator)\\.([\\w-]{1,171})\\.(\\d{1,12})\\.(\\d{1,3}))\\.([\\w-]{43})");
+            "(tp1\\.(monitor|server|operator)\\.([\\w-]{1,171})\\.(\\d{1,12})\\.(\\d{1,3})(?:\\.(\\d{1,10}))?)\\.([\\w-]{43})");
     private static final Base64.Encoder BASE64 = Base64.getUrlEncoder().withoutPadding();
 
     private final long clusterId;
@@ -37,6 +38,17 @@ public final class Tokens {
         default void refused(@Nullable Caller caller, Denial why) {}
     }
 
+    /** Says why a generation of a server's tokens is not good, or gives null. */
+    public interface ServerCheck {
+        @Nullable
+        Denial objectionTo(String server, long generation);
+    }
+
+    /** The node cannot tell yet whether a token is revoked. */
+    public static final class UndecidedException extends Exception {
+        private static final long serialVersionUID = 1;
+    }
+
     public Tokens(long clusterId, Supplier<KeyRing> keys) {
         this(clusterId, keys, new Observer() {});
     }
@@ -49,6 +61,10 @@ public final class Tokens {
 
     /** Signs with the active key. */
     public String mint(Caller caller, Instant expiry) {
+        return mint(caller, expiry, 0);
+    }
+
+    public String mint(Caller caller, Instant expiry, long generation) {
         KeyRing ring = keys.get();
         String claims = String.join(
                 ".",
@@ -56,20 +72,20 @@ public final class Tokens {
                 caller.role().label(),
                 BASE64.encodeToString(caller.name().getBytes(StandardCharsets.UTF_8)),
                 Long.toString(expiry.getEpochSecond()),
-                Integer.toString(ring.activeId()));
+                ring.activeId() + (generation == 0 ? "" : "." + generation));
         byte[] signature = sign(ring.activeKey(), claims);
         return claims + "." + new String(signature, StandardCharsets.UTF_8);
     }
 
     /** Returns the token's owner, or throws {@link IllegalArgumentException} to say why it has none. */
-    public Caller verify(String token, Instant now) {
+    public Caller verify(String token, Instant now, ServerCheck servers) throws UndecidedException {
         Matcher parts = FORM.matcher(token);
         if (!parts.matches()) {
             throw new IllegalArgumentException("this is not a token; `tidepool token` makes one");
         }
         int keyId = Integer.parseInt(parts.group(5));
         Bytes key = keys.get().keys().get(keyId);
-        byte[] signature = parts.group(6).getBytes(StandardCharsets.UTF_8);
+        byte[] signature = parts.group(7).getBytes(StandardCharsets.UTF_8);
         if (key == null || !MessageDigest.isEqual(sign(key, parts.group(1)), signature)) {
             observer.refused(null, Denial.UNKNOWN_KEY);
             throw new IllegalArgumentException("the token is not of this cluster, or its key has been retired");
@@ -81,6 +97,15 @@ public final class Tokens {
         if (!now.isBefore(expiry)) {
             observer.refused(caller, Denial.EXPIRED);
             throw new IllegalArgumentException("the token expired at " + expiry);
+        }
+        long generation = parts.group(6) == null ? 0 : Long.parseLong(parts.group(6));
+        Denial objection = caller.role() == Caller.Role.SERVER ? servers.objectionTo(caller.name(), generation) : null;
+        if (objection == Denial.REVOKED) {
+            observer.refused(caller, objection);
+            throw new IllegalArgumentException("the token has been revoked; `tidepool token` makes a new one");
+        }
+        if (objection != null) {
+            throw new UndecidedException();
         }
         observer.accepted(caller, keyId, expiry);
         return caller;

@@ -1,4 +1,4 @@
-/** Who is calling, and how a node proves who it is: tokens and certificates. Neither needs any state in the cluster. */
+/** Who is calling, and how a node proves who it is: tokens and certificates. Neither needs a look-up. */
 @NullMarked
 package dev.tidepool.server.gateway.access;
 

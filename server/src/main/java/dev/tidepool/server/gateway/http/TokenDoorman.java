@@ -12,8 +12,10 @@ public final class TokenDoorman implements Doorman {
 
     private final Tokens tokens;
     private final InstantSource clock;
+    private final Tokens.ServerCheck servers;
 
-    public TokenDoorman(Tokens tokens, InstantSource clock) {
+    public TokenDoorman(Tokens tokens, InstantSource clock, Tokens.ServerCheck servers) {
+        this.servers = servers;
         this.clock = clock;
         this.tokens = tokens;
     }
@@ -25,7 +27,9 @@ public final class TokenDoorman implements Doorman {
             throw new Problem(Code.UNAUTHENTICATED, "send `Authorization: Bearer TOKEN`; `tidepool token` makes one");
         }
         try {
-            return tokens.verify(authorization.substring(BEARER.length()).strip(), clock.instant());
+            return tokens.verify(authorization.substring(BEARER.length()).strip(), clock.instant(), servers);
+        } catch (Tokens.UndecidedException e) {
+            throw new Problem(Code.UNAVAILABLE, "this node has yet to hear from another which tokens are revoked");
         } catch (IllegalArgumentException e) {
             throw new Problem(Code.UNAUTHENTICATED, String.valueOf(e.getMessage()));
         }

@@ -35,7 +35,9 @@ The storage rule already says that either copy may promote at any time, so doing
 barred server, linearizably and at no cost. The roster's mark only keeps new copies away, where being late is harmless: an attach follows a full copy.
 The bar lists again until a pass finds nothing to do, and says "unknown" if a listing is incomplete.
 
-**Left open.** A volume's only copy is not taken out, as a record needs a primary. A made-up one would do, but a bar by mistake could then not be undone
+[Bars that hold](bars.md) replaced this design.
+
+**Left open then.** A volume's only copy is not taken out, as a record needs a primary. A made-up one would do, but a bar by mistake could then not be undone
 by the server itself. A removal lists and then edits the roster, so an attach between the two leaves a record with an unknown server. Its cell is then placed as if
 that copy had no rack.
 

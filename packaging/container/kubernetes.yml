@@ -19,10 +19,13 @@ spec:
       automountServiceAccountToken: false
       securityContext: {runAsUser: 7400, runAsGroup: 7400, fsGroup: 7400}
       initContainers:
-        # fsGroup does not apply to a host's folders.
+        # fsGroup does not apply to a host's folders. This fails if the node's folder is missing, as on a disk that is not mounted.
         - name: own-folders
           image: tidepool:0.5.0
-          command: [install, -d, -m, "700", -o, "7400", -g, "7400", /var/lib/tidepool, /marks]
+          command: [chown, "7400:7400", "/var/lib/tidepool/$(MACHINE)", /var/lib/tidepool, /marks]
+          env:
+            - name: MACHINE
+              valueFrom: {fieldRef: {fieldPath: spec.nodeName}}
           securityContext: {runAsUser: 0}
           volumeMounts:
             - {name: data, mountPath: /var/lib/tidepool}
@@ -62,7 +65,7 @@ spec:
             - {name: secret, mountPath: /etc/tidepool/secret}
       volumes:
         - name: data
-          hostPath: {path: /var/lib/tidepool, type: DirectoryOrCreate}
+          hostPath: {path: /var/lib/tidepool, type: Directory}
         - name: marks
           hostPath: {path: /dev/shm/tidepool-pod, type: DirectoryOrCreate}
         - name: topology

@@ -172,7 +172,11 @@ class RecoveryTest {
             unconfirmed.exitsWith(Exit.UNKNOWN);
             assertThat(unconfirmed.err()).contains("no answer from n1, n2, n3, n4");
             yard.run("remove n1").exitsWith(Exit.REFUSED);
-            yard.ok("remove --lost n1 n2 n3 n4");
+            assertThat(yard.run("status").out()).doesNotContain("--lost");
+            Run unaccepted = yard.run("remove --lost n1 n2 n3 n4");
+            unaccepted.exitsWith(Exit.REFUSED);
+            assertThat(unaccepted.err()).contains("399 volumes and 64 catalog shards would be lost");
+            yard.ok("remove --lost --accept-loss n1 n2 n3 n4");
 
             Yard.await("the removal", () -> yard.run("recover catalog").exitCode() == Exit.UNHEALTHY);
             yard.ok("seeds");

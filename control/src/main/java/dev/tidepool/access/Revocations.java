@@ -5,9 +5,10 @@ import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterListener;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.topology.Names;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * For each holder that has been revoked, the lowest generation of its credentials and tokens that is still good. They are settings
@@ -17,7 +18,9 @@ public final class Revocations {
     public static final String PREFIX = "revoked.";
 
     private final RosterView view;
-    private final Map<Long, Long> leastByHolder = new ConcurrentHashMap<>();
+    private final Map<Long, Long> leastByHolder = Collections.synchronizedMap(new HashMap<>());
+    /** Spares most clusters the lock on each request. */
+    private volatile boolean any;
 
     Revocations(RosterView view) {
         this.view = view;
@@ -48,7 +51,7 @@ public final class Revocations {
 
     /** Any thread may ask. The holder is the hash of its name. */
     public boolean covers(long holder, long generation) {
-        return !leastByHolder.isEmpty() && generation < leastByHolder.getOrDefault(holder, 0L);
+        return any && generation < leastByHolder.getOrDefault(holder, 0L);
     }
 
     private static String settingOf(String holder) {
@@ -58,6 +61,7 @@ public final class Revocations {
     private void take(String setting) {
         if (setting.startsWith(PREFIX) && setting.substring(PREFIX.length()).matches("[0-9a-f]{1,16}")) {
             leastByHolder.put(Long.parseUnsignedLong(setting.substring(PREFIX.length()), 16), view.number(setting, 0));
+            any = true;
         }
     }
 }

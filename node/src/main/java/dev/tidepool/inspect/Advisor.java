@@ -40,7 +40,7 @@ final class Advisor {
         }
         advisor.repair(repair);
         advisor.disks(unproven);
-        advisor.nodes();
+        advisor.nodes(!stuck.awaitedNodes().isEmpty());
         if (!upgrade.advice().isEmpty()) {
             advisor.advice.add(Advice.warning("Upgrade.", String.join(" ", upgrade.advice())));
         }
@@ -157,7 +157,7 @@ final class Advisor {
                         + "If nobody restored it, check the disk's write cache. This notice ends at the node's next start.");
     }
 
-    private void nodes() {
+    private void nodes(boolean cellsWait) {
         List<String> twins = nodes.stream()
                 .filter(node -> node.twin() != null)
                 .map(node -> node.node() + " from " + node.twin())
@@ -171,7 +171,9 @@ final class Advisor {
         warn(
                 Condition.DOWN,
                 "Down",
-                "Repair gives the seats to other nodes. Start the node again, or `tidepool remove --lost` it.");
+                cellsWait
+                        ? "Start the node again on its own disk. Cells cannot commit, so remove and wipe nothing."
+                        : "Repair gives the seats to other nodes. Start the node again. If it is gone for good, `tidepool remove --lost` it once every cell is whole.");
         warn(
                 Condition.CUT_OFF,
                 "Out of touch with most nodes",

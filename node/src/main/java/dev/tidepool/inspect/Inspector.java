@@ -1,6 +1,7 @@
 package dev.tidepool.inspect;
 
 import dev.tidepool.catalog.Shards;
+import dev.tidepool.consensus.Standing;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.inspect.InspectMethods.Vouch;
 import dev.tidepool.roster.RosterView;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -68,6 +70,15 @@ public final class Inspector {
 
     /** Asks who is there, and then has those count their cells as if the scopes were stopped as well. */
     public void survey(List<Scope> stopping, Consumer<Sighting> done) {
+        survey(stopping, Set.of(), done);
+    }
+
+    /** Has the others count their cells as if these nodes were removed. */
+    public void costOfRemoving(Set<Integer> lost, Consumer<RemovalCost> done) {
+        survey(List.of(), lost, sighting -> done.accept(RemovalCost.of(lost, roster, sighting)));
+    }
+
+    private void survey(List<Scope> stopping, Set<Integer> lost, Consumer<Sighting> done) {
         List<Integer> nodes = roster.nodeIds();
         vitalsOfEach.ask(nodes, Nothing.NOTHING, vitals -> {
             var absent = new ArrayList<Integer>();
@@ -75,7 +86,9 @@ public final class Inspector {
             var earlier = new ArrayList<Scenario.Earlier>();
             for (int node : nodes) {
                 Vitals own = vitals.get(node);
-                if (own == null || own.diskFault() != null) {
+                if (lost.contains(node)) {
+                    earlier.add(new Scenario.Earlier(node, roster.incarnation(node), Standing.VOID));
+                } else if (own == null || own.diskFault() != null) {
                     absent.add(node);
                 } else {
                     present.add(node);

@@ -43,15 +43,16 @@ final class Coverage {
         stranded = stranded || !new CellHealth(members).commits();
     }
 
-    /** Only the catalog knows of a cell whose members are all silent. */
+    /** Only the catalog knows of a cell whose members are all silent or wiped. */
     void visitShard(byte[] row) {
-        CellState shard = stranded || silent.size() < Seat.PER_CELL
+        CellState shard = stranded || silent.size() < Seat.MAJORITY
                 ? null
                 : Replica.decode(row).state();
         if (shard != null) {
             shard.keys().forEach((name, entry) -> {
                 Location location = CatalogEntry.decode(entry).location();
-                stranded |= location != null && silent.containsAll(location.nodes());
+                stranded |= location != null
+                        && location.nodes().stream().filter(silent::contains).count() >= Seat.MAJORITY;
             });
         }
     }

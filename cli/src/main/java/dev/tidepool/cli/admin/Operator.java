@@ -7,6 +7,7 @@ import dev.tidepool.cli.console.CommandFailure;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.health.LossCheck;
 import dev.tidepool.inspect.Inspector;
+import dev.tidepool.inspect.RemovalCost;
 import dev.tidepool.repair.Census;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterChange;
@@ -141,6 +142,12 @@ public final class Operator implements AutoCloseable {
     public Optional<String> objectionToLosing(List<NodeInfo> silent, List<NodeInfo> staying) {
         staying.forEach(connection::meet);
         return connection.await(done -> new LossCheck(connection.rpc, staying).examine(silent, done));
+    }
+
+    public RemovalCost costOfRemoving(List<NodeInfo> nodes) {
+        Set<Integer> ids = nodes.stream().map(NodeInfo::id).collect(Collectors.toSet());
+        return this.<RemovalCost>inspect((inspector, done) -> inspector.costOfRemoving(ids, done))
+                .join();
     }
 
     public CensusAnswers survey(List<NodeInfo> nodes, Duration patience) {

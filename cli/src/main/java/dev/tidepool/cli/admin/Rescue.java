@@ -185,7 +185,7 @@ public final class Rescue implements AutoCloseable {
             throw new CommandFailure(
                     Exit.UNKNOWN,
                     "no answer from " + String.join(", ", silent)
-                            + ". Start each again, or if it is gone for good, `tidepool remove --lost` it. Then run this again");
+                            + ". Start each again on its own disk, which may make a recovery needless. `tidepool remove --lost` tells what giving them up would cost");
         }
         return result;
     }

@@ -1,8 +1,7 @@
 package dev.tidepool.server.gateway;
 
-import dev.tidepool.clock.ClusterClock;
-import dev.tidepool.roster.Roster;
 import dev.tidepool.access.Access;
+import dev.tidepool.roster.Roster;
 import dev.tidepool.server.NodeProcess;
 import dev.tidepool.server.gateway.access.Authority;
 import dev.tidepool.server.gateway.access.Tokens;
@@ -19,7 +18,6 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

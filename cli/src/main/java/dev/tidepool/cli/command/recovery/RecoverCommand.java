@@ -38,7 +38,7 @@ import picocli.CommandLine.Parameters;
         name = "recover",
         header = "Replace cells that have lost their majority for good. It can lose data.",
         description = {
-            "First `remove --lost` the nodes that are gone; every other node must answer. A cell with 4 surviving members is never touched. The survivors of the others stop voting, and a new cell takes over the newest state that any of them has. What only the lost members had confirmed is lost. A member on an old disk, or on a copied folder that no witness confirms, is no survivor, but its state is used. So this also revives a cluster that was restored from files.",
+            "First start every node whose disk is left, and `remove` those whose disks are destroyed; every other node must answer. A cell with 4 surviving members is never touched. The survivors of the others stop voting, and a new cell takes over the newest state that any of them has. What only the lost members had confirmed is lost. A member on an old disk, or on a copied folder that no witness confirms, is no survivor, but its state is used. So this also revives a cluster that was restored from files.",
             "",
             "Recover the catalog before the volumes. Only one recovery can run at a time; after one that was killed, give --take-over. Exits with 5 while something stays lost.",
             "",

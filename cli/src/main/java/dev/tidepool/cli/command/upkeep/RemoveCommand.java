@@ -5,9 +5,12 @@ import dev.tidepool.cli.command.ClusterOption;
 import dev.tidepool.cli.console.CommandFailure;
 import dev.tidepool.cli.console.Console;
 import dev.tidepool.cli.console.Exit;
+import dev.tidepool.inspect.RemovalCost;
 import dev.tidepool.repair.Census;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.topology.NodeInfo;
+import dev.tidepool.topology.Words;
+import dev.tidepool.workload.format.BadInputException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,11 +39,19 @@ public final class RemoveCommand implements Callable<Integer> {
     @Option(
             names = "--lost",
             description =
-                    "They are not drained: give your word that they, and their disks, will never run again. Refused if another node reaches them, or if most others are silent too.")
+                    "They are not drained: give your word that they, and their disks, will never run again. Refused if another node reaches them, if most others are silent too, or if a volume would be lost.")
     private boolean lost;
+
+    @Option(
+            names = "--accept-loss",
+            description = "With --lost: go on although cells would lose their majority, and need `tidepool recover`.")
+    private boolean acceptLoss;
 
     @Override
     public Integer call() throws IOException {
+        if (acceptLoss && !lost) {
+            throw new BadInputException("--accept-loss goes with --lost");
+        }
         try (Operator operator = cluster.operator()) {
             Operator.Members members = operator.members();
             List<NodeInfo> nodes = members.named(names);
@@ -65,6 +76,9 @@ public final class RemoveCommand implements Callable<Integer> {
             operator.objectionToLosing(silent, staying).ifPresent(objection -> {
                 throw new CommandFailure(Exit.REFUSED, objection);
             });
+            if (!silent.isEmpty()) {
+                weighLoss(operator.costOfRemoving(silent));
+            }
             operator.setRole(nodes, NodeRole.REMOVED);
         }
         if (cluster.read().seeds().stream().anyMatch(seed -> names.contains(seed.name()))) {
@@ -72,5 +86,22 @@ public final class RemoveCommand implements Callable<Integer> {
         }
         console.result("removed " + String.join(", ", names), Map.of("nodes", names));
         return Exit.OK;
+    }
+
+    private void weighLoss(RemovalCost cost) {
+        if (cost.isNothing()) {
+            return;
+        }
+        String loss =
+                Words.count(cost.volumes(), "volume") + " and " + Words.count(cost.catalogShards(), "catalog shard");
+        String doubt = cost.exact() ? "" : ", and perhaps more, as other nodes are silent too";
+        if (!acceptLoss) {
+            throw new CommandFailure(
+                    Exit.REFUSED,
+                    loss + " would be lost" + doubt
+                            + ". Nothing was changed. Start these nodes on their own disks, on other"
+                            + " machines if need be. Only if the disks are destroyed, add --accept-loss");
+        }
+        console.note(loss + " are lost" + doubt + "; `tidepool recover` brings back what is left of them");
     }
 }

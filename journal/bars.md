@@ -1,0 +1,64 @@
+# Bars that hold
+
+[The first design](switchover-and-bars.md) promoted each volume's other copy, and left the roster's mark to clients, "where being late is harmless".
+That guess was wrong. A barred server became primary in four ways:
+
+| Way | Cause |
+| --- | --- |
+| An attach that was paused across the bar | Its client had looked the server up before |
+| A volume with no other copy | It was left as it was |
+| Four members granted an attach, three went down and the fourth was wiped | The search took the wiped node's empty answer for that of its seat, and called the list complete |
+| `restore` | A backup had no bars |
+
+## Stopping what is under way
+
+No cell names the server yet, so no write to a cell can fence such an attach. Only members can.
+
+| Option | Trouble |
+| --- | --- |
+| The client looks again before its accept | It can be paused after any look |
+| Members refuse in the first phase | The promises can be older than the bar, and the kept ballot has no first phase |
+| Members vote if another member attests that it has | One node that missed the bar lets the value in |
+| A flag on accepts that only finish another's value | The same, in a cell with silent members. It also needs a new form of accept |
+| **Members veto the value, unless they have voted for it themselves** | Chosen |
+
+The first design feared two things of this. One was the roster on a promote's path: it is a set of hashes in memory, and usually empty.
+The other was a cell blocked by a value that has some votes and can get no more. But any quorum of promises will do in Paxos, so the proposer leaves out the
+members that have voted for it, and closes the slot with a refusal. If four have voted for it, they vote again and decide it.
+
+**What is left.** If one to three members have voted for it, and with the silent ones they make four, nobody can tell whether it was decided. The cell then waits for a
+silent member, or for `unbar`, and `bar` reports unknown. We chose that over a grant. To keep it rare, `bar` closes every slot in which it finds such a vote.
+
+`bar` saves the mark on every node, and then searches with the nodes that did not save it counted as silent. A complete search thus shows that each cell has at most three members
+that could still vote for the server. Members also refuse a new cell's first state that names it, and `bar` defeats the claim of any that was installed before.
+A removed server is vetoed too, since removal clears the bar.
+
+## The only copy
+
+A veto does not reach `check`, or a promote that is answered as a repeat, because those are reads. A flag in members' replies would, but clients of 0.4.0 drop a reply that has one.
+So the record itself changes: the server attaches the stand-in `barred:NAME`, which then promotes. Both are actions that every release can read, and `unbar` does the same in reverse.
+
+## The attach in a wave
+
+It cost a round trip and two requests to look its secondary up. Members now veto an unknown secondary too, but only in the kept ballot, which never has to
+carry another's value. So that attach asks nobody first. After a veto it does the look-up and tries again, which lets a server pass that gossip has not brought yet.
+A keyed attach still looks first, as its refusal would bind its later tries.
+
+## Complete lists
+
+A member now judges each of its cells by the rule for a quorum, with the silent nodes left out and each other seat at its standing in the roster. The catalog's
+members do the same for locations, which finds a cell that has no running member. A node with a new disk or boot stays silent for 5 s, so that the others know of it first.
+That rests on gossip's speed. Comparing the answers' views of the roster would not, but any restart among 2,800 nodes would then spoil a search.
+
+## Revocation
+
+A token had no generation, so `credential revoke` could not end it. A time of issue would need no node, but a token from a machine whose clock is ahead would outlive its revocation. So `token server`
+asks for the generation, and gives generation 0 if no node answers, which any revocation ends. Three checks failed open:
+
+| Check | Now |
+| --- | --- |
+| Expiry, on a node that had yet to hear four others | The later of its own clock and the last time that it stored. Refusing everybody would stop failover between nodes that cannot reach each other |
+| Revocation, on a node with no roster yet | It serves no credential |
+| A token, on a node that was down at the revocation | It answers 503 until its roster has been level with another's. A credential needs no such rule, as one member is no quorum |
+
+If most nodes' clocks are set back, expired credentials work again. Following a jump back at once is what ends an outage after a jump ahead, and we kept that.

@@ -1,0 +1,45 @@
+package dev.tidepool.inspect;
+
+import dev.tidepool.catalog.Shards;
+import dev.tidepool.cell.Seat;
+import dev.tidepool.inspect.Impact.Count;
+import dev.tidepool.roster.NodeRole;
+import dev.tidepool.roster.RosterView;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/**
+ * What would need a recovery once some silent nodes were removed, although their disks may be whole.
+ *
+ * @param volumes those whose cells would keep fewer than 4 seats, or that no answering node holds
+ * @param exact false if more may be lost than could be counted
+ */
+public record RemovalCost(long volumes, long catalogShards, boolean exact) {
+    static RemovalCost of(Set<Integer> lost, RosterView roster, Sighting sighting) {
+        long shards = IntStream.range(0, Shards.count(roster))
+                .mapToObj(roster::shard)
+                .filter(location -> location != null && staying(location.nodes(), lost, roster) < Seat.MAJORITY)
+                .count();
+        Impact impact = sighting.impact();
+
+        // A cell with no running member is counted through the catalog, as waiting for all its silent nodes.
+        long waiting = impact.get(Count.NEEDS_NODES);
+        boolean waitInVain = lost.containsAll(impact.awaited);
+        long cells = impact.get(Count.NEEDS_RECOVERY) + (waitInVain ? waiting : 0);
+        long counted = Math.min(Math.max(0, cells - shards), impact.get(Count.VOLUMES));
+        boolean exact =
+                sighting.uncounted().isEmpty() && (waitInVain || waiting == 0) && sighting.listedVolumes() != null;
+        return new RemovalCost(counted, shards, exact);
+    }
+
+    public boolean isNothing() {
+        return volumes == 0 && catalogShards == 0 && exact;
+    }
+
+    private static long staying(List<Integer> nodes, Set<Integer> lost, RosterView roster) {
+        return nodes.stream()
+                .filter(node -> !lost.contains(node) && roster.role(node) != NodeRole.REMOVED)
+                .count();
+    }
+}

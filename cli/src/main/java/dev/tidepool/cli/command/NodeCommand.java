@@ -18,7 +18,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -98,21 +97,19 @@ public final class NodeCommand implements Callable<Integer> {
         requireMarksInMemory();
         Gateway.Config serving = api.config(cluster.path(), address, listenOn);
         boolean isNew = !Files.exists(data);
-        if (isNew) {
+        if (isNew && !noRehearsal) {
             // Nobody waits for the votes of a new node.
-            rehearse().join();
+            WarmUp.beforeServing();
         }
         var node = NodeProcess.start(
                 new NodeProcess.Config(cluster.path(), Topology.infoOf(row), listenOn, data, marks, faultBoard));
         try (node;
                 Gateway ignored = serving == null ? null : serve(node, serving)) {
-            if (!isNew) {
+            if (!isNew && !noRehearsal) {
                 // Proving and renewing its seats come before warming up.
                 node.awaitDiskCheck(MAX_DISK_CHECK_WAIT);
                 node.loop()
-                        .execute(() -> node.node().repair().whenSettled(MAX_REHEARSAL_DELAY_NS, () -> {
-                            var unused = rehearse();
-                        }));
+                        .execute(() -> node.node().repair().whenSettled(MAX_REHEARSAL_DELAY_NS, WarmUp::whileServing));
             }
             node.runUntilShutdown();
         } catch (RejectedExecutionException loopClosed) {
@@ -130,10 +127,6 @@ public final class NodeCommand implements Callable<Integer> {
             throw new BadInputException(
                     "--marks must be on a tmpfs, such as /dev/shm or /run, and " + marks + " is not");
         }
-    }
-
-    private CompletableFuture<Void> rehearse() {
-        return noRehearsal ? CompletableFuture.completedFuture(null) : WarmUp.start();
     }
 
     /** Thousands of cells count on this node's votes, and callers can use any other node's port. */

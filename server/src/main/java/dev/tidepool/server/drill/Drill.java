@@ -33,7 +33,6 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
-import org.slf4j.LoggerFactory;
 import org.slf4j.helpers.NOPLogger;
 
 /**
@@ -49,25 +48,21 @@ final class Drill {
     /** Each runs a member's code some six times, and every branch must run often enough to get its final form. */
     static final int VOLUMES = 240;
 
-    /** These go first, and the compiler catches up before the rest. */
-    private static final int FIRST_VOLUMES = 20;
-
     /** These get enough writes to drop receipts, and to be answered in outline. */
     private static final int BUSY_VOLUMES = 4;
 
-    private static final int FIRST_WRITES = 5;
     private static final int BUSY_WRITES = 80;
     private static final long NOW_SECONDS = 1;
     private static final Bytes KEY = Bytes.utf8("key");
 
-    private final Sandbox sandbox = new Sandbox();
+    private final Sandbox sandbox;
     private final SplittableRandom random = new SplittableRandom(1);
     private final List<NodeInfo> infos = IntStream.range(0, NODES)
             .mapToObj(n -> new NodeInfo("drill-" + n, siteOf(n % RACKS), "machine-" + n, "127.0.0.1:" + (n + 1)))
             .toList();
     private final List<Integer> ids = infos.stream().map(NodeInfo::id).toList();
     private final List<Node> nodes = new ArrayList<>();
-    private final Rpc client = new Rpc(sandbox.connect(CLIENT), sandbox, random.split());
+    private final Rpc client;
     private final List<Volumes> servers = new ArrayList<>();
     private final KeyRing keys = KeyRing.generate();
     private int granted;
@@ -76,25 +71,16 @@ final class Drill {
     /** What the make-believe cluster got done. */
     record Score(int granted, int refused, long seatsSwapped) {}
 
-    private Drill() {}
-
-    /** Takes a second or two of the calling thread. A failure is only logged, as cold code is as right as warm code. */
-    static void run() {
-        try {
-            var unused = play();
-        } catch (RuntimeException failure) {
-            LoggerFactory.getLogger(Drill.class).warn("The drill failed, so the first storm will be slower", failure);
-        }
+    private Drill(Breaks breaks) {
+        sandbox = new Sandbox(breaks);
+        client = new Rpc(sandbox.connect(CLIENT), sandbox, random.split());
     }
 
-    static Score play() {
-        var drill = new Drill();
+    static Score play(Breaks breaks) {
+        var drill = new Drill(breaks);
         drill.infos.forEach(drill::start);
         drill.foundAndFill();
-        CompilerWait.untilIdle();
-        drill.write(0, FIRST_WRITES);
-        CompilerWait.untilIdle();
-        drill.write(FIRST_WRITES, BUSY_WRITES);
+        drill.write();
         drill.loseRack();
         drill.loseNode();
         return new Score(
@@ -136,27 +122,25 @@ final class Drill {
         return volumes;
     }
 
-    private void write(int from, int to) {
-        for (int i = from; i < to; i++) {
+    private void write() {
+        for (int i = 0; i < BUSY_WRITES; i++) {
             Bytes value = Bytes.utf8("value-" + i);
-            step(0, BUSY_VOLUMES, v -> submit(v, v, Transaction.put(serverIn(v), 1, KEY, value)));
+            step(BUSY_VOLUMES, v -> submit(v, v, Transaction.put(serverIn(v), 1, KEY, value)));
         }
     }
 
     private void loseRack() {
         sandbox.cutOff.addAll(List.of(ids.get(0), ids.get(RACKS)));
-        wave(0, FIRST_VOLUMES);
-        CompilerWait.untilIdle();
-        wave(FIRST_VOLUMES, VOLUMES);
+        wave();
         sandbox.runFor(12 * SECOND);
         sandbox.cutOff.clear();
         sandbox.runFor(2 * SECOND);
     }
 
-    private void wave(int from, int to) {
-        step(from, to, v -> submit(v, survivorOf(v), new Action.Promote(serverIn(survivorOf(v)), 1)));
-        step(from, to, v -> submit(v, survivorOf(v), new Action.Attach(serverIn(survivorOf(v)), 2, serverIn(v + 1))));
-        step(from, to, v -> {
+    private void wave() {
+        step(VOLUMES, v -> submit(v, survivorOf(v), new Action.Promote(serverIn(survivorOf(v)), 1)));
+        step(VOLUMES, v -> submit(v, survivorOf(v), new Action.Attach(serverIn(survivorOf(v)), 2, serverIn(v + 1))));
+        step(VOLUMES, v -> {
             int deposed = survivorOf(v) + ZONES;
             submit(v, deposed, Transaction.check(serverIn(deposed), 1));
         });
@@ -167,8 +151,8 @@ final class Drill {
         sandbox.runFor(5 * SECOND);
     }
 
-    private void step(int from, int to, IntConsumer request) {
-        IntStream.range(from, to).forEach(request);
+    private void step(int volumes, IntConsumer request) {
+        IntStream.range(0, volumes).forEach(request);
         sandbox.runFor(SECOND / 50);
     }
 

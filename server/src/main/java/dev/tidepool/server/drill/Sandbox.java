@@ -21,10 +21,15 @@ final class Sandbox implements Scheduler {
     private final Map<Integer, Port> ports = new HashMap<>();
     private final TreeSet<Task> tasks =
             new TreeSet<>(Comparator.comparingLong(Task::dueNs).thenComparingLong(Task::serial));
+    private final Breaks breaks;
     private long nowNs;
     private long serial;
 
     private record Task(long dueNs, long serial, Runnable work) {}
+
+    Sandbox(Breaks breaks) {
+        this.breaks = breaks;
+    }
 
     @Override
     public long nowNs() {
@@ -50,6 +55,7 @@ final class Sandbox implements Scheduler {
             tasks.remove(task);
             nowNs = task.dueNs();
             task.work().run();
+            breaks.takeIfDue();
         }
         nowNs = endNs;
     }

@@ -11,7 +11,7 @@ import dev.tidepool.store.LogStore;
 import dev.tidepool.transport.KeyRing;
 import dev.tidepool.transport.RingSigner;
 import java.util.SplittableRandom;
-import java.util.concurrent.CompletableFuture;
+import org.slf4j.LoggerFactory;
 
 /**
  * Readies a node's code for a storm. The {@link Drill} runs all of the protocol, and a rehearsal on loopback the
@@ -21,17 +21,33 @@ public final class WarmUp {
     /** Each calls 7 members as a stranger, and the code for strangers must run over 1,000 times to get its final form. */
     private static final int VOLUMES = 160;
 
-    /** Enough to have the code compiled at all. */
-    private static final int FIRST_VOLUMES = 16;
+    private static final int VOLUMES_AT_ONCE = 16;
 
     private WarmUp() {}
 
-    /** It runs in the background, and never fails. Its parts take turns, which leaves a core to the compiler. */
-    public static CompletableFuture<Void> start() {
-        return Rehearsal.start(FIRST_VOLUMES, WarmUp::serve)
-                .thenRunAsync(CompilerWait::untilIdle)
-                .thenRun(Drill::run)
-                .thenCompose(drilled -> Rehearsal.start(VOLUMES, WarmUp::serve));
+    /** Takes a few seconds of the calling thread. */
+    public static void beforeServing() {
+        run(Breaks.forCompiler());
+    }
+
+    /** Takes about a minute in the background, so that the node's own work hardly notices. */
+    public static void whileServing() {
+        var thread = new Thread(() -> run(Breaks.forServingNode()), "tidepool-warm-up");
+        thread.setDaemon(true);
+        thread.start();
+    }
+
+    /** A failure is only logged, as cold code is as right as warm code. */
+    private static void run(Breaks breaks) {
+        try {
+            var unused = Drill.play(breaks);
+            for (int played = 0; played < VOLUMES; played += VOLUMES_AT_ONCE) {
+                Rehearsal.start(VOLUMES_AT_ONCE, WarmUp::serve).join();
+                breaks.takeIfDue();
+            }
+        } catch (RuntimeException failure) {
+            LoggerFactory.getLogger(WarmUp.class).warn("The drill failed, so the first storm will be slower", failure);
+        }
     }
 
     static void serve(int node, Dispatcher dispatcher, Scheduler scheduler) {

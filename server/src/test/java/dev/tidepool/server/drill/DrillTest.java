@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 class DrillTest {
     @Test
     void reachesFailoversAndRepair() {
-        Drill.Score score = Drill.play();
+        Drill.Score score = Drill.play(Breaks.forCompiler());
 
         assertThat(score.granted()).as("promotes and attaches").isEqualTo(2 * Drill.VOLUMES);
         assertThat(score.refused()).as("deposed copies").isEqualTo(Drill.VOLUMES);

@@ -1,8 +1,9 @@
 import dev.tidepool.cell.*;
 import dev.tidepool.consensus.*;
 import dev.tidepool.env.*;
+import dev.tidepool.roster.*;
 import dev.tidepool.rpc.*;
-import dev.tidepool.topology.NodeInfo;
+import dev.tidepool.topology.*;
 import dev.tidepool.transport.*;
 import dev.tidepool.wire.*;
 import java.io.IOException;
@@ -29,6 +30,7 @@ import java.util.stream.*;
 public class OneHotNode {
     static final int NODE = NodeInfo.idOf("hot");
     static final int FIRST_PORT = Integer.getInteger("port", 27_100);
+    static final int SPARES = 100;
     static final int WRITTEN_VOLUMES = 1_000;
 
     final SplittableRandom random = new SplittableRandom(1);
@@ -125,6 +127,14 @@ public class OneHotNode {
     void fill(Build build) throws IOException {
         Party party = transportTo(build.address).client(null);
         Rpc rpc = loop.call(() -> new Rpc(party, loop, new SplittableRandom()));
+        var roster = new RosterChange();
+        IntStream.range(0, SPARES).forEach(spare -> roster.addServer("north-" + spare, new Site("z", "r")));
+        var founded = new CompletableFuture<String>();
+        ask(rpc, Consensus.OFFER, new Offer(List.of(), List.of()));
+        loop.execute(() -> new RosterEditor(rpc, List.of(NODE), node -> {}).found(roster, Protocol.LATEST, founded::complete));
+        if (founded.join() != null) {
+            throw new IOException(founded.join());
+        }
         for (int from = 0; from < cells.length; from += 250) {
             List<Long> some = Arrays.stream(cells).skip(from).limit(250).boxed().toList();
             Iterator<Optional<Seat>> granted = ask(rpc, Consensus.OFFER, new Offer(some, List.of())).seats().iterator();
@@ -176,7 +186,7 @@ public class OneHotNode {
             Party survivor = server(name);
             Ballot ballot = Ballot.draw(1 << 16, true, random);
             Batch promote = takeover ? Batch.TAKEOVER : batch(1, new Action.Promote(name, 1));
-            Batch attach = batch(2, new Action.Attach(name, 2, "north-" + v));
+            Batch attach = batch(2, new Action.Attach(name, 2, "north-" + v % SPARES));
             var prepare = new Prepare(cell, -1, ballot, 1, name, null, true);
             packets.add(new Packet(turn, survivor, List.of(message(Consensus.PREPARE, Priority.FAILOVER, prepare))));
             if (!takeover) {

@@ -9,15 +9,20 @@ final class TimerHeap {
     private static final int GONE = -1;
 
     private Entry[] heap = new Entry[64];
+
+    /** Beside the entries, since most of those are long out of the cache. */
+    private long[] deadlinesNs = new long[heap.length];
+
     private int size;
     private long added;
 
     Scheduler.Timer add(long deadlineNs, Runnable task) {
         if (size == heap.length) {
             heap = Arrays.copyOf(heap, 2 * size);
+            deadlinesNs = Arrays.copyOf(deadlinesNs, 2 * size);
         }
-        var entry = new Entry(deadlineNs, added++, task);
-        raise(entry, size++);
+        var entry = new Entry(added++, task);
+        raise(entry, deadlineNs, size++);
         return entry;
     }
 
@@ -31,7 +36,7 @@ final class TimerHeap {
     }
 
     long nextDeadlineNs() {
-        return size == 0 ? Long.MAX_VALUE : heap[0].deadlineNs;
+        return size == 0 ? Long.MAX_VALUE : deadlinesNs[0];
     }
 
     /** Takes out the first timer, if it is due and was among the first {@code addedBefore}. */
@@ -50,53 +55,52 @@ final class TimerHeap {
         Entry last = heap[--size];
         Arrays.fill(heap, size, size + 1, null);
         if (index < size) {
-            raise(last, sink(last, index));
+            raise(last, deadlinesNs[size], sink(last, deadlinesNs[size], index));
         }
     }
 
     /** Moves a hole down to where the entry is before both children. */
-    private int sink(Entry entry, int from) {
+    private int sink(Entry entry, long deadlineNs, int from) {
         int hole = from;
         for (int child = 2 * hole + 1; child < size; child = 2 * hole + 1) {
-            if (child + 1 < size && heap[child + 1].isBefore(heap[child])) {
+            if (child + 1 < size && isBefore(heap[child + 1], deadlinesNs[child + 1], child)) {
                 child++;
             }
-            if (entry.isBefore(heap[child])) {
+            if (isBefore(entry, deadlineNs, child)) {
                 break;
             }
-            place(heap[child], hole);
+            place(heap[child], deadlinesNs[child], hole);
             hole = child;
         }
         return hole;
     }
 
-    private void raise(Entry entry, int from) {
+    private void raise(Entry entry, long deadlineNs, int from) {
         int hole = from;
-        for (; hole > 0 && entry.isBefore(heap[(hole - 1) / 2]); hole = (hole - 1) / 2) {
-            place(heap[(hole - 1) / 2], hole);
+        for (; hole > 0 && isBefore(entry, deadlineNs, (hole - 1) / 2); hole = (hole - 1) / 2) {
+            place(heap[(hole - 1) / 2], deadlinesNs[(hole - 1) / 2], hole);
         }
-        place(entry, hole);
+        place(entry, deadlineNs, hole);
     }
 
-    private void place(Entry entry, int index) {
+    private boolean isBefore(Entry entry, long deadlineNs, int other) {
+        return deadlineNs != deadlinesNs[other] ? deadlineNs < deadlinesNs[other] : entry.serial < heap[other].serial;
+    }
+
+    private void place(Entry entry, long deadlineNs, int index) {
+        deadlinesNs[index] = deadlineNs;
         heap[index] = entry;
         entry.index = index;
     }
 
     private final class Entry implements Scheduler.Timer {
-        private final long deadlineNs;
         private final long serial;
         private @Nullable Runnable task;
         private int index;
 
-        Entry(long deadlineNs, long serial, Runnable task) {
-            this.deadlineNs = deadlineNs;
+        Entry(long serial, Runnable task) {
             this.serial = serial;
             this.task = task;
-        }
-
-        boolean isBefore(Entry other) {
-            return deadlineNs != other.deadlineNs ? deadlineNs < other.deadlineNs : serial < other.serial;
         }
 
         @Override

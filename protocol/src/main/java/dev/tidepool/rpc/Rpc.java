@@ -157,25 +157,44 @@ public final class Rpc implements Network.ReplyListener {
             // The slowest members reply after the exchange has closed, and theirs are the longest queues.
             congestion.heard(node, in.oneOf(Priority.ALL), in.upTo(Dispatcher.MAX_HINT_MS) * Scheduler.MS);
             int kind = in.int8();
-            if (kind == Envelope.SHORTAGE) {
-                shortages.heard(node, in.whole(Shortage::read));
-                return;
+            if (kind != Envelope.ANSWER) {
+                delivery = parseOther(exchange, node, kind, in);
+            } else {
+                delivery = exchange == null ? null : exchange.parseAnswer(node, in);
             }
-            Denial denial = kind == Envelope.DENIED ? in.oneOf(Denial.ALL) : null;
-            if (denial != null && denial.isOfCredential()) {
-                refusals.heard(denial);
-            }
-            if (exchange == null) {
-                return;
-            }
-            delivery = denial != null ? () -> exchange.listener.denied(node, denial) : exchange.parse(node, kind, in);
         } catch (MalformedException e) {
             return; // As good as lost: the asker carries on with the other nodes.
         } catch (RuntimeException | AssertionError fault) {
             faults.contain("a reply that cannot be read is dropped", fault);
             return;
         }
-        delivery.run();
+        if (delivery != null) {
+            delivery.run();
+        }
+    }
+
+    /** Apart, so that the first such reply of a wave does not cost {@link #heard} its compiled code. */
+    private @Nullable Runnable parseOther(@Nullable Exchange<?, ?> exchange, int node, int kind, WireReader in) {
+        if (kind == Envelope.SHORTAGE) {
+            shortages.heard(node, in.whole(Shortage::read));
+            return null;
+        }
+        Denial denial = kind == Envelope.DENIED ? in.oneOf(Denial.ALL) : null;
+        if (denial != null && denial.isOfCredential()) {
+            refusals.heard(denial);
+        }
+        if (exchange == null || kind == Envelope.QUEUED) {
+            return null;
+        }
+        if (denial != null) {
+            return () -> exchange.listener.denied(node, denial);
+        }
+        if (kind == Envelope.BUSY) {
+            long retryAfterNs = in.upTo(Dispatcher.MAX_HINT_MS) * Scheduler.MS;
+            return () -> exchange.listener.busy(node, retryAfterNs);
+        }
+        WireReader.require(kind == Envelope.NOT_UNDERSTOOD, "a reply is of an unknown kind");
+        return () -> exchange.listener.notUnderstood(node);
     }
 
     /** Hears the replies of one exchange, duplicates included. */
@@ -236,22 +255,9 @@ public final class Rpc implements Network.ReplyListener {
             open.remove(id);
         }
 
-        private Runnable parse(int node, int kind, WireReader in) {
-            if (kind == Envelope.ANSWER) {
-                R reply = in.whole(reader);
-                return () -> listener.answered(node, reply);
-            }
-            if (kind == Envelope.BUSY) {
-                long retryAfterNs = in.upTo(Dispatcher.MAX_HINT_MS) * Scheduler.MS;
-                return () -> listener.busy(node, retryAfterNs);
-            }
-            if (kind == Envelope.QUEUED) {
-                return () -> {};
-            }
-            if (kind == Envelope.NOT_UNDERSTOOD) {
-                return () -> listener.notUnderstood(node);
-            }
-            throw new MalformedException("a reply to " + method.name() + " is of an unknown kind");
+        private Runnable parseAnswer(int node, WireReader in) {
+            R reply = in.whole(reader);
+            return () -> listener.answered(node, reply);
         }
     }
 }

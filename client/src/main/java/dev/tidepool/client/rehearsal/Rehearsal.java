@@ -2,6 +2,7 @@ package dev.tidepool.client.rehearsal;
 
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Location;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.VolumeRecord;
@@ -38,8 +39,8 @@ public final class Rehearsal {
     /** Each volume takes 7 operations. The JVM compiles a method fully after 5,000 to 15,000 calls. */
     public static final int VOLUMES_FOR_A_CLIENT = 2_560;
 
-    /** A share of a replay has a node's JVM, and only the client's code to compile. */
-    public static final int VOLUMES_FOR_A_SHARE = 640;
+    /** A share of a replay has a node's JVM, which compiles a method for the last time after 1,000 calls. */
+    public static final int VOLUMES_FOR_A_SHARE = 1_280;
 
     private static final int AT_ONCE = 16;
     private static final long TIMEOUT_NS = 30 * Scheduler.SECOND;
@@ -178,9 +179,14 @@ public final class Rehearsal {
         if (hasCredential(volume)) {
             options.credential(Credential.issue(cluster, Role.SERVER, survivorOf(volume), 0, Instant.EPOCH));
         }
+        Location location = volume.location();
+        // One route in 16 is out of date, as it is when repair has been at the cell.
+        Location known = volume.cell() % AT_ONCE == 0
+                ? new Location(location.cell(), location.generation() - 1, location.nodes())
+                : location;
         return options.callbacksOn(Runnable::run)
                 .linkFilter(deafToOne)
-                .preloaded(name -> new Route(name, volume.location(), FIRST))
+                .preloaded(name -> new Route(name, known, FIRST))
                 .openOn(home);
     }
 

@@ -1,6 +1,7 @@
 package dev.tidepool.client.rehearsal;
 
 import dev.tidepool.cell.Seat;
+import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.transport.AddressBook;
@@ -31,8 +32,9 @@ final class Stage implements AutoCloseable {
                 Transport socket = Transport.open(loop, AddressBook.anyLoopbackPort(), keys, nobody);
                 members.add(new ClusterFile.Seed(name, AddressBook.textOf(socket.localAddress())));
                 int node = NodeInfo.idOf(name);
+                Scheduler clock = members.size() == 1 ? new FastClock(loop) : loop;
                 loop.runAndWait(() -> responders.serve(
-                        node, new Dispatcher(socket.node(node, null), loop, new SplittableRandom()), loop));
+                        node, new Dispatcher(socket.node(node, null), clock, new SplittableRandom()), loop));
             }
             cluster = keys.withSeeds(members);
         } catch (IOException | RuntimeException e) {
@@ -49,5 +51,25 @@ final class Stage implements AutoCloseable {
     public void close() {
         loop.close();
         nobody.close();
+    }
+
+    /** One member takes its short queues for long ones, and reports them as a node in a wave does. */
+    private record FastClock(Scheduler loop) implements Scheduler {
+        private static final int SPEED = 100;
+
+        @Override
+        public long nowNs() {
+            return SPEED * loop.nowNs();
+        }
+
+        @Override
+        public Timer after(long delayNs, Runnable task) {
+            return loop.after(delayNs / SPEED, task);
+        }
+
+        @Override
+        public void soon(Runnable task) {
+            loop.soon(task);
+        }
     }
 }

@@ -54,6 +54,7 @@ final class StubMember {
     }
 
     private AcceptorState promise(Prepare prepare) {
+        catchUp(prepare.carried());
         CellState state = decided(prepare.cell());
         if (state == null) {
             return AcceptorState.NO_SUCH_CELL;
@@ -73,11 +74,20 @@ final class StubMember {
     private AcceptorState vote(Accept accept) {
         CellState state = states.get(accept.cell());
         if (state != null && accept.slot() > state.slot() + 1) {
-            decided(accept.cell());
+            state = decided(accept.cell());
         }
-        votes.put(accept.cell(), accept.vote());
+        if (state != null && accept.slot() == state.slot() + 1) {
+            votes.put(accept.cell(), accept.vote());
+        }
         Ballot ballot = accept.vote().ballot();
         return new AcceptorState(accept.slot() - 1, null, seat, false, ballot, new Vote(ballot, Batch.EMPTY));
+    }
+
+    private void catchUp(@Nullable CellState carried) {
+        CellState known = carried == null ? null : decided(carried.cell());
+        if (carried != null && known != null && carried.slot() > known.slot()) {
+            states.put(carried.cell(), carried);
+        }
     }
 
     private @Nullable CellState decided(long cell) {

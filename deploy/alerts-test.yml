@@ -234,4 +234,4 @@ tests:
           - exp_labels: {severity: ticket}
             exp_annotations:
               summary: A credential that is in use expires within a week
-              action: Run `tidepool credential issue` again, and replace the files. Nothing needs a restart.
+              action: "`tidepool credential list` says whose. Issue it again and replace the file, which needs no restart."

@@ -40,6 +40,8 @@ spec:
             - --cluster=/etc/tidepool/secret/cluster
             - --data=/var/lib/tidepool/$(MACHINE)
             - --marks=/marks
+            # The probes come to the machine's first address, which need not be the node's.
+            - --api-bind=0.0.0.0:7400
           env:
             - name: MACHINE
               valueFrom: {fieldRef: {fieldPath: spec.nodeName}}

@@ -42,6 +42,9 @@ class CredentialsTest {
             assertThat(as(hosts, "promote v0 --server s2 --epoch 1").exitsWith(Exit.NOT_APPLIED))
                     .contains("forbidden");
             assertThat(as(s2, "cas only-s1 k v").exitsWith(Exit.NOT_APPLIED)).contains("forbidden");
+            assertThat(as(hosts, "list").err()).contains("does not allow");
+            assertThat(as(s2, "servers").err()).contains("does not allow");
+            as(s2, "bar s1").exitsWith(Exit.BAD_INPUT);
             as(s2, "token operator me").exitsWith(Exit.BAD_INPUT);
 
             try (TidepoolClient client =
@@ -61,7 +64,12 @@ class CredentialsTest {
                         () -> volumes.put("v0", "s2", 3, KEY, KEY) instanceof Reply.NotApplied refused
                                 && refused.reason() == Reply.Reason.CREDENTIAL_REVOKED);
                 assertThat(yard.run("status").exitsWith(Exit.UNHEALTHY)).contains("REFUSED", "s2", "revoked");
+                assertThat(as(s2, "list --server s2").err()).contains("revoked");
                 as(s1, "read v0").exitsWith(Exit.OK);
+                assertThat(yard.ok("credential list server"))
+                        .contains("server s1: key 1", "refused as revoked")
+                        .doesNotContain("reader");
+                assertThat(yard.ok("credential list --days 29")).isBlank();
                 yard.ok("credential issue server s2 --days 30 --out", folder);
                 Yard.await("the new credential", () -> volumes.put("v0", "s2", 3, KEY, KEY) instanceof Reply.Ok);
 
@@ -87,6 +95,8 @@ class CredentialsTest {
                     return status.contains("its credentials") && !status.contains("without this cluster file");
                 });
                 assertThat(yard.run("keys retire").err()).contains("token under an old key by monitor watcher");
+                as(s1, "read v0").exitsWith(Exit.OK);
+                assertThat(yard.run("keys retire").err()).containsPattern("credential under an old key: .*server s1");
                 yard.ok("credential issue server s2 --days 30 --out", folder);
                 metrics(cluster, yard.ok("token monitor watcher"));
                 yard.ok("keys retire --quiet 4 --wait 60");

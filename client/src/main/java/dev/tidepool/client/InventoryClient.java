@@ -1,14 +1,18 @@
 package dev.tidepool.client;
 
+import dev.tidepool.env.Claims;
 import dev.tidepool.inventory.Inventory;
 import dev.tidepool.inventory.ServerChange;
 import dev.tidepool.inventory.ServerPage;
 import dev.tidepool.inventory.VolumePage;
 import dev.tidepool.inventory.VolumeQuery;
+import dev.tidepool.rpc.Denial;
+import dev.tidepool.rpc.Rpc;
 import dev.tidepool.topology.Names;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -19,12 +23,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class InventoryClient {
     private final Supplier<Inventory> maker;
+    private final Rpc rpc;
     private final Pending pending;
     private final Executor callbacks;
     private final long timeoutNs;
     private @Nullable Inventory inventory;
 
-    InventoryClient(Supplier<Inventory> maker, Pending pending, Executor callbacks, long timeoutNs) {
+    InventoryClient(Supplier<Inventory> maker, Rpc rpc, Pending pending, Executor callbacks, long timeoutNs) {
+        this.rpc = rpc;
         this.maker = maker;
         this.pending = pending;
         this.callbacks = callbacks;
@@ -33,35 +39,53 @@ public final class InventoryClient {
 
     /** One page. Unless every page is {@link VolumePage#complete}, volumes may be missing. */
     public CompletableFuture<VolumePage> list(VolumeQuery query) {
-        return run(VolumePage.UNANSWERED, (made, done) -> made.list(query, timeoutNs, done));
+        return run(
+                VolumePage.UNANSWERED,
+                VolumePage::explainedBy,
+                query.server(),
+                (made, done) -> made.list(query, timeoutNs, done));
     }
 
     /** One page. Start with the empty name. */
     public CompletableFuture<ServerPage> servers(String after) {
-        return run(ServerPage.UNANSWERED, (made, done) -> made.servers(after, done));
+        return run(ServerPage.UNANSWERED, ServerPage::explainedBy, null, (made, done) -> made.servers(after, done));
     }
 
     /** For a server that has lost its data: hands each of its volumes to the other copy, and keeps new copies off it. */
     public CompletableFuture<ServerChange> bar(String server) {
         Names.check("server", server);
-        return run(ServerChange.UNANSWERED, (made, done) -> made.bar(server, done));
+        return run(ServerChange.UNANSWERED, ServerChange::explainedBy, null, (made, done) -> made.bar(server, done));
     }
 
     public CompletableFuture<ServerChange> unbar(String server) {
         Names.check("server", server);
-        return run(ServerChange.UNANSWERED, (made, done) -> made.unbar(server, done));
+        return run(ServerChange.UNANSWERED, ServerChange::explainedBy, null, (made, done) -> made.unbar(server, done));
     }
 
     /** It is refused while any volume names the server. */
     public CompletableFuture<ServerChange> removeServer(String server) {
         Names.check("server", server);
-        return run(ServerChange.UNANSWERED, (made, done) -> made.remove(server, done));
+        return run(ServerChange.UNANSWERED, ServerChange::explainedBy, null, (made, done) -> made.remove(server, done));
     }
 
-    private <T> CompletableFuture<T> run(T unanswered, BiConsumer<Inventory, Consumer<T>> work) {
+    /** Of all credentials only that of {@code openTo} may ask. Nodes would refuse another, and report it to the operator. */
+    private <T> CompletableFuture<T> run(
+            T unanswered,
+            BiFunction<T, Denial, T> explain,
+            @Nullable String openTo,
+            BiConsumer<Inventory, Consumer<T>> work) {
         return pending.future(reply -> unanswered, callbacks, done -> {
+            Claims own = rpc.claims();
+            if (own != null && !own.isServer(openTo)) {
+                done.accept(explain.apply(unanswered, Denial.FORBIDDEN));
+                return;
+            }
+            long startNs = rpc.scheduler().nowNs();
             inventory = inventory != null ? inventory : maker.get();
-            work.accept(inventory, done);
+            work.accept(inventory, result -> {
+                Denial refusal = rpc.refusals().since(startNs);
+                done.accept(refusal == null ? result : explain.apply(result, refusal));
+            });
         });
     }
 }

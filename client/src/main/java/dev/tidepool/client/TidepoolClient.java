@@ -69,7 +69,7 @@ public final class TidepoolClient implements Operations<CompletableFuture<Reply>
         volumes.holdLazily(options.preloaded);
         pending = new Pending(home);
         home.enrol(pending);
-        inventory = new InventoryClient(() -> home.newInventory(rpc), pending, this::callBack, timeoutNs);
+        inventory = new InventoryClient(() -> home.newInventory(rpc), rpc, pending, this::callBack, timeoutNs);
         saver = options.locationsFile == null
                 ? null
                 : new LocationsSaver(options.locationsFile, options.refreshEvery, this::encodeLocations);

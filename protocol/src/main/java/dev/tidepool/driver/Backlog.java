@@ -360,7 +360,7 @@ final class Backlog {
         if (operation.isProposed() || operation.mayHaveTakenOver(route.stateOrOutline())) {
             finish(operation, new Outcome.Unknown(reason, effort));
         } else if (operation.inPlay()) {
-            finish(operation, new Outcome.Unknown(reason, hintNs, effort));
+            finish(operation, new Outcome.Unknown(reason, hintNs, effort, true));
         } else {
             finish(operation, new Outcome.NotApplied(reason, hintNs, effort));
         }

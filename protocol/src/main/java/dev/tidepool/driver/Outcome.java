@@ -2,10 +2,16 @@ package dev.tidepool.driver;
 
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Result;
+import org.jspecify.annotations.Nullable;
 
 /** How a request ended. */
 public sealed interface Outcome {
     Effort effort();
+
+    /** Why there is no answer, or null if there is one. */
+    default @Nullable Reason reason() {
+        return null;
+    }
 
     /**
      * The cell answered.
@@ -21,12 +27,12 @@ public sealed interface Outcome {
     /**
      * The request may have taken effect, or may still, at most once.
      *
-     * @param retryAfterNs above 0 if overload turned this try away with no effect, so that only other tries of its key
-     *     are in doubt
+     * @param retryAfterNs above 0 if overload turned this try away with no effect
+     * @param onlyOtherTries this try had no effect, so that only other tries of its key are in doubt
      */
-    record Unknown(Reason reason, long retryAfterNs, Effort effort) implements Outcome {
+    record Unknown(Reason reason, long retryAfterNs, Effort effort, boolean onlyOtherTries) implements Outcome {
         public Unknown(Reason reason, Effort effort) {
-            this(reason, 0, effort);
+            this(reason, 0, effort, false);
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.tidepool.inventory;
 
+import dev.tidepool.rpc.Denial;
 import java.util.List;
 
 /**
@@ -19,6 +20,10 @@ public record ServerChange(Status status, String message, List<VolumePage.Volume
         NO_SUCH_SERVER,
         /** It may have been done, wholly or in part. */
         UNKNOWN
+    }
+
+    public ServerChange explainedBy(Denial why) {
+        return status == Status.UNKNOWN ? of(status, why.sentence()) : this;
     }
 
     static ServerChange of(Status status, String message) {

@@ -1,6 +1,7 @@
 package dev.tidepool.inventory;
 
 import dev.tidepool.roster.RosterView;
+import dev.tidepool.rpc.Denial;
 import dev.tidepool.topology.Site;
 import java.util.List;
 import java.util.TreeMap;
@@ -11,10 +12,23 @@ import org.jspecify.annotations.Nullable;
  *
  * @param next the name after which the next page starts, or null if this is the last
  * @param answered false if no node gave its roster, so that there are none here
+ * @param refusal what stood against the caller's credential or key, if that is why
  */
-public record ServerPage(List<Server> servers, @Nullable String next, boolean answered) {
+public record ServerPage(
+        List<Server> servers,
+        @Nullable String next,
+        boolean answered,
+        @Nullable Denial refusal) {
     public static final int MAX_SERVERS = 1_000;
     public static final ServerPage UNANSWERED = new ServerPage(List.of(), null, false);
+
+    public ServerPage(List<Server> servers, @Nullable String next, boolean answered) {
+        this(servers, next, answered, null);
+    }
+
+    public ServerPage explainedBy(Denial why) {
+        return answered ? this : new ServerPage(servers, next, false, why);
+    }
 
     /** A storage server, and where it is. */
     public record Server(String name, String zone, String rack, boolean barred) {}

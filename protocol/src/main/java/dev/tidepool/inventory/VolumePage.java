@@ -1,6 +1,7 @@
 package dev.tidepool.inventory;
 
 import dev.tidepool.cell.VolumeRecord;
+import dev.tidepool.rpc.Denial;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -9,9 +10,22 @@ import org.jspecify.annotations.Nullable;
  *
  * @param next where the next page starts, or null if this is the last
  * @param complete false if too many nodes were silent, or have lost their disks, to rule out that a volume is missing
+ * @param refusal what stood against the caller's credential, if that is why the page is not complete
  */
-public record VolumePage(List<Volume> volumes, @Nullable String next, boolean complete) {
+public record VolumePage(
+        List<Volume> volumes,
+        @Nullable String next,
+        boolean complete,
+        @Nullable Denial refusal) {
     public static final VolumePage UNANSWERED = new VolumePage(List.of(), null, false);
+
+    public VolumePage(List<Volume> volumes, @Nullable String next, boolean complete) {
+        this(volumes, next, complete, null);
+    }
+
+    public VolumePage explainedBy(Denial why) {
+        return complete ? this : new VolumePage(volumes, next, false, why);
+    }
 
     /** The record is from some moment of the call. It is null if the cell did not answer, so that it may not match. */
     public record Volume(String name, @Nullable VolumeRecord record) {}

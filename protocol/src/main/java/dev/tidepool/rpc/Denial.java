@@ -27,6 +27,10 @@ public enum Denial {
         return this == EXPIRED || this == REVOKED || this == UNKNOWN_KEY;
     }
 
+    public String sentence() {
+        return "the credential or cluster file is refused, as " + because;
+    }
+
     /** Ends "the credential is refused, as". */
     public String because() {
         return because;

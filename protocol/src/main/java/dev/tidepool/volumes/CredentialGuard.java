@@ -58,7 +58,7 @@ public final class CredentialGuard {
             return new Outcome.NotApplied(reason, 0, outcome.effort());
         }
         return outcome instanceof Outcome.Unknown unknown && unknown.reason() == Outcome.Reason.NO_MAJORITY
-                ? new Outcome.Unknown(reason, outcome.effort())
+                ? new Outcome.Unknown(reason, 0, outcome.effort(), unknown.onlyOtherTries())
                 : outcome;
     }
 }

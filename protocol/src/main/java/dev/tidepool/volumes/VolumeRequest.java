@@ -37,7 +37,7 @@ final class VolumeRequest {
     /** A cell of this name that has answered that it is deleted. */
     private @Nullable CellState deleted;
 
-    /** Whether an earlier cell of this name may have applied this very try. */
+    /** Whether a cell of this name may have applied this very try. */
     private boolean leftInDoubt;
 
     VolumeRequest(
@@ -79,8 +79,9 @@ final class VolumeRequest {
                 follow(route.cell()); // The buried cell's horizon tells whether it can have applied this key.
             } else if (unknown.reason() == Outcome.Reason.GONE) {
                 // Only the cell is gone. The volume may have been recovered, or created again.
-                done.accept(unknown(Outcome.Reason.FORGOTTEN, 0));
+                done.accept(new Outcome.Unknown(Outcome.Reason.FORGOTTEN, total()));
             } else {
+                leftInDoubt |= !unknown.onlyOtherTries();
                 done.accept(unknown(unknown.reason(), unknown.retryAfterNs()));
             }
         } else if (outcome instanceof Outcome.NotApplied refused) {
@@ -178,7 +179,7 @@ final class VolumeRequest {
     }
 
     private Outcome unknown(Outcome.Reason reason, long retryAfterNs) {
-        return new Outcome.Unknown(reason, leftInDoubt ? 0 : retryAfterNs, total());
+        return new Outcome.Unknown(reason, leftInDoubt ? 0 : retryAfterNs, total(), !leftInDoubt);
     }
 
     private Effort total() {

@@ -101,9 +101,7 @@ final class Watch {
             end();
             told.forEach(Watcher.Listener::deleted);
         } else {
-            Outcome.Reason why = outcome instanceof Outcome.NotApplied failed
-                    ? failed.reason()
-                    : ((Outcome.Unknown) outcome).reason();
+            Outcome.Reason why = Objects.requireNonNull(outcome.reason());
             trouble = why;
             again.cancel();
             again = scheduler.after(READ_AGAIN_NS, this::read);

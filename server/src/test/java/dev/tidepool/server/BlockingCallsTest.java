@@ -58,12 +58,12 @@ class BlockingCallsTest {
                                         + "|.*\\.(getResourceAsStream|toRealPath|(Access|Cluster)File.read|Routes.read|PrivateFile.\\w+)\\(.*"))
                 .isSubsetOf(
                         // Before anything is served, or by an operator's command.
-                        "AccessFields",
                         "AccessFile",
                         "AgentSocket",
                         "Authority",
                         "ClientBuilder",
                         "ClusterFile",
+                        "CredentialFile",
                         "DiskStore",
                         "FaultBoard",
                         "FolderOrigin",

@@ -4,16 +4,17 @@ import dev.tidepool.transport.ClusterFile.Seed;
 import java.io.IOException;
 import java.io.StringReader;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 
 /** The text of an {@link AccessFile}. What is wrong with it is thrown as {@link IllegalArgumentException}. */
 final class AccessFields {
     private static final String VERSION = "1";
     private static final String SEED = "seed.";
+    private static final Pattern SPECIAL = Pattern.compile("[\\\\=:\\s]");
 
     private final Properties fields = new Properties();
 
@@ -24,8 +25,8 @@ final class AccessFields {
         }
     }
 
-    /** Writes or replaces the file in one step, with mode 0600. {@code own} holds the lines of its kind. */
-    static void write(Path file, String comment, AccessFile content, CharSequence own) throws IOException {
+    /** {@code own} holds the lines of the file's kind. */
+    static byte[] encode(String comment, AccessFile content, CharSequence own) {
         var text = new StringBuilder("# " + comment + "\n")
                 .append("version=" + VERSION + "\n")
                 .append("cluster=" + Long.toHexString(content.clusterId()) + "\n")
@@ -33,11 +34,11 @@ final class AccessFields {
         for (Seed seed : content.seeds()) {
             text.append(SEED + escaped(seed.name()) + "=" + seed.address() + "\n");
         }
-        PrivateFile.replace(file, text.toString().getBytes(StandardCharsets.UTF_8));
+        return text.toString().getBytes(StandardCharsets.UTF_8);
     }
 
     static String escaped(String name) {
-        return name.replaceAll("[\\\\=:\\s]", "\\\\$0");
+        return SPECIAL.matcher(name).replaceAll("\\\\$0");
     }
 
     boolean has(String name) {

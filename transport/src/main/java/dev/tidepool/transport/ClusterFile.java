@@ -62,7 +62,10 @@ public record ClusterFile(long clusterId, KeyRing keys, int catalogShards, boole
         keys.keys()
                 .forEach((id, key) ->
                         own.append(KEY + id + "=" + Base64.getEncoder().encodeToString(key.toArray()) + "\n"));
-        AccessFields.write(file, "A Tidepool cluster. Whoever can read this file can change any volume.", this, own);
+        PrivateFile.replace(
+                file,
+                AccessFields.encode(
+                        "A Tidepool cluster. Whoever can read this file can change any volume.", this, own));
     }
 
     static ClusterFile parse(AccessFields fields) {

@@ -48,6 +48,10 @@ public record CredentialFile(long clusterId, Credential credential, List<Seed> s
 
     /** Writes or replaces the file in one step, with mode 0600. */
     public void write(Path file) throws IOException {
+        PrivateFile.replace(file, encode());
+    }
+
+    public byte[] encode() {
         Claims claims = credential.claims();
         String own = ROLE + "=" + claims.role().label() + "\n"
                 + "name=" + AccessFields.escaped(name()) + "\n"
@@ -56,7 +60,7 @@ public record CredentialFile(long clusterId, Credential credential, List<Seed> s
                 + "key=" + credential.keyId() + "\n"
                 + "secret="
                 + Base64.getEncoder().encodeToString(credential.secret().toArray()) + "\n";
-        AccessFields.write(file, "A Tidepool credential. Keep it secret. Only the seeds may be edited.", this, own);
+        return AccessFields.encode("A Tidepool credential. Keep it secret. Only the seeds may be edited.", this, own);
     }
 
     static CredentialFile parse(AccessFields fields) {

@@ -11,11 +11,21 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.Supplier;
 
 /** Files that only their owner can read, and that a crash leaves either old or new. */
 public final class PrivateFile {
+    private static final int WRITERS = 64;
+
     private PrivateFile() {}
 
     /** Writes a file's bytes, and tells what it wrote. */
@@ -38,11 +48,25 @@ public final class PrivateFile {
     }
 
     public static void replace(Path file, byte[] content) throws IOException {
-        Content<Integer> whole = out -> {
-            out.write(content);
-            return content.length;
-        };
-        write(file, whole, StandardCopyOption.ATOMIC_MOVE);
+        write(file, whole(content), StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    /** Replaces many files of one folder, by their names. Syncs that wait together share the journal's commits. */
+    public static void replaceAll(Path folder, Map<String, Supplier<byte[]>> contents) throws IOException {
+        var writes = new ArrayList<Callable<Integer>>();
+        contents.forEach((name, content) ->
+                writes.add(() -> put(folder.resolve(name), whole(content.get()), StandardCopyOption.ATOMIC_MOVE)));
+        ExecutorService writers = Executors.newFixedThreadPool(WRITERS);
+        try {
+            for (Future<Integer> write : writers.invokeAll(writes)) {
+                write.get();
+            }
+        } catch (ExecutionException | InterruptedException e) {
+            throw e.getCause() instanceof IOException cause ? cause : new IOException(e);
+        } finally {
+            writers.shutdownNow();
+        }
+        syncEntries(folder);
     }
 
     /** Fails if the file exists by the time that it is written. */
@@ -50,20 +74,40 @@ public final class PrivateFile {
         return write(file, content);
     }
 
+    private static Content<Integer> whole(byte[] content) {
+        return out -> {
+            out.write(content);
+            return content.length;
+        };
+    }
+
     private static <T> T write(Path file, Content<T> content, CopyOption... move) throws IOException {
-        Path folder = Objects.requireNonNull(file.toAbsolutePath().getParent());
-        Path draft = Files.createTempFile(folder, ".tidepool", ".tmp"); // Created with mode 0600.
+        T written = put(file, content, move);
+        syncEntries(folderOf(file));
+        return written;
+    }
+
+    private static <T> T put(Path file, Content<T> content, CopyOption... move) throws IOException {
+        Path draft = Files.createTempFile(folderOf(file), ".tidepool", ".tmp"); // Created with mode 0600.
         try (var raw = new FileOutputStream(draft.toFile());
-                var out = new BufferedOutputStream(raw);
-                var entries = FileChannel.open(folder)) {
+                var out = new BufferedOutputStream(raw)) {
             T written = content.writeTo(out);
             out.flush();
             raw.getFD().sync();
             Files.move(draft, file, move);
-            entries.force(true);
             return written;
         } finally {
             Files.deleteIfExists(draft);
         }
+    }
+
+    private static void syncEntries(Path folder) throws IOException {
+        try (var entries = FileChannel.open(folder)) {
+            entries.force(true);
+        }
+    }
+
+    private static Path folderOf(Path file) {
+        return Objects.requireNonNull(file.toAbsolutePath().getParent());
     }
 }

@@ -51,15 +51,18 @@ public final class Issuer {
     }
 
     public Credential issue(Role role, String name, Duration life) {
-        return Credential.issue(operator.connection.cluster, role, name, generationOf(name), now.plus(life));
+        return issue(role, List.of(name), life).get(0);
+    }
+
+    public List<Credential> issue(Role role, List<String> names, Duration life) {
+        return operator.fromRoster(view -> names.stream()
+                .map(name -> Credential.issue(
+                        operator.connection.cluster, role, name, Revocations.generationOf(name, view), now.plus(life)))
+                .toList());
     }
 
     /** Returns the names of the nodes that have yet to hear of it. */
     public List<String> revoke(List<String> names) {
         return operator.change(operator.fromRoster(view -> Revocations.revoke(names, view, now.getEpochSecond())));
-    }
-
-    private long generationOf(String name) {
-        return operator.fromRoster(view -> Revocations.generationOf(name, view));
     }
 }

@@ -4,7 +4,6 @@ import dev.tidepool.cli.console.BadInput;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.client.ClientBuilder;
 import dev.tidepool.client.TidepoolClient;
-import dev.tidepool.client.rehearsal.Rehearsal;
 import dev.tidepool.server.agent.Agent;
 import dev.tidepool.server.log.LogQueue;
 import dev.tidepool.transport.AddressBook;
@@ -28,9 +27,6 @@ import picocli.CommandLine.Option;
                 "It serves a node's HTTP and gRPC, but talks to each volume's cell itself, as the Java client does. Whoever can open the socket acts as the server, with no token. It logs to standard error, and stops on SIGTERM.",
         sortOptions = false)
 public final class AgentCommand implements Callable<Integer> {
-    /** Enough to load and compile a promote's code. See journal/agent-warm-up.md. */
-    private static final int REHEARSED_VOLUMES = 64;
-
     @Option(names = "--server", required = true, paramLabel = "NAME", description = "This storage server.")
     private String server = "";
 
@@ -76,7 +72,7 @@ public final class AgentCommand implements Callable<Integer> {
     @Option(
             names = "--no-rehearsal",
             description =
-                    "Skip the warm-up, which takes a few seconds of CPU in the background. The first promotes then take longer.")
+                    "Skip the warm-up, which takes about a second of CPU in the background. The first promote then takes some tens of milliseconds longer.")
     private boolean noRehearsal;
 
     static final class Place {
@@ -102,7 +98,7 @@ public final class AgentCommand implements Callable<Integer> {
             Runtime.getRuntime().addShutdownHook(new Thread(shutDown, "shutdown"));
             if (!noRehearsal) {
                 // Only now, since compiling would have delayed the start.
-                var unused = Rehearsal.once(REHEARSED_VOLUMES);
+                agent.warmUp();
             }
             agent.stopped().join();
             return Exit.OK;

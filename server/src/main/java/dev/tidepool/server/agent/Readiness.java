@@ -81,12 +81,8 @@ final class Readiness {
 
     /** Nodes that turn a read away for their load still serve promotes. */
     private static Optional<Outcome.Reason> obstacleIn(Outcome outcome) {
-        if (outcome instanceof Outcome.Answered) {
-            return Optional.empty();
-        }
-        Outcome.Reason reason =
-                outcome instanceof Outcome.NotApplied failed ? failed.reason() : ((Outcome.Unknown) outcome).reason();
-        return Optional.of(reason).filter(why -> why != Outcome.Reason.GONE && why != Outcome.Reason.OVERLOADED);
+        return Optional.ofNullable(outcome.reason())
+                .filter(why -> why != Outcome.Reason.GONE && why != Outcome.Reason.OVERLOADED);
     }
 
     private void report(Optional<Outcome.Reason> found) {

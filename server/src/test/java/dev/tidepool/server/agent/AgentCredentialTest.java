@@ -58,6 +58,7 @@ class AgentCredentialTest extends AgentRig {
             await(() -> get("/readyz").contains("credential_revoked"));
             assertThat(get("/metrics"))
                     .contains("tidepool_agent_not_ready{reason=\"credential_revoked\",server=\"west\"} 1");
+            assertThat(put("v")).contains(" 401 ", "not_applied", "credential_revoked");
             for (String call : List.of("read?volume=v", "watch?volume=v&epoch=1", "list?server=west")) {
                 assertThat(get("/v1/" + call)).as(call).contains(" 401 ", "credential_revoked");
             }
@@ -87,10 +88,21 @@ class AgentCredentialTest extends AgentRig {
             give(refused.getValue());
             try (var agent = startWithCredential()) {
                 assertThat(get("/readyz")).contains(" 503 ", refused.getKey());
-                assertThat(post("put", "{'volume':'v','server':'west','epoch':1,'key':'k','value':'v'}"))
-                        .contains(" 401 ", refused.getKey());
+                assertThat(put("v")).contains(" 401 ", refused.getKey());
             }
             assertThat(keptFile()).doesNotExist();
+        }
+    }
+
+    @Test
+    void aKeyedWriteToAnothersVolumeIsForbiddenAndNotInDoubt() throws IOException {
+        operator.create(new NewVolume("foreign", "east", "spare")).join();
+        give(issue(Role.SERVER, "west", YEAR));
+        try (var agent = startWithCredential()) {
+            assertThat(post(
+                            "transact",
+                            "{'volume':'foreign','server':'west','epoch':2,'writes':[{'key':'k','value':'v'}]}"))
+                    .contains(" 403 ", "not_applied");
         }
     }
 
@@ -142,6 +154,10 @@ class AgentCredentialTest extends AgentRig {
         cluster.change(node.loop()
                 .call(() ->
                         Revocations.revoke(List.of("west"), node.node().roster().view(), 0)));
+    }
+
+    private String put(String volume) throws IOException {
+        return post("transact", "{'volume':'" + volume + "','server':'west','writes':[{'key':'k','value':'v'}]}");
     }
 
     private String promote() throws IOException {

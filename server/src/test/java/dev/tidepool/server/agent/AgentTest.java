@@ -89,6 +89,17 @@ class AgentTest extends AgentRig {
     }
 
     @Test
+    void itsWarmUpOnlyReads() throws IOException {
+        operator.create(new NewVolume("v", "east", "west")).join();
+        try (var agent = start(null)) {
+            get("/v1/check?volume=v&server=west&epoch=1");
+            agent.warmUp();
+            assertThat(get("/metrics")).contains("{code=\"ok\",operation=\"read\",protocol=\"http\"} 1");
+            assertThat(get("/v1/read?volume=v")).contains("{\"epoch\":1,\"primary\":\"east\"");
+        }
+    }
+
+    @Test
     void makesItsSocketAgainWhenThatIsLost() throws Exception {
         try (var agent = start(null)) {
             Files.delete(folder.resolve("agent.sock.lock"));

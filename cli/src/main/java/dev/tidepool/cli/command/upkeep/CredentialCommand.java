@@ -1,5 +1,6 @@
 package dev.tidepool.cli.command.upkeep;
 
+import dev.tidepool.cli.admin.Holders;
 import dev.tidepool.cli.admin.Issuer;
 import dev.tidepool.cli.admin.Operator;
 import dev.tidepool.cli.command.ClusterOption;
@@ -7,11 +8,13 @@ import dev.tidepool.cli.console.BadInput;
 import dev.tidepool.cli.console.Console;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.env.Role;
+import dev.tidepool.server.credential.HolderLog;
 import dev.tidepool.topology.Names;
 import dev.tidepool.topology.Words;
 import dev.tidepool.transport.ClusterFile;
 import dev.tidepool.transport.Credential;
 import dev.tidepool.transport.CredentialFile;
+import dev.tidepool.transport.PrivateFile;
 import dev.tidepool.workload.format.BadInputException;
 import java.io.IOException;
 import java.net.URLEncoder;
@@ -19,10 +22,13 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -31,11 +37,12 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "credential",
-        header = "Issue or revoke the credentials of storage servers and hosts.",
+        header = "Issue, list or revoke the credentials of storage servers and hosts.",
         description = {
             "A credential is a file that a Java client, an agent or a volume command takes in place of the cluster file. "
                     + "A server's reads any volume, and changes those of which that server has a copy. A reader's only reads.",
-            "To renew one, issue it again and replace the file, which is reread within 2 s. "
+            "`list` shows those that nodes have lately heard, the first to expire first.",
+            "An agent renews its own. To renew any other, issue it again and replace the file, which is reread within 2 s. "
                     + "Revoking ends all that were issued under a name so far, and no later ones. For a server it ends its tokens too."
         })
 public final class CredentialCommand implements Callable<Integer> {
@@ -48,11 +55,11 @@ public final class CredentialCommand implements Callable<Integer> {
     @Mixin
     private final ClusterOption cluster = new ClusterOption();
 
-    @Parameters(index = "0", paramLabel = "issue|revoke", description = "What to do.")
+    @Parameters(index = "0", paramLabel = "issue|list|revoke", description = "What to do.")
     private Verb verb = Verb.ISSUE;
 
-    @Parameters(index = "1", paramLabel = "server|reader", description = "Whose credential it is.")
-    private Role role = Role.SERVER;
+    @Parameters(index = "1", arity = "0..1", paramLabel = "server|reader", description = "Whose credential it is.")
+    private @Nullable Role chosenRole;
 
     @Parameters(index = "2..*", paramLabel = "NAME", description = "A storage server's name, or a label for a reader.")
     private List<String> names = List.of();
@@ -64,7 +71,7 @@ public final class CredentialCommand implements Callable<Integer> {
             names = "--days",
             paramLabel = "N",
             description =
-                    "How long it lasts. There is no default: a server whose credential has expired cannot fail over.")
+                    "How long it lasts, with no default. For `list`, show only those that expire within this time.")
     private @Nullable Double days;
 
     @Option(names = "--out", paramLabel = "DIR", description = "Where to write each NAME.credential. Default: here.")
@@ -72,11 +79,19 @@ public final class CredentialCommand implements Callable<Integer> {
 
     enum Verb {
         ISSUE,
+        LIST,
         REVOKE
     }
 
     @Override
     public Integer call() throws IOException {
+        if (verb == Verb.LIST) {
+            return list();
+        }
+        Role role = chosenRole;
+        if (role == null) {
+            throw new BadInputException("say whose credential it is: server or reader");
+        }
         if (all != names.isEmpty() || (all && (verb != Verb.ISSUE || role != Role.SERVER))) {
             throw new BadInputException("give one or more names, or else `issue server --all`");
         }
@@ -85,9 +100,9 @@ public final class CredentialCommand implements Callable<Integer> {
         ClusterFile file = cluster.read();
         try (var operator = new Operator(file)) {
             var issuer = new Issuer(operator);
-            names.forEach(name -> checkRole(name, issuer));
+            names.forEach(name -> checkRole(role, name, issuer));
             if (verb == Verb.ISSUE) {
-                issue(all ? issuer.servers() : names, life, issuer, file);
+                issue(role, all ? issuer.servers() : names, life, issuer, file);
             } else {
                 List<String> unreached = issuer.revoke(names);
                 if (!unreached.isEmpty()) {
@@ -109,7 +124,7 @@ public final class CredentialCommand implements Callable<Integer> {
     }
 
     /** A removed server can still be revoked. A reader's label must not be a server's, as both would be revoked together. */
-    private void checkRole(String name, Issuer issuer) {
+    private void checkRole(Role role, String name, Issuer issuer) {
         if (role == Role.READER && issuer.hasServer(name)) {
             throw new BadInputException("'" + name + "' is a storage server; give the reader another label");
         }
@@ -122,21 +137,52 @@ public final class CredentialCommand implements Callable<Integer> {
         }
     }
 
-    private void issue(List<String> holders, Duration life, Issuer issuer, ClusterFile file) throws IOException {
+    private void issue(Role role, List<String> holders, Duration life, Issuer issuer, ClusterFile file)
+            throws IOException {
         Path folder = Files.createDirectories(out.toAbsolutePath());
         var files = new TreeMap<String, String>();
+        var contents = new HashMap<String, Supplier<byte[]>>();
         String expires = "";
-        for (String name : holders) {
-            Credential credential = issuer.issue(role, name, life);
+        for (Credential credential : issuer.issue(role, holders, life)) {
             // A name is any text, and must not reach outside the folder.
-            Path path = folder.resolve(URLEncoder.encode(name, StandardCharsets.UTF_8) + ".credential");
-            CredentialFile.of(file, credential).write(path);
-            files.put(name, path.toString());
+            String name = URLEncoder.encode(credential.name(), StandardCharsets.UTF_8) + ".credential";
+            contents.put(name, CredentialFile.of(file, credential)::encode);
+            files.put(credential.name(), folder.resolve(name).toString());
             expires = credential.expiry().toString();
         }
+        PrivateFile.replaceAll(folder, contents);
         String written = files.size() == 1 ? files.firstEntry().getValue() : files.size() + " credentials in " + folder;
         console.result(
                 "wrote " + written + (files.isEmpty() ? "" : ", good until " + expires),
                 Map.of("files", files, "key", file.keys().activeId(), "expires", expires));
+    }
+
+    private int list() throws IOException {
+        Instant until = days == null ? Instant.MAX : Instant.now().plus(life());
+        try (Operator operator = cluster.operator()) {
+            Holders seen = Holders.seenBy(operator.members().nodes(), operator);
+            List<Holders.Holder> shown = seen.all().stream()
+                    .filter(each -> chosenRole == null || chosenRole.label().equals(each.role()))
+                    .filter(each -> names.isEmpty() || names.contains(String.valueOf(each.name())))
+                    .filter(each -> Instant.parse(each.expires()).isBefore(until))
+                    .toList();
+            console.lines(
+                    shown.stream().map(CredentialCommand::line).toList(),
+                    Map.of("credentials", shown, "unheard_servers", seen.unheard(), "silent_nodes", seen.silent()));
+            if (!seen.unheard().isEmpty()) {
+                console.note("these servers have shown no credential in the last " + HolderLog.KEPT_MINUTES
+                        + " minutes: " + Words.some(seen.unheard()));
+            }
+            if (!seen.silent().isEmpty()) {
+                console.note(
+                        "some may be missing, as these nodes are silent or run 0.4.0: " + Words.some(seen.silent()));
+            }
+        }
+        return Exit.OK;
+    }
+
+    private static String line(Holders.Holder holder) {
+        return holder.who() + ": key " + holder.key() + ", expires " + holder.expires() + ", heard " + holder.quietS()
+                + " s ago" + (holder.refused() == null ? "" : ", refused as " + holder.refused());
     }
 }

@@ -1,5 +1,6 @@
 package dev.tidepool.cli.command.upkeep;
 
+import dev.tidepool.cli.admin.Holders;
 import dev.tidepool.cli.admin.Operator;
 import dev.tidepool.cli.command.ClusterOption;
 import dev.tidepool.cli.console.CommandFailure;
@@ -147,6 +148,12 @@ public final class KeysCommand implements Callable<Integer> {
                                             .add(node)));
                 }
                 if (byObstacle.isEmpty() || System.nanoTime() - deadlineNs >= 0) {
+                    if (due == Step.RETIRE && !byObstacle.isEmpty()) {
+                        List<String> late = holdersOfOldKeys(Holders.seenBy(nodes, operator), ring);
+                        if (!late.isEmpty()) {
+                            byObstacle.put("using a credential under an old key", late);
+                        }
+                    }
                     return byObstacle.entrySet().stream()
                             .map(each -> each.getKey() + ": " + String.join(", ", each.getValue()))
                             .toList();
@@ -154,6 +161,15 @@ public final class KeysCommand implements Callable<Integer> {
                 Thread.sleep(POLL_MS);
             }
         }
+    }
+
+    private List<String> holdersOfOldKeys(Holders holders, KeyRing ring) {
+        return holders.all().stream()
+                .filter(each -> each.key() != ring.activeId() && each.refused() == null && each.quietS() < quietSeconds)
+                .map(Holders.Holder::who)
+                .distinct()
+                .sorted()
+                .toList();
     }
 
     private @Nullable String obstacle(@Nullable KeyUse use, KeyRing ring, Step due) {

@@ -32,6 +32,7 @@ public abstract class ServerCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
+        cluster.read(); // No credential allows this.
         try (TidepoolClient client = cluster.client()) {
             ServerChange change =
                     BadInput.guard(() -> change(client.inventory(), server)).join();

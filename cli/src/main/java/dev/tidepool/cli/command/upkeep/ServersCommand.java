@@ -28,7 +28,11 @@ public final class ServersCommand implements Callable<Integer> {
             for (String after = ""; after != null; ) {
                 ServerPage page = client.inventory().servers(after).join();
                 if (!page.answered()) {
-                    throw new CommandFailure(Exit.NOT_APPLIED, "no node answers; are the nodes running?");
+                    throw new CommandFailure(
+                            Exit.NOT_APPLIED,
+                            page.refusal() != null
+                                    ? page.refusal().sentence()
+                                    : "no node answers; are the nodes running?");
                 }
                 console.lines(page.servers().stream().map(ServersCommand::line).toList(), page);
                 after = page.next();

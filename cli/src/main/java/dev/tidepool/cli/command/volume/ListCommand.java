@@ -3,6 +3,7 @@ package dev.tidepool.cli.command.volume;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.cli.command.ClusterOption;
 import dev.tidepool.cli.console.BadInput;
+import dev.tidepool.cli.console.CommandFailure;
 import dev.tidepool.cli.console.Console;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.client.TidepoolClient;
@@ -62,6 +63,9 @@ public final class ListCommand implements Callable<Integer> {
             do {
                 VolumePage page =
                         client.inventory().list(query.startingAfter(next)).join();
+                if (page.refusal() != null) {
+                    throw new CommandFailure(Exit.NOT_APPLIED, page.refusal().sentence());
+                }
                 console.lines(page.volumes().stream().map(ListCommand::line).toList(), page);
                 complete &= page.complete();
                 allRead &= page.volumes().stream().allMatch(volume -> volume.record() != null);

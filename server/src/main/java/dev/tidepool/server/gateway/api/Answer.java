@@ -61,8 +61,9 @@ record Answer(Code code, Reply reply) {
         }
         return switch (reason) {
             case OVERLOADED, FULL, NO_MAJORITY -> retryable(Code.TIMED_OUT, reason, 0);
-            case GONE, FORGOTTEN, FORBIDDEN, CREDENTIAL_EXPIRED, CREDENTIAL_REVOKED, KEY_UNKNOWN ->
-                new Answer(Code.UNKNOWN, because(Code.UNKNOWN, reason).build());
+            case GONE, FORGOTTEN -> unknown(reason);
+            case FORBIDDEN, CREDENTIAL_EXPIRED, CREDENTIAL_REVOKED, KEY_UNKNOWN ->
+                unknown.onlyOtherTries() ? notApplied(reason) : unknown(reason);
         };
     }
 
@@ -127,7 +128,11 @@ record Answer(Code code, Reply reply) {
             return this;
         }
         Outcome.Reason reason = CredentialGuard.reasonFor(refusal);
-        return code == Code.UNAVAILABLE ? notApplied(reason) : of(new Outcome.Unknown(reason, Effort.NONE));
+        return code == Code.UNAVAILABLE ? notApplied(reason) : unknown(reason);
+    }
+
+    private static Answer unknown(Outcome.Reason reason) {
+        return new Answer(Code.UNKNOWN, because(Code.UNKNOWN, reason).build());
     }
 
     static Answer keyAhead(long byUs) {

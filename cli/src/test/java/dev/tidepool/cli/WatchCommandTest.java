@@ -1,0 +1,40 @@
+package dev.tidepool.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidepool.cli.console.Exit;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(120)
+class WatchCommandTest {
+    @Test
+    void saysWhenItIsRefusedTakesANewCredentialAndEndsWithItsReader(@TempDir Path folder) throws Exception {
+        try (var yard = new Yard(folder)) {
+            yard.createVolumes(1);
+            yard.ok("credential issue reader hosts --days 1 --out", folder);
+            var err = new StringWriter();
+            var records = new StringWriter();
+            var out = new PrintWriter(records);
+            String credential = folder.resolve("hosts.credential").toString();
+            var exit = CompletableFuture.supplyAsync(
+                    () -> Tidepool.run(out, new PrintWriter(err), "watch", "v0", "--cluster", credential),
+                    task -> new Thread(task).start());
+            Yard.await("the first record", () -> records.toString().contains("epoch 1"));
+
+            yard.ok("credential revoke reader hosts");
+            Yard.await("the refusal", () -> err.toString().contains("credential-revoked"));
+            yard.ok("credential issue reader hosts --days 1 --out", folder);
+            Yard.await("the new credential", () -> err.toString().contains("again"));
+
+            out.close();
+            yard.ok("promote v0 --server s2 --epoch 1");
+            assertThat(exit.get()).isEqualTo(Exit.OK);
+        }
+    }
+}

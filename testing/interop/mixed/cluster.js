@@ -14,7 +14,7 @@ export async function tidepoolOf(checkout, ...args) {
 export const tidepool = (...args) => tidepoolOf(root, ...args);
 
 /** Starts whichever nodes are not running. */
-export const up = (checkout = root) => tidepoolOf(checkout, 'up', '--replicas=5000', '--max-volumes=5000');
+export const up = (checkout = root, ...more) => tidepoolOf(checkout, 'up', '--replicas=5000', '--max-volumes=5000', ...more);
 
 /** A scene is a cluster, the Java clients that call it, and what is done to it. This is the one of ../faults. */
 export async function start() {

@@ -4,7 +4,7 @@ import { readFileSync, readdirSync, rmSync, writeFileSync } from 'node:fs';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { agentCaller, javaCaller } from './callers.js';
 import { answered } from './judge.js';
-import { root, tidepool, tidepoolOf, up } from './cluster.js';
+import { root, tidepool, tidepoolOf, up as upWith } from './cluster.js';
 
 const IDLE_VOLUMES = Array.from({ length: 3000 }, (_, index) => `idle-${index}`);
 const AGENTS = ['s1', 's2', 's3'];
@@ -12,6 +12,9 @@ const MAX_POLLS = 120;
 const NODES_GOING_BACK = 4;
 /** Longer than the level takes to rise when nothing holds it. */
 const RISE_MS = 15_000;
+
+/** Nothing here is timed, and two dozen warm-ups would take most of the run. */
+const up = (checkout) => upWith(checkout, '--no-rehearsal');
 
 export async function start(work, old, manner) {
   const cluster = await up(old);
@@ -25,6 +28,16 @@ export async function start(work, old, manner) {
     await stop(node);
     await sleep(random.below(4000)); // Sometimes long enough for repair to begin.
     await up(checkout);
+    assertKeptItsSeats(node);
+  }
+
+  const folderOf = (node) => `${cluster.data}/${readdirSync(cluster.data).find((name) => name.startsWith(`${node}.`))}`;
+
+  /** Neither release may take what the other left for a copy, or for a damaged log. */
+  function assertKeptItsSeats(node) {
+    const log = readFileSync(`${folderOf(node)}/node.log`, 'utf8');
+    assert.match(log.match(/Node \S+ read .*/g).at(-1), /the log is whole/);
+    assert.doesNotMatch(log, /was copied/);
   }
 
   async function oneAtATime(random) {
@@ -73,15 +86,12 @@ export async function start(work, old, manner) {
 
   /** Once the level is on, the old program refuses its folder, and stops on an empty one. */
   async function tooLateToGoBack(node) {
-    const folder = `${cluster.data}/${readdirSync(cluster.data).find((name) => name.startsWith(`${node}.`))}`;
+    const folder = folderOf(node);
     await assert.rejects(tidepool('upgrade', 'hold'), { code: 1 });
     await stop(node);
-    const before = contentsOf(`${folder}/data`);
     await assert.rejects(up(old), ({ stdout, stderr }) => /newer Tidepool/.test(stdout + stderr));
-    assert.deepEqual(contentsOf(`${folder}/data`), before);
     await up();
-    const verdicts = readFileSync(`${folder}/node.log`, 'utf8').match(/Node \S+ read .*/g);
-    assert.match(verdicts.at(-1), /the log is whole/);
+    assertKeptItsSeats(node);
 
     await stop(node);
     rmSync(folder, { recursive: true });
@@ -125,8 +135,6 @@ export async function start(work, old, manner) {
     },
   };
 }
-
-const contentsOf = (folder) => readdirSync(folder).map((name) => [name, readFileSync(`${folder}/${name}`)]);
 
 function assertAllRun(checkout, cluster) {
   for (const folder of readdirSync(cluster.data).filter((name) => name !== 'nodes.csv')) {

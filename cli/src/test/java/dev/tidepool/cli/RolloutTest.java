@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidepool.cli.admin.Canary;
 import dev.tidepool.cli.admin.Operator;
 import dev.tidepool.cli.console.Exit;
+import dev.tidepool.roster.Protocol;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.transport.ClusterFile;
 import java.io.IOException;
@@ -27,8 +28,9 @@ class RolloutTest {
             java=$1 classes=$2 cluster=$3 notes=$4 verb=$5; shift 5
             tidepool() { "$java" --enable-native-access=ALL-UNNAMED -XX:TieredStopAtLevel=1 -cp "$classes" dev.tidepool.cli.Tidepool "$@" --cluster "$cluster"; }
             echo "$TIDEPOOL_ROLLOUT $*" >>"$notes"
-            [ "$verb" = restart-first ] && [ "$1" != m4 ] && exit 3
+            [ "$verb" = restart-first ] && [ "$1" != m1 ] && exit 3
             for machine; do
+              [ "$verb" = "restart-but-$machine" ] && exit 255
               tidepool down --node "n${machine#m}"
               [ "$verb" = stop ] && exit 4
               tidepool up --replicas 1000 --no-rehearsal --no-api --machine "$machine" || exit
@@ -66,8 +68,16 @@ class RolloutTest {
     }
 
     @Test
-    void aPlanBeginsWithOneNodeAndThenTakesAsManyAsTheSlackAllows() {
-        assertThat(yard.ok("rollout --plan")).isEqualTo("4 steps:\n1: n4\n2: n1, n5\n3: n2, n6\n4: n3, n7");
+    void aPlanBeginsWithOneNodeOfTwoRacksAndThenTakesAsManyAsTheSlackAllows() {
+        assertThat(yard.ok("rollout --plan")).isEqualTo("""
+                5 steps:
+                racks r1 and r2, after which changed nodes decide 100.0% of the cells
+                1: n1
+                2: n5, n2
+                3: n6
+                zone z, after which changed nodes decide 100.0% of the cells
+                4: n4, n3
+                5: n7""");
         assertThat(yard.ok("rollout --plan --slack 0")).startsWith("3 steps");
         assertThat(yard.ok("rollout --plan --slack 2")).startsWith("7 steps");
     }
@@ -77,16 +87,66 @@ class RolloutTest {
         assertThat(roll("--by machine", "stop").exitsWith(Exit.UNHEALTHY)).contains("exited with 4");
         assertThat(roll("--by machine", "restart").exitCode()).isEqualTo(Exit.BAD_INPUT);
         assertThat(roll("--resume", "restart-first").exitsWith(Exit.UNHEALTHY)).contains("exited with 3");
-        assertThat(roll("--back", "restart").exitsWith(Exit.OK)).isEqualTo("went back in 2 steps");
+        assertThat(roll("--back", "restart").exitsWith(Exit.OK)).isEqualTo("went back in 3 steps");
 
-        assertThat(Files.readAllLines(own.resolve("notes")))
-                .containsExactly("forward m4", "forward m4", "forward m1 m5", "back m1 m5", "back m4");
+        assertThat(notes())
+                .containsExactly("forward m1", "forward m1", "forward m5 m2", "back m5", "back m2", "back m1");
+    }
+
+    @Test
+    void aResumedRolloutKeepsItsTermsAndAnswersForANodeThatFailedAfterItPassed() throws IOException {
+        assertThat(roll("--by machine --at-most 1", "restart-first").exitsWith(Exit.UNHEALTHY))
+                .contains("exited with 3");
+        assertThat(withRecord("--resume --plan")).startsWith("6 steps").doesNotContain("m1");
+        assertThat(roll("--resume --plan", "restart").exitsWith(Exit.OK))
+                .as("with another command")
+                .startsWith("7 steps");
+
+        yard.ok("down --node n1");
+        assertThat(withRecord("--resume --plan")).contains("1: m1\n2: m5\n");
+        assertThat(rollWith("--resume").exitsWith(Exit.UNHEALTHY)).contains("exited with 3");
+        assertThat(notes()).containsExactly("forward m1", "forward m5", "forward m1", "forward m5");
+    }
+
+    @Test
+    void theWayBackPassesOverADeadMachineAndIsClosedOnceTheLevelHasRisen() throws IOException {
+        assertThat(roll("--by machine", "restart-first").exitsWith(Exit.UNHEALTHY))
+                .contains("exited with 3");
+        yard.ok("down --node n5");
+        yard.ok("down --node n2");
+        assertThat(roll("--back", "restart-but-m5").exitsWith(Exit.UNHEALTHY)).contains("all went back but m5");
+        assertThat(notes()).endsWith("back m5 m2", "back m5", "back m2", "back m1");
+
+        String record = Files.readString(own.resolve("record"));
+        Files.writeString(
+                own.resolve("record"),
+                record.replace("\"protocol\":" + Protocol.LATEST, "\"protocol\":" + Protocol.OLDEST));
+        roll("--back", "restart").exitsWith(Exit.REFUSED);
+        assertThat(notes()).endsWith("back m1");
+
+        Files.writeString(own.resolve("record"), record);
+        assertThat(roll("--back", "restart").exitsWith(Exit.OK)).isEqualTo("went back in 1 step");
+    }
+
+    @Test
+    void aRecordOfTheEarlierReleaseIsResumed() throws IOException {
+        Files.writeString(
+                own.resolve("record"), """
+                {"cluster":%d,"by":"NODE","touched":["n1","n4"],"passed":["n1"],"finished":false}""".formatted(ClusterFile.read(yard.file).clusterId()));
+        assertThat(withRecord("--resume --plan")).contains("n4").doesNotContain("n1");
+    }
+
+    @Test
+    void aWholeRolloutWatchesEachStageUnderLoad() throws IOException {
+        assertThat(roll("--by machine --watch 1", "restart").exitsWith(Exit.OK))
+                .isEqualTo("the rollout is finished, after 5 steps");
+        assertThat(Files.readString(own.resolve("record"))).contains("\"cleared\":[\"racks r1 and r2\",\"zone z\"]");
     }
 
     @Test
     void aCommandThatRestartsNothingIsNotTakenForDone() throws InterruptedException {
         yard.awaitOk("status");
-        assertThat(rollWith("--timeout 3", "true").exitsWith(Exit.UNHEALTHY)).contains("n4 has not restarted");
+        assertThat(rollWith("--timeout 3", "true").exitsWith(Exit.UNHEALTHY)).contains("n1 has not restarted");
     }
 
     @Test
@@ -99,6 +159,14 @@ class RolloutTest {
             assertThat(canary.test(NodeInfo.idOf("n1"), others)).isEmpty();
             assertThat(canary.test(NodeInfo.idOf("absent"), others)).contains("it grants no seat");
         }
+    }
+
+    private List<String> notes() throws IOException {
+        return Files.readAllLines(own.resolve("notes"));
+    }
+
+    private String withRecord(String options) {
+        return rollWith(options).exitsWith(Exit.OK);
     }
 
     private Run roll(String options, String verb) {

@@ -3,12 +3,14 @@ package dev.tidepool.placement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.topology.NodeInfo;
+import dev.tidepool.topology.Site;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
@@ -42,12 +44,33 @@ class StopPlannerTest {
         assertThat(planner.nextStep(machines, Function.identity(), 1)).containsExactly(List.of(4, 8, 5));
     }
 
-    /** Prints the figures of docs/rollout.md. */
+    @Test
+    void theFirstRacksOfTheLargestFleetDecideSomeCellsButUnderOnePercent() {
+        List<NodeInfo> nodes = Fleets.full();
+        var planner = new StopPlanner(1);
+        cells(nodes, 20_000).forEach(planner::addCell);
+
+        assertThat(planner.shareDecidedBy(ids(stages(nodes).get(0)))).isStrictlyBetween(0.0, 0.01);
+        assertThat(planner.shareDecidedBy(ids(nodes))).isOne();
+    }
+
+    /** Prints the figures of journal/staged-rollout.md. */
     public static void main(String[] arguments) {
         List<NodeInfo> nodes = Fleets.full();
         List<List<Integer>> cells = cells(nodes, 2_000_000);
         var placement = new Placement(nodes, node -> true);
         new SplittableRandom(3).longs(4_096).forEach(shard -> cells.add(placement.spread(shard)));
+        var reached = new HashSet<Integer>();
+        var whole = new StopPlanner(1);
+        cells.forEach(whole::addCell);
+        for (List<NodeInfo> stage : stages(nodes)) {
+            reached.addAll(ids(stage));
+            long seated =
+                    cells.stream().filter(cell -> stopped(cell, reached) > 0).count();
+            System.out.printf(
+                    "%d nodes decide %.2f%% of the cells, and sit in %.1f%%%n",
+                    reached.size(), 100 * whole.shareDecidedBy(reached), 100.0 * seated / cells.size());
+        }
         for (int slack = 0; slack <= 2; slack++) {
             var planner = new StopPlanner(slack);
             cells.forEach(planner::addCell);
@@ -60,18 +83,34 @@ class StopPlannerTest {
         var units = nodes.stream()
                 .collect(Collectors.groupingBy(
                         by, LinkedHashMap::new, Collectors.mapping(NodeInfo::id, Collectors.toList())));
-        var left = new ArrayList<>(units.keySet());
-        var sizes = new ArrayList<Integer>();
-        long startNs = System.nanoTime();
-        for (int most = 1; ; most = Integer.MAX_VALUE) {
-            List<String> step = planner.nextStep(left, unit -> units.getOrDefault(unit, List.of()), most);
-            if (!left.removeAll(step)) {
-                break;
+        var steps = new ArrayList<Integer>();
+        int most = 1;
+        int stuck = 0;
+        for (List<NodeInfo> stage : stages(nodes)) {
+            var left = new ArrayList<>(stage.stream().map(by).distinct().toList());
+            int count = 0;
+            while (left.removeAll(planner.nextStep(left, unit -> units.getOrDefault(unit, List.of()), most))) {
+                most = Integer.MAX_VALUE;
+                count++;
             }
-            sizes.add(step.size());
+            steps.add(count);
+            stuck += left.size();
         }
-        System.out.println(title + ": " + sizes.size() + " steps, " + left.size() + " units that cannot stop, "
-                + (System.nanoTime() - startNs) / 1_000_000 + " ms; " + sizes);
+        System.out.println(title + ": steps by stage " + steps + ", and " + stuck + " units that cannot stop");
+    }
+
+    private static List<List<NodeInfo>> stages(List<NodeInfo> nodes) {
+        List<Site> first =
+                StopPlanner.firstRacks(nodes.stream().map(NodeInfo::site).toList());
+        Function<Site, String> order = site ->
+                first.contains(site) ? "0" : site.zone().equals(first.get(0).zone()) ? "1" : "2" + site.zone();
+        return List.copyOf(nodes.stream()
+                .collect(Collectors.groupingBy(order.compose(NodeInfo::site), TreeMap::new, Collectors.toList()))
+                .values());
+    }
+
+    private static List<Integer> ids(List<NodeInfo> nodes) {
+        return nodes.stream().map(NodeInfo::id).toList();
     }
 
     private static long stopped(List<Integer> cell, Set<Integer> step) {

@@ -1,13 +1,17 @@
 package dev.tidepool.placement;
 
 import dev.tidepool.cell.Seat;
+import dev.tidepool.topology.Site;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /** Finds large sets of nodes that can stop together, from where the cells are. It takes about 50 bytes for a cell. */
 public final class StopPlanner {
@@ -23,6 +27,25 @@ public final class StopPlanner {
     /** @param slack how many more members each cell must be able to lose during a step */
     public StopPlanner(int slack) {
         mostStopped = Seat.PER_CELL - Seat.MAJORITY - slack;
+    }
+
+    /**
+     * Where a change goes first: two racks of the smallest zone that has two, so that some cells have a majority on
+     * them. They are of middle size, since the smallest may carry too little to show a fault.
+     */
+    public static List<Site> firstRacks(List<Site> sitesOfNodes) {
+        Map<Site, Long> racks =
+                sitesOfNodes.stream().collect(Collectors.groupingBy(site -> site, Collectors.counting()));
+        List<Site> zone = racks.keySet().stream()
+                .sorted(Comparator.<Site, Long>comparing(racks::get).thenComparing(Site::rack))
+                .collect(Collectors.groupingBy(Site::zone, TreeMap::new, Collectors.toList()))
+                .values()
+                .stream()
+                .min(Comparator.comparing((List<Site> each) -> each.size() < 2)
+                        .thenComparingLong(
+                                each -> each.stream().mapToLong(racks::get).sum()))
+                .orElseThrow();
+        return zone.stream().skip(Math.max(0, zone.size() / 2 - 1)).limit(2).toList();
     }
 
     public void addCell(List<Integer> members) {

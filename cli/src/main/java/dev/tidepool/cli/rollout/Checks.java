@@ -3,14 +3,16 @@ package dev.tidepool.cli.rollout;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.cli.admin.Canary;
 import dev.tidepool.cli.admin.Lookout;
+import dev.tidepool.cli.admin.Operator;
 import dev.tidepool.inspect.StatusReport.Condition;
 import dev.tidepool.inspect.StatusReport.NodeStatus;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.topology.Words;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -27,31 +29,44 @@ final class Checks {
 
     private final Lookout lookout;
     private final Canary canary;
-    private final Rollout.Settings settings;
+    private final Duration timeout;
+    private final @Nullable String release;
 
-    /** Each node that has returned in this run, as it was then. */
-    private final Map<String, NodeStatus> returned = new HashMap<>();
-
-    Checks(Lookout lookout, Canary canary, Rollout.Settings settings) {
-        this.lookout = lookout;
-        this.canary = canary;
-        this.settings = settings;
+    Checks(Operator operator, Duration timeout, @Nullable String release) {
+        lookout = new Lookout(operator);
+        canary = new Canary(operator);
+        this.timeout = timeout;
+        this.release = release;
     }
 
-    /** @param before the step's nodes, as they were before its command */
-    void after(List<NodeStatus> before) throws Halt, InterruptedException {
+    /**
+     * Returns when each of the step's nodes has started.
+     *
+     * @param step as it was before its command
+     * @param changed the nodes that had the command earlier
+     */
+    Map<String, Long> after(List<Unit> step, Set<String> changed) throws Halt, InterruptedException {
+        List<NodeStatus> before =
+                step.stream().flatMap(unit -> unit.nodes().stream()).toList();
         Map<String, NodeStatus> now = awaitReturn(before);
-        Set<String> step = before.stream().map(NodeStatus::node).collect(Collectors.toSet());
-        step.forEach(name -> returned.put(name, Objects.requireNonNull(now.get(name))));
+        var started = new LinkedHashMap<String, Long>();
         for (NodeStatus node : before) {
-            testOperations(node.node(), step, now);
+            started.put(
+                    node.node(),
+                    Objects.requireNonNullElse(
+                            Objects.requireNonNull(now.get(node.node())).startedMs(), 0L));
         }
-        Thread.sleep(settings.soak().toMillis());
-        requireSteady(nodes());
+        for (String node : started.keySet()) {
+            String failure = whyOperationsFail(node, started.keySet(), changed, now);
+            if (failure != null) {
+                throw new Halt(failure);
+            }
+        }
+        return started;
     }
 
     private Map<String, NodeStatus> awaitReturn(List<NodeStatus> before) throws Halt, InterruptedException {
-        var patience = new Patience(settings.timeout());
+        var patience = new Patience(timeout);
         while (true) {
             Map<String, NodeStatus> now = nodes();
             var waits = new ArrayList<String>();
@@ -76,11 +91,8 @@ final class Checks {
         if (now.startedMs() != null && now.startedMs().equals(before.startedMs())) {
             return "has not restarted";
         }
-        if (!settings.back() && now.startedMs() == null && before.answers() && before.startedMs() == null) {
-            return "still runs " + now.version() + ", which does not tell whether it has restarted";
-        }
-        if (settings.release() != null && !settings.release().equals(now.version())) {
-            return "runs " + now.version() + ", and not " + settings.release();
+        if (release != null && !release.equals(now.version())) {
+            return "runs " + now.version() + ", and not " + release;
         }
         if (now.condition() == Condition.REBOOTED) {
             return "has rebooted, and repair has yet to renew its seats. `tidepool status` says if repair is stopped";
@@ -89,48 +101,43 @@ final class Checks {
     }
 
     /** Partners that have the change already come first, since some faults need a whole quorum of it. */
-    private void testOperations(String node, Set<String> step, Map<String, NodeStatus> nodes) throws Halt {
+    @Nullable
+    String whyOperationsFail(String node, Set<String> step, Set<String> changed, Map<String, NodeStatus> nodes) {
         var others = new ArrayList<>(nodes.values());
         others.removeIf(other -> other.node().equals(node));
         if (others.size() < Seat.PER_CELL - 1) {
-            throw new Halt("the cluster has too few nodes for a cell");
+            return "the cluster has too few nodes for a cell";
         }
         Optional<String> failure = Optional.empty();
         for (int tries = 0; tries < CANARY_TRIES; tries++) {
             Collections.shuffle(others);
             others.sort(Comparator.comparing((NodeStatus other) -> !isFit(other))
                     .thenComparing(other -> step.contains(other.node()))
-                    .thenComparing(other -> !returned.containsKey(other.node())));
+                    .thenComparing(other -> !changed.contains(other.node())));
             failure = canary.test(
                     NodeInfo.idOf(node),
                     others.stream().map(other -> NodeInfo.idOf(other.node())).toList());
             if (failure.isEmpty()) {
-                return;
+                return null;
             }
         }
-        throw new Halt(node + " fails real operations: " + failure.orElseThrow());
+        return node + " fails real operations: " + failure.orElseThrow();
     }
 
-    /** Looks at the nodes of earlier steps too, as a release may take its time to fail. */
-    private void requireSteady(Map<String, NodeStatus> now) throws Halt {
-        for (NodeStatus earlier : returned.values()) {
-            NodeStatus node = now.get(earlier.node());
-            if (node == null) {
-                continue; // It was removed.
-            }
+    /** How the first of these nodes has failed since it returned, or null if none has. */
+    static @Nullable String whyUnsteady(List<NodeStatus> nodes, Map<String, Long> started) {
+        for (NodeStatus node : nodes) {
             if (!isFit(node)) {
-                throw new Halt(node.node() + " had returned, and is now " + conditionOf(node));
+                return node.node() + " had returned, and is now " + conditionOf(node);
             }
-            if (!Objects.equals(node.startedMs(), earlier.startedMs())) {
-                throw new Halt(node.node() + " had returned, and has started again since");
-            }
-            if (node.faults() > 0 && !settings.back()) {
-                throw new Halt(node.node() + " has met a bug: look for \"A bug was contained\" in its log");
+            if (started.containsKey(node.node()) && !started.get(node.node()).equals(node.startedMs())) {
+                return node.node() + " had returned, and has started again since";
             }
         }
+        return null;
     }
 
-    private Map<String, NodeStatus> nodes() {
+    Map<String, NodeStatus> nodes() {
         return lookout.status().nodes().stream().collect(Collectors.toMap(NodeStatus::node, node -> node));
     }
 

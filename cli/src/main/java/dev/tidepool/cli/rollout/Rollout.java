@@ -1,164 +1,155 @@
 package dev.tidepool.cli.rollout;
 
-import dev.tidepool.cli.admin.Canary;
-import dev.tidepool.cli.admin.CellLocations;
 import dev.tidepool.cli.admin.Lookout;
 import dev.tidepool.cli.admin.Operator;
-import dev.tidepool.inspect.Forecast;
 import dev.tidepool.placement.StopPlanner;
 import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.RosterChange;
+import dev.tidepool.topology.NodeInfo;
+import dev.tidepool.topology.Site;
 import dev.tidepool.topology.Words;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
-/** Chooses each step, has the operator's command take it, and checks the result. */
+/** Takes a change through the cluster stage by stage, and stops at the first sign that it does harm. */
 public final class Rollout {
     private final Operator operator;
-    private final Lookout lookout;
     private final Settings settings;
     private final RolloutFile file;
     private final Consumer<String> notes;
-    private @Nullable StopPlanner planner;
+    private final Steps steps;
+    private final Checks checks;
+    private final RolloutFile.Outset outset;
+    private final Watch watch;
+    private int taken;
 
-    /**
-     * The operator's choices.
-     *
-     * @param slack how many more members each cell must be able to lose during a step
-     * @param timeout for each wait of a step: for slack, for the command, and for its nodes
-     * @param release what the nodes must return with, if that is known
-     */
-    public record Settings(
-            boolean back,
-            int slack,
-            int mostUnits,
-            Duration timeout,
-            Duration soak,
-            @Nullable String release) {}
+    /** After this stage, {@code shareDecided} of all cells have a majority on changed nodes. */
+    public record PlannedStage(String name, double shareDecided, List<List<String>> steps) {}
 
-    public Rollout(Operator operator, Settings settings, RolloutFile file, Consumer<String> notes) {
+    public Rollout(Operator operator, RolloutFile.Change change, RolloutFile file, Consumer<String> notes) {
         this.operator = operator;
-        this.lookout = new Lookout(operator);
-        this.settings = settings;
+        this.settings = change.settings();
         this.file = file;
         this.notes = notes;
+        var lookout = new Lookout(operator);
+        steps = new Steps(operator, file.by(), settings.slack());
+        checks = new Checks(operator, settings.timeout(), settings.release());
+        List<Site> sites =
+                operator.members().nodes().stream().map(NodeInfo::site).toList();
+        file.setChange(change);
+        outset = file.outset(() -> new RolloutFile.Outset(
+                operator.protocol(), StopPlanner.firstRacks(sites), Traffic.Usual.of(Watch.readings(lookout))));
+        watch = new Watch(lookout, steps, checks, file, outset);
+        watch.review().forEach(reason -> notes.accept(reason + ", so it gets the command again."));
     }
 
     /** The steps that are left, if no cell moves meanwhile. */
-    public List<List<String>> plan() throws Halt {
-        var left = new ArrayList<>(unitsLeft());
-        var steps = new ArrayList<List<String>>();
-        while (!left.isEmpty()) {
-            List<Unit> step = choose(left, steps.isEmpty());
-            left.removeAll(step);
-            steps.add(Unit.names(step));
+    public List<PlannedStage> plan() throws Halt {
+        List<Unit> units = steps.units();
+        var left = new ArrayList<>(
+                units.stream().filter(unit -> !file.hasPassed(unit)).toList());
+        var stages = new ArrayList<PlannedStage>();
+        var reached = new ArrayList<Unit>();
+        int most = 1;
+        for (Stage stage : Stage.of(units, outset.firstRacks())) {
+            var planned = new ArrayList<List<String>>();
+            for (List<Unit> next = nextIn(stage, left); !next.isEmpty(); next = nextIn(stage, left)) {
+                List<Unit> step = isLeftDown(next.get(0)) ? first(most, next) : steps.plan(next, most);
+                left.removeAll(step);
+                planned.add(Unit.names(step));
+                most = settings.mostUnits();
+            }
+            reached.addAll(stage.units());
+            stages.add(new PlannedStage(stage.name(), steps.shareDecidedBy(reached), planned));
         }
-        return steps;
+        if (!left.isEmpty()) {
+            stages.add(new PlannedStage("nodes that were down", 1, List.of(Unit.names(left))));
+        }
+        return stages;
     }
 
     /** Returns the number of steps taken. */
     public int run(StepCommand command) throws Halt, IOException, InterruptedException {
-        if (!settings.back()) {
-            notes.accept("The plan has " + Words.count(plan().size(), "step") + ".");
-            keepWayBack();
+        // What was left down may be a majority of the catalog, which a plan needs.
+        if (steps.units().stream().noneMatch(this::isLeftDown)) {
+            int count = plan().stream().mapToInt(stage -> stage.steps().size()).sum();
+            notes.accept("The plan has " + Words.count(count, "step") + ".");
         }
-        var checks = new Checks(lookout, new Canary(operator), settings);
-        int steps = 0;
-        for (List<Unit> left = unitsLeft(); !left.isEmpty(); left = unitsLeft()) {
-            List<Unit> step = awaitStep(left, steps == 0);
-            List<String> names = Unit.names(step);
-            notes.accept("Step " + ++steps + ", with " + left.size() + " to go: " + Words.some(names));
-            file.begin(names);
-            command.run(names, settings.back(), settings.timeout());
-            checks.after(step.stream().flatMap(unit -> unit.nodes().stream()).toList());
-            if (settings.back()) {
-                file.undo(names);
+        keepWayBack(operator, notes);
+        watch.count(steps.units());
+        var patience = new Patience(settings.timeout());
+        while (true) {
+            List<Unit> units = steps.units();
+            List<Unit> left =
+                    units.stream().filter(unit -> !file.hasPassed(unit)).toList();
+            Stage stage = Stage.of(units, outset.firstRacks()).stream()
+                    .filter(each -> !file.isCleared(each) || !nextIn(each, left).isEmpty())
+                    .findFirst()
+                    .orElse(null);
+            // Units that were down anyway come after all stages.
+            List<Unit> next = stage == null ? left : nextIn(stage, left);
+            if (!next.isEmpty()) {
+                int most = taken == 0 ? 1 : settings.mostUnits();
+                // Starting what the command has brought down is the way out for a cell that has no slack.
+                List<Unit> step = isLeftDown(next.get(0)) ? first(most, next) : steps.clear(next, most, patience);
+                if (step.isEmpty()) {
+                    continue;
+                }
+                take(step, left.size(), units, command);
+            } else if (stage != null) {
+                notes.accept("Watching " + stage.name() + " for "
+                        + Words.duration(settings.watch().toSeconds()) + ".");
+                Share served = watch.clear(stage, settings.watch(), units);
+                notes.accept("The stage has passed. Its nodes left " + served + " requests unanswered.");
             } else {
-                file.pass(names);
+                file.finish();
+                return taken;
             }
+            patience = new Patience(settings.timeout());
         }
-        if (!settings.back()) {
-            file.finish();
-        }
-        return steps;
     }
 
     /** The last node's upgrade would otherwise close the way back, before it is checked. */
-    private void keepWayBack() {
+    static void keepWayBack(Operator operator, Consumer<String> notes) {
         if (operator.protocol() < Protocol.LATEST) {
             operator.change(new RosterChange().holdUpgrade(true));
             notes.accept("The upgrade is held, so that nodes can go back. End it with `tidepool upgrade finish`.");
         }
     }
 
-    private List<Unit> unitsLeft() {
-        return units().stream()
-                .filter(unit -> settings.back() ? file.isTouched(unit) : !file.hasPassed(unit))
+    private void take(List<Unit> step, int toGo, List<Unit> units, StepCommand command)
+            throws Halt, IOException, InterruptedException {
+        List<String> names = Unit.names(step);
+        notes.accept("Step " + ++taken + ", with " + toGo + " to go: " + Words.some(names));
+        file.begin(names);
+        command.run(names, false, settings.timeout());
+        file.pass(names, checks.after(step, file.started().keySet()));
+        watch.keep(settings.soak(), units);
+    }
+
+    /** The candidates for a step: what was left down in any stage, then what has failed in this one, then the rest. */
+    private List<Unit> nextIn(Stage stage, List<Unit> left) {
+        Set<String> names = Set.copyOf(Unit.names(stage.units()));
+        List<Unit> running = left.stream()
+                .filter(unit -> names.contains(unit.name()) && !unit.isSilent())
                 .toList();
+        return Stream.of(
+                        left.stream().filter(this::isLeftDown).toList(),
+                        running.stream().filter(file::isTouched).toList())
+                .filter(some -> !some.isEmpty())
+                .findFirst()
+                .orElse(running);
     }
 
-    /** Nodes may join or leave during a long rollout. */
-    private List<Unit> units() {
-        operator.members();
-        return file.by().among(lookout.status().nodes());
+    private boolean isLeftDown(Unit unit) {
+        return unit.isSilent() && file.isTouched(unit) && !file.hasPassed(unit);
     }
 
-    /** A step that failed comes first, and units that were down anyway last. A change is tried on one before many. */
-    private List<Unit> choose(List<Unit> left, boolean first) throws Halt {
-        List<Unit> failed = left.stream()
-                .filter(unit -> file.isTouched(unit) && !file.hasPassed(unit))
-                .toList();
-        List<Unit> silent = failed.stream().filter(Unit::isSilent).toList();
-        int most = first && !settings.back() ? 1 : settings.mostUnits();
-        if (!silent.isEmpty()) {
-            return silent.stream().limit(most).toList();
-        }
-        List<Unit> running = left.stream().filter(unit -> !unit.isSilent()).toList();
-        List<Unit> candidates = !failed.isEmpty() ? failed : !running.isEmpty() ? running : left;
-        List<Unit> step = planner().nextStep(candidates, Unit::ids, most);
-        if (step.isEmpty()) {
-            throw new Halt("no step leaves every cell its slack, as these hold too many members of one: "
-                    + Words.some(Unit.names(candidates)) + ". Go by node, or lower --slack");
-        }
-        return step;
-    }
-
-    /** Read only when needed: the way back from a crash must not depend on the catalog. */
-    private StopPlanner planner() {
-        if (planner == null) {
-            var read = new StopPlanner(settings.slack());
-            CellLocations.forEach(operator, read::addCell);
-            planner = read;
-        }
-        return planner;
-    }
-
-    /** The plan is from the catalog, and knows of no failure. So the nodes' own count has the last word. */
-    private List<Unit> awaitStep(List<Unit> left, boolean first) throws Halt, InterruptedException {
-        var patience = new Patience(settings.timeout());
-        for (List<Unit> candidates = left; ; candidates = unitsLeft()) {
-            List<Unit> planned = choose(candidates, first);
-            // The command may start what it has brought down, which is the way out for a cell that has no slack.
-            if (planned.stream().allMatch(unit -> unit.isSilent() && file.isTouched(unit))) {
-                return planned;
-            }
-            for (int size = planned.size(); size > 0; size /= 2) {
-                if (leavesSlack(planned.subList(0, size))) {
-                    return planned.subList(0, size);
-                }
-            }
-            patience.pauseOrHalt("some cell would still lack slack: see `tidepool what-if "
-                    + planned.get(0).scope() + "`");
-        }
-    }
-
-    private boolean leavesSlack(List<Unit> step) {
-        Forecast forecast = lookout.whatIf(step.stream().map(Unit::scope).toList());
-        return forecast.safe()
-                && forecast.cellsCanLose().stream().limit(settings.slack()).allMatch(cells -> cells == 0);
+    private static List<Unit> first(int most, List<Unit> units) {
+        return units.stream().limit(most).toList();
     }
 }

@@ -3,8 +3,10 @@ package dev.tidepool.cli.rollout;
 import dev.tidepool.inspect.Scope;
 import dev.tidepool.inspect.StatusReport.NodeStatus;
 import dev.tidepool.topology.NodeInfo;
+import dev.tidepool.topology.Site;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
@@ -43,8 +45,16 @@ public record Unit(Scope scope, List<NodeStatus> nodes) {
         return nodes.stream().map(node -> NodeInfo.idOf(node.node())).toList();
     }
 
+    Site site() {
+        return new Site(nodes.get(0).zone(), nodes.get(0).rack());
+    }
+
     boolean isSilent() {
         return nodes.stream().noneMatch(NodeStatus::answers);
+    }
+
+    static Set<Integer> idsOf(List<Unit> units) {
+        return units.stream().flatMap(unit -> unit.ids().stream()).collect(Collectors.toSet());
     }
 
     static List<String> names(List<Unit> units) {

@@ -1,0 +1,77 @@
+package dev.tidepool.cli.rollout;
+
+import dev.tidepool.cli.admin.CellLocations;
+import dev.tidepool.cli.admin.Lookout;
+import dev.tidepool.cli.admin.Operator;
+import dev.tidepool.inspect.Forecast;
+import dev.tidepool.placement.StopPlanner;
+import dev.tidepool.topology.Words;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the units that can stop together. */
+final class Steps {
+    private final Operator operator;
+    private final Lookout lookout;
+    private final Unit.Kind by;
+    private final int slack;
+    private @Nullable StopPlanner planner;
+
+    Steps(Operator operator, Unit.Kind by, int slack) {
+        this.operator = operator;
+        this.lookout = new Lookout(operator);
+        this.by = by;
+        this.slack = slack;
+    }
+
+    /** As they are now, since nodes may join or leave during a long rollout. */
+    List<Unit> units() {
+        operator.members();
+        return by.among(lookout.status().nodes());
+    }
+
+    /** As many of the candidates as fit, if all other nodes are up. */
+    List<Unit> plan(List<Unit> candidates, int most) throws Halt {
+        List<Unit> step = planner().nextStep(candidates, Unit::ids, most);
+        if (step.isEmpty()) {
+            throw new Halt("no step leaves every cell its slack, as these hold too many members of one: "
+                    + Words.some(Unit.names(candidates)) + ". Go by node, or lower --slack");
+        }
+        return step;
+    }
+
+    /**
+     * The plan is from the catalog, and knows of no failure. So the nodes' own count has the last word. The step is
+     * empty after a pause, if no part of the plan leaves every cell its slack just now.
+     */
+    List<Unit> clear(List<Unit> candidates, int most, Patience patience) throws Halt, InterruptedException {
+        List<Unit> planned = plan(candidates, most);
+        for (int size = planned.size(); size > 0; size /= 2) {
+            if (leavesSlack(planned.subList(0, size))) {
+                return planned.subList(0, size);
+            }
+        }
+        patience.pauseOrHalt("some cell would still lack slack: see `tidepool what-if "
+                + planned.get(0).scope() + "`");
+        return List.of();
+    }
+
+    double shareDecidedBy(List<Unit> units) {
+        return planner().shareDecidedBy(Unit.idsOf(units));
+    }
+
+    /** Read only when needed: the way back from a crash must not depend on the catalog. */
+    private StopPlanner planner() {
+        if (planner == null) {
+            var read = new StopPlanner(slack);
+            CellLocations.forEach(operator, read::addCell);
+            planner = read;
+        }
+        return planner;
+    }
+
+    private boolean leavesSlack(List<Unit> step) {
+        Forecast forecast = lookout.whatIf(step.stream().map(Unit::scope).toList());
+        return forecast.safe() && forecast.cellsCanLose().stream().limit(slack).allMatch(cells -> cells == 0);
+    }
+}

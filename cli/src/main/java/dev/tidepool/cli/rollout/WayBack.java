@@ -1,0 +1,137 @@
+package dev.tidepool.cli.rollout;
+
+import dev.tidepool.cli.admin.Operator;
+import dev.tidepool.cli.console.CommandFailure;
+import dev.tidepool.cli.console.Exit;
+import dev.tidepool.topology.Words;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Runs the operator's command for all that a rollout has touched. A dead machine is passed over, and stays recorded. */
+public final class WayBack {
+    private final Operator operator;
+    private final Settings settings;
+    private final RolloutFile file;
+    private final Consumer<String> notes;
+    private final Steps steps;
+    private final Checks checks;
+    private final Map<String, Long> returned = new HashMap<>();
+    private final Map<String, String> passedOver = new LinkedHashMap<>();
+    private int taken;
+
+    public WayBack(Operator operator, Settings settings, RolloutFile file, Consumer<String> notes) {
+        this.operator = operator;
+        this.settings = settings;
+        this.file = file;
+        this.notes = notes;
+        steps = new Steps(operator, file.by(), settings.slack());
+        checks = new Checks(operator, settings.timeout(), settings.release());
+        requireOpen();
+    }
+
+    /** The steps that are left, if no cell moves meanwhile. */
+    public List<List<String>> plan() throws Halt {
+        var left = new ArrayList<>(left());
+        var planned = new ArrayList<List<String>>();
+        while (!left.isEmpty()) {
+            List<Unit> step = silentAmong(left);
+            if (step.isEmpty()) {
+                step = steps.plan(failedFirst(left), planned.isEmpty() ? 1 : settings.mostUnits());
+            }
+            left.removeAll(step);
+            planned.add(Unit.names(step));
+        }
+        return planned;
+    }
+
+    /** Returns the number of steps taken. */
+    public int run(StepCommand command) throws Halt, IOException, InterruptedException {
+        Rollout.keepWayBack(operator, notes);
+        var patience = new Patience(settings.timeout());
+        for (List<Unit> left = left(); !left.isEmpty(); left = left()) {
+            List<Unit> silent = silentAmong(left);
+            if (silent.isEmpty()) {
+                // Until the command has brought one unit back, it is not trusted with more that run.
+                int most = returned.isEmpty() ? 1 : settings.mostUnits();
+                List<Unit> step = steps.clear(failedFirst(left), most, patience);
+                if (step.isEmpty()) {
+                    continue;
+                }
+                take(step, command);
+            } else {
+                revive(silent, command);
+            }
+            Thread.sleep(settings.soak().toMillis());
+            String unsteady = Checks.whyUnsteady(
+                    checks.nodes().values().stream()
+                            .filter(node -> returned.containsKey(node.node()))
+                            .toList(),
+                    returned);
+            if (unsteady != null) {
+                throw new Halt(unsteady);
+            }
+            patience = new Patience(settings.timeout());
+        }
+        if (!passedOver.isEmpty()) {
+            throw new Halt("all went back but " + Words.some(List.copyOf(passedOver.keySet())) + ", where "
+                    + passedOver.values().iterator().next() + ". `tidepool remove --lost` what is gone for good");
+        }
+        file.undoAll();
+        return taken;
+    }
+
+    /** Halves a step that fails, since one dead machine may have ended the command before it reached the others. */
+    private void revive(List<Unit> silent, StepCommand command) throws IOException, InterruptedException {
+        try {
+            take(silent, command);
+        } catch (Halt halt) {
+            if (silent.size() == 1) {
+                passedOver.put(silent.get(0).name(), String.valueOf(halt.getMessage()));
+                notes.accept(silent.get(0).name() + " is passed over: " + halt.getMessage() + ".");
+            } else {
+                revive(silent.subList(0, silent.size() / 2), command);
+                revive(silent.subList(silent.size() / 2, silent.size()), command);
+            }
+        }
+    }
+
+    private void take(List<Unit> step, StepCommand command) throws Halt, IOException, InterruptedException {
+        requireOpen();
+        List<String> names = Unit.names(step);
+        notes.accept("Step " + ++taken + ": " + Words.some(names));
+        file.begin(names);
+        command.run(names, true, settings.timeout());
+        returned.putAll(checks.after(step, returned.keySet()));
+        file.undo(names);
+    }
+
+    private void requireOpen() {
+        int level = operator.protocol();
+        if (level > file.protocolAtOutset()) {
+            throw new CommandFailure(
+                    Exit.REFUSED,
+                    "the way back is closed: protocol level " + level + " has gone on since this rollout began, and"
+                            + " the earlier release refuses every data folder. Roll out a mended release instead");
+        }
+    }
+
+    private List<Unit> left() {
+        return steps.units().stream()
+                .filter(unit -> file.isTouched(unit) && !passedOver.containsKey(unit.name()))
+                .toList();
+    }
+
+    private List<Unit> silentAmong(List<Unit> left) {
+        return left.stream().filter(Unit::isSilent).limit(settings.mostUnits()).toList();
+    }
+
+    private List<Unit> failedFirst(List<Unit> left) {
+        List<Unit> failed = left.stream().filter(unit -> !file.hasPassed(unit)).toList();
+        return failed.isEmpty() ? left : failed;
+    }
+}

@@ -2,10 +2,9 @@ package dev.tidepool.transport;
 
 import dev.tidepool.env.Network;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.transport.system.Sha256;
 import dev.tidepool.wire.MalformedException;
 import java.nio.ByteBuffer;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -39,12 +38,7 @@ final class Fragments {
     private int heldBytes;
 
     static List<byte[]> split(byte[] message) {
-        byte[] hash;
-        try {
-            hash = MessageDigest.getInstance("SHA-256").digest(message);
-        } catch (NoSuchAlgorithmException e) {
-            throw new IllegalStateException(e);
-        }
+        byte[] hash = Sha256.of(message);
         var payloads = new ArrayList<byte[]>();
         for (int at = 0; at < message.length; at += PIECE_BYTES) {
             int length = Math.min(PIECE_BYTES, message.length - at);

@@ -33,7 +33,7 @@ public final class NativeLibraries {
                     + String.valueOf(e.getMessage()).lines().findFirst().orElse("") + ")";
         }
         try {
-            for (Class<?> binding : List.of(Libc.class, Nettle.class, AesGcm.class, HmacSha256.class)) {
+            for (Class<?> binding : List.of(Libc.class, Nettle.class, AesGcm.class, HmacSha256.class, Sha256.class)) {
                 MethodHandles.lookup().ensureInitialized(binding);
             }
             return null;

@@ -45,7 +45,8 @@ public final class WarmUp {
                 Rehearsal.start(VOLUMES_AT_ONCE, WarmUp::serve).join();
                 breaks.takeIfDue();
             }
-            // Its garbage fills half of a small node's old generation. Left there, it would stop all nodes in one storm.
+            // Its garbage fills half of a small node's old generation. Left there, it would stop all nodes in one
+            // storm.
             System.gc();
         } catch (RuntimeException failure) {
             LoggerFactory.getLogger(WarmUp.class).warn("The drill failed, so the first storm will be slower", failure);

@@ -32,6 +32,24 @@
 
   <build>
     <plugins>
+      <!-- Kept beside the jar, since a machine's temporary folder may be full or run no programs. -->
+      <plugin>
+        <artifactId>maven-dependency-plugin</artifactId>
+        <version>3.11.0</version>
+        <executions>
+          <execution>
+            <phase>package</phase>
+            <goals>
+              <goal>unpack-dependencies</goal>
+            </goals>
+            <configuration>
+              <includeArtifactIds>jffi</includeArtifactIds>
+              <includes>jni/x86_64-Linux/*,jni/aarch64-Linux/*</includes>
+              <outputDirectory>${project.build.directory}</outputDirectory>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
       <plugin>
         <artifactId>maven-shade-plugin</artifactId>
         <version>3.6.2</version>

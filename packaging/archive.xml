@@ -16,6 +16,10 @@
   </files>
   <fileSets>
     <fileSet>
+      <directory>../cli/target/jni</directory>
+      <outputDirectory>lib/jni</outputDirectory>
+    </fileSet>
+    <fileSet>
       <directory>../cli/src/main/resources</directory>
       <outputDirectory>lib</outputDirectory>
       <includes>

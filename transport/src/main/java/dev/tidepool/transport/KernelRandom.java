@@ -13,7 +13,7 @@ public final class KernelRandom implements RandomGenerator {
     /** A number from a smaller range than this (18 minutes, in ns) is a pause or a choice, and may repeat. */
     private static final long LEAST_ID_RANGE = 1L << 40;
 
-    private final SplittableRandom jitter = new SplittableRandom(nextLong());
+    private final SplittableRandom jitter = new SplittableRandom();
 
     @Override
     public long nextLong() {

@@ -109,11 +109,12 @@ final class Operation {
             return reseat.shownBy(state);
         }
         Result result = inPlay() ? state.receipts().find(id) : null;
-        boolean onlyVetoed = vetoed
-                && result != null
-                && result.verdict() == Verdict.REFUSED
-                && !action.applyTo(state).unchangedFrom(state);
-        return onlyVetoed ? new Result(Verdict.NO_SUCH_SERVER, state.record(), List.of()) : result;
+        if (!vetoed || result == null || result.verdict() != Verdict.REFUSED) {
+            return result;
+        }
+        CellState then = CellState.first(state.cell(), state.membership().seats(), state.name(), result.record());
+        boolean onlyVetoed = action.applyTo(then).result().verdict() == Verdict.OK;
+        return onlyVetoed ? new Result(Verdict.NO_SUCH_SERVER, result.record(), List.of()) : result;
     }
 
     boolean forgottenBy(CellState state) {

@@ -192,7 +192,7 @@ class StoredDataTest {
         Files.write(
                 backup,
                 ByteBuffer.wrap(Files.readAllBytes(backup))
-                        .putInt(Long.BYTES, 2)
+                        .putInt(Long.BYTES, Integer.MAX_VALUE)
                         .array());
         assertThatThrownBy(() -> BackupFile.read(backup, image -> {})).hasMessageContaining("run a newer Tidepool");
 

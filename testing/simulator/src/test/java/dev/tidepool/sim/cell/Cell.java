@@ -26,8 +26,10 @@ import dev.tidepool.store.Trust;
 import dev.tidepool.wire.Writable;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The machines that one cell lives on, running only the members' side of consensus. */
@@ -37,6 +39,9 @@ final class Cell {
     private static final int CREATOR = 99;
 
     final List<Machine> machines = new ArrayList<>();
+    /** Pairs of a machine and a server that it takes for barred. */
+    final Set<Map.Entry<Integer, String>> bars = new HashSet<>();
+
     private final World world;
     private final Chronicle chronicle;
     private final Map<Integer, Replicas> replicas = new HashMap<>();
@@ -55,6 +60,7 @@ final class Cell {
     private Trust serve(Wires.Port port, Store store) {
         var dispatcher = new Dispatcher(port, port.loop, world.random.split());
         var held = new Replicas(port.id, store);
+        held.bars().follow(server -> bars.contains(Map.entry(port.id, server)), server -> false);
         new Acceptor(store, held).serve(dispatcher);
         new Seating(store, held).serve(dispatcher);
         new DroppedReceipts(held, port.loop).serve(dispatcher);

@@ -14,6 +14,7 @@ import dev.tidepool.sim.world.World;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** One seed at cell level: a storm of requests, moves and faults, then the test of progress, then the verdict. */
@@ -64,6 +65,9 @@ public final class CellRun implements Nemesis.Targets {
         traffic.perhapsEnlarge(List.of(Cell.ID));
         planMoves();
         planClientTrouble();
+        if (world.chance(0.15)) {
+            planBars();
+        }
         var nemesis = new Nemesis(world, cell.machines, this, world.anyScale(stormNs / 50, stormNs / 2));
         nemesis.begin(stormNs / world.anyScale(3, 60));
         traffic.begin(List.of(Cell.ID), stormNs / world.anyScale(40, 300));
@@ -71,6 +75,7 @@ public final class CellRun implements Nemesis.Targets {
 
         traffic.end();
         nemesis.freeze();
+        cell.bars.clear();
         new Rescue(world, cell, chronicle, testimony).run(usualShortcuts);
         if (world.chance(0.3)) {
             nemesis.heal(); // Lets late messages and forgotten votes do their worst.
@@ -103,6 +108,17 @@ public final class CellRun implements Nemesis.Targets {
                 (long) world.noneOrUpTo(20),
                 () -> world.pick(clients).pauseFor(world.anyScale(Scheduler.MS, stormNs / 2)));
         atRandomMoments(world.chance(0.1) ? 1 : 0, () -> traffic.ask(world.pick(clients), Cell.ID, Question.DELETE));
+    }
+
+    /** Members disagree about who is barred, so values are vetoed by any number of them, and at any step. */
+    private void planBars() {
+        testimony.expectVetoes();
+        atRandomMoments(world.anyScale(2, 40), () -> {
+            String server = world.pick(SERVERS);
+            cell.bars.removeIf(bar -> world.chance(0.5));
+            world.pick(1 + world.random.nextInt(cell.ids().size()), cell.ids())
+                    .forEach(node -> cell.bars.add(Map.entry(node, server)));
+        });
     }
 
     private void atRandomMoments(long count, Runnable task) {

@@ -13,7 +13,6 @@ import dev.tidepool.sim.world.World;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -117,8 +116,10 @@ public final class Chronicle {
         if (after.generation() > before.generation()) {
             world.reach("slot: new seats");
         }
-        for (Command command : new LinkedHashSet<>(decision.value().commands())) {
-            if (command.id() != Command.ANONYMOUS) {
+        // Two tries of a key can share a slot, one of them as a refusal. The receipts show if both were applied.
+        var ids = new HashSet<Long>();
+        for (Command command : decision.value().commands()) {
+            if (command.id() != Command.ANONYMOUS && ids.add(command.id())) {
                 checkOnce(life, command, before, after);
             }
         }

@@ -7,6 +7,7 @@ import static dev.tidepool.workload.format.Outcome.UNKNOWN;
 
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Result;
+import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.Verdict;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.sim.world.Violation;
@@ -27,6 +28,8 @@ public final class Testimony {
     private final Volumes volumes = new Volumes(List.of());
     private final List<Case> cases = new ArrayList<>();
 
+    private boolean vetoes;
+
     public Testimony(World world, Chronicle chronicle) {
         this.world = world;
         this.chronicle = chronicle;
@@ -34,6 +37,11 @@ public final class Testimony {
 
     public void add(CellState first) {
         volumes.add(first.name(), first.record().primary(), first.record().secondary());
+    }
+
+    /** A keyed promote or attach may then find the refusal that another try left after a veto. */
+    public void expectVetoes() {
+        vetoes = true;
     }
 
     /** Opens the case of one request. It stays unknown unless one of its tries is told better. */
@@ -91,6 +99,9 @@ public final class Testimony {
 
         private void answer(Outcome.Answered answered) {
             Result news = answered.result();
+            if (vetoes && news.verdict() == Verdict.REFUSED && !(question.action() instanceof Transaction)) {
+                news = new Result(Verdict.NO_SUCH_SERVER, news.record(), news.values());
+            }
             chronicle.witness(answered.state(), "a client");
             Violation.unless(
                     answered.state().cell() == decidedAtStart.cell()

@@ -458,7 +458,7 @@ a suspect one, 1,390 old and 882 unwitnessed, and 10 needed an operator. The sim
 Another model that had written none of the code tested `861b9d0`, and repeated two runs on `3e57f97`. It changed nothing in the product.
 The 32-core machine was shared, at a load of 7 to 85. Each cluster had 2 to 4 of those cores, and each figure is one run.
 
-**No answer was wrong, and no write was lost, outside the [stated limit for old disks](../docs/promises.md#old-disks). On starved cores,
+**No answer was wrong, and no write was lost, outside the [stated limit for old disks](../docs/disks.md#limits). On starved cores,
 repair lost a race and left 301 cells without a quorum. The census can count a cell as having no quorum while `status` finds all whole.**
 
 ## The fifth check's findings, tried again

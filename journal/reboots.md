@@ -13,7 +13,7 @@ The cause was the design. It proved 4,600,000 seats one by one, where there were
 
 A node syncs a counter twice a second and then tells 9 witnesses. After a start it asks them. A witness that heard a later tick shows the
 disk to be old. Three that heard its last ticks confirm it. The node then fetches from its partners what its last second could have held.
-[The manual](../docs/storage.md#after-a-reboot) has the rules, and [reboot-model.md](reboot-model.md) the search that shaped them.
+[The manual](../docs/disks.md) has the rules, and [reboot-model.md](reboot-model.md) the search that shaped them.
 
 ## Options
 
@@ -71,7 +71,7 @@ The simulator had found neither fault. Its nodes have no gateway, and its power 
 ## What cannot be had
 
 A power cut with three members lost, and an old disk whose later ticks only those three heard, look the same to everyone who answers. The cell must commit in
-the first, so it answers wrongly in the second. [The promises](../docs/promises.md#old-disks) list the forms of that.
+the first, so it answers wrongly in the second. [The promises](../docs/disks.md#limits) list the forms of that.
 
 The other way round, the last node of a shutdown that takes seconds has no witness of its end. It looks like a cold image, so with three members also lost its cells wait
 for `vouch`. Judging such a node by its last vote would let them commit. It would also trust every image from any time after its witnesses fell silent, so it was not done.

@@ -18,6 +18,20 @@ tests:
               summary: 7 cells have fewer than 4 healthy members
               action: "`tidepool status` names the nodes that they wait for, and says what else they need."
 
+  - name: cells that wait for a vouch page, but not while their fifth member boots
+    interval: 1m
+    input_series:
+      - {series: 'tidepool_cells_awaiting_vouch{instance="a"}', values: 0 900 0 0 3x5}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: TidepoolCellsAwaitVouch}
+      - eval_time: 6m
+        alertname: TidepoolCellsAwaitVouch
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations:
+              summary: "3 cells have too few members to rule out an old disk after a reboot"
+              action: "Start a missing node. Or, if no disk was restored or cloned, run the `tidepool vouch NODE`, `rack:NAME` or `zone:NAME` that `tidepool status` prints."
+
   - name: a node that Prometheus does not know of is noticed, and one that it cannot scrape is not taken for that
     interval: 1m
     input_series:

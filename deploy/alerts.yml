@@ -4,13 +4,20 @@ groups:
   - name: tidepool-volumes
     rules:
       - alert: TidepoolCellsWithoutQuorum
-        # After a reboot, members prove their disks or renew their seats, which mostly takes less than this.
+        # After a reboot, a cell with five members has a quorum again in less than this.
         expr: sum(tidepool_cells{healthy_members=~"[0-3]"}) > 0
         for: 2m
         labels: {severity: page}
         annotations:
           summary: "{{ $value }} cells have fewer than 4 healthy members"
           action: "`tidepool status` names the nodes that they wait for, and says what else they need."
+      - alert: TidepoolCellsAwaitVouch
+        expr: sum(tidepool_cells_awaiting_vouch) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} cells have too few members to rule out an old disk after a reboot"
+          action: "Start a missing node. Or, if no disk was restored or cloned, run the `tidepool vouch NODE`, `rack:NAME` or `zone:NAME` that `tidepool status` prints."
       - alert: TidepoolCellsLost
         expr: sum(tidepool_cells_lost) > 0
         for: 1m

@@ -114,6 +114,11 @@ class AdviceTest {
         assertThat(pool.census().cellsWithAtMost(3))
                 .isEqualTo(status().cells().withoutQuorum())
                 .isEqualTo(stuck ? pool.cells() : 0);
+        assertThat(pool.running.values().stream()
+                        .mapToLong(each -> each.node().repair().cellsAwaitingVouch())
+                        .sum())
+                .isEqualTo(status().stuck().needVouch())
+                .isEqualTo(stuck ? pool.cells() : 0);
         assertThat(pool.census().cellsWith(4))
                 .isEqualTo(status().cells().canLose().get(0));
     }

@@ -12,7 +12,6 @@ import dev.tidepool.roster.RosterChange;
 import dev.tidepool.store.Trust;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.wire.Bytes;
-import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -26,16 +25,16 @@ class RenewalTest {
         var pool = new Pool(6, 12, 6, 1, 6_000);
         List<Integer> missing = pool.members(0).subList(0, 3);
         pool.answer(0, Transaction.cas(KEY, Bytes.EMPTY, VALUE));
-        long without = pool.routes.stream()
-                .filter(route -> Collections.disjoint(route.location().nodes(), missing))
+        long others = pool.routes.stream()
+                .filter(route -> !route.location().nodes().containsAll(missing))
                 .count();
         all(pool).forEach(pool::losePower);
         all(pool).stream().filter(node -> !missing.contains(node)).forEach(pool::start);
-        pool.within(5 * SECOND, () -> pool.census().swapped() >= without);
+        missing.forEach(pool::startEmpty);
+        pool.within(5 * SECOND, () -> pool.census().swapped() >= others);
         assertThat(pool.run(0, Transaction.READ)).isInstanceOf(Outcome.NotApplied.class);
 
         pool.running.keySet().forEach(node -> trust(pool, node).vouch());
-        missing.forEach(pool::startEmpty);
         pool.becomesWholeWithin(15 * SECOND);
         assertThat(pool.answer(0, Transaction.get(KEY)).result().values()).containsExactly(VALUE);
     }

@@ -195,6 +195,10 @@ final class Metrics {
                 "cells_lost",
                 "Those with no seat in sight, which only a recovery brings back.",
                 reading.unseated().get(Count.NEEDS_RECOVERY));
+        out.gauge(
+                "cells_awaiting_vouch",
+                "Those with 4 or more members running, but no quorum because some have rebooted.",
+                reading.cellsAwaitingVouch());
         out.flag(
                 "repair_stopped",
                 "Whether an operator has stopped repair.",

@@ -33,17 +33,22 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Canary {
     private static final String NAME = "tidepool-canary";
+
+    /** Names that no real server is likely to have, which an operator could bar. */
+    private static final String A = NAME + "-a";
+
+    private static final String B = NAME + "-b";
     private static final long TIMEOUT_NS = 3 * Scheduler.SECOND;
     private static final Bytes KEY = Bytes.utf8("key");
 
     private static final List<Trial> TRIALS = List.of(
-            new Trial("the secondary's promote", new Action.Promote("b", 1), Verdict.OK),
-            new Trial("a deposed primary's promote", new Action.Promote("a", 1), Verdict.REFUSED),
-            new Trial("an attach", new Action.Attach("b", 2, "a"), Verdict.OK),
-            new Trial("the primary's promote", new Action.Promote("b", 3), Verdict.OK),
-            new Trial("a put", Transaction.put("b", 4, KEY, KEY), Verdict.OK),
+            new Trial("the secondary's promote", new Action.Promote(B, 1), Verdict.OK),
+            new Trial("a deposed primary's promote", new Action.Promote(A, 1), Verdict.REFUSED),
+            new Trial("an attach", new Action.Attach(B, 2, A), Verdict.OK),
+            new Trial("the primary's promote", new Action.Promote(B, 3), Verdict.OK),
+            new Trial("a put", Transaction.put(B, 4, KEY, KEY), Verdict.OK),
             new Trial("a compare-and-set", Transaction.cas(KEY, KEY, Bytes.utf8("new")), Verdict.OK),
-            new Trial("a check", Transaction.check("b", 4), Verdict.OK));
+            new Trial("a check", Transaction.check(B, 4), Verdict.OK));
 
     private final Connection connection;
     private final Driver toAll;
@@ -80,7 +85,7 @@ public final class Canary {
         if (!seated.contains(node) || seated.size() < Seat.MAJORITY) {
             return Optional.of(seated.contains(node) ? "too few others grant a seat" : "it grants no seat");
         }
-        CellState first = CellState.first(cell, seats, NAME, new VolumeRecord(1, "a", "b"));
+        CellState first = CellState.first(cell, seats, NAME, new VolumeRecord(1, A, B));
         askEach(seated, Consensus.INSTALL, new Install(List.of(first)));
         quorum = List.copyOf(seated.subList(0, Seat.MAJORITY));
         String failure = runTrials(node, first);
@@ -92,6 +97,10 @@ public final class Canary {
         var route = new Route(first);
         CellState last = first;
         for (Trial trial : TRIALS) {
+            if (trial.action() instanceof Action.Attach) {
+                route = new Route(
+                        last); // In the ballot that a route keeps, members veto a server that they do not know.
+            }
             if (!(run(toQuorum, route, trial.action()) instanceof Outcome.Answered answer)) {
                 return trial.name() + " that needs its vote gets no answer";
             }

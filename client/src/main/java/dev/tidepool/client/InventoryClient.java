@@ -51,7 +51,7 @@ public final class InventoryClient {
         return run(ServerPage.UNANSWERED, ServerPage::explainedBy, null, (made, done) -> made.servers(after, done));
     }
 
-    /** For a server that has lost its data: hands each of its volumes to the other copy, and keeps new copies off it. */
+    /** For a server that has lost its data: hands each of its volumes to the other copy, and grants it nothing more. */
     public CompletableFuture<ServerChange> bar(String server) {
         Names.check("server", server);
         return run(ServerChange.UNANSWERED, ServerChange::explainedBy, null, (made, done) -> made.bar(server, done));

@@ -196,6 +196,21 @@ class SoundCallersTest {
     }
 
     @Test
+    void aNodeThatHasNoRosterYetHonoursNoCredential() {
+        int wiped = members.get(0);
+        Claims claims = Claims.of(Role.SERVER, "s1", 0, Guarded.EXPIRY_SECONDS);
+        cluster.pool.kill(wiped);
+        cluster.pool.network.isolate(node -> node == wiped);
+        cluster.pool.startEmpty(wiped);
+        cluster.pool.clock.runFor(5 * SECOND);
+        assertThat(cluster.pool.at(wiped).node().access().objectionTo(claims)).isNotNull();
+
+        cluster.pool.network.heal();
+        cluster.pool.within(
+                20 * SECOND, () -> cluster.pool.at(wiped).node().access().objectionTo(claims) == null);
+    }
+
+    @Test
     void expiredCredentialIsRefusedAndTheNodesForgetThatInTime() {
         cluster.skippedSeconds = 3_600;
         assertThat(reasonOf(cluster.reader().run(Transaction.READ))).isEqualTo(Outcome.Reason.CREDENTIAL_EXPIRED);

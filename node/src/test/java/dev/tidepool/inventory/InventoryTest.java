@@ -117,6 +117,11 @@ class InventoryTest {
         assertThat(change(inventory::remove, "s1").status()).isEqualTo(ServerChange.Status.OK);
         assertThat(servers()).extracting(ServerPage.Server::name).containsExactly("s0", "s2", "s3", "s4", "s5");
         assertThat(change(inventory::bar, "s1").status()).isEqualTo(ServerChange.Status.NO_SUCH_SERVER);
+
+        var lateAttach = new Action.Attach("s0", 2, "s1");
+        assertThat(pool.answer(0, lateAttach).result().verdict()).isEqualTo(Verdict.NO_SUCH_SERVER);
+        pool.change(new RosterChange().addServer("s1", new Site("z0", "r1")));
+        assertThat(pool.answer(0, lateAttach).result().verdict()).isEqualTo(Verdict.OK);
     }
 
     @Test

@@ -263,13 +263,20 @@ public final class Nemesis {
         old.backUp();
         boolean cloned = old.isUp() && world.chance(0.3);
         Runnable goBack = cloned ? old.replaceWithClone() : () -> rollBack(old);
-        later(() -> {
+        // Whole nodes take a while to vote after a start.
+        laterThan(targets.exposableAfterNs() / 2, () -> {
             world.reach(cloned ? "one old disk: the original woke" : "one old disk: restored");
             goBack.run();
-            endLater(world.wires.isolate(among(members.subList(1, Seat.MAJORITY))));
+            Runnable bringHoldersBack = world.wires.isolate(among(members.subList(1, Seat.MAJORITY)));
+            endings.add(bringHoldersBack);
+            laterThan(2 * targets.exposableAfterNs(), bringHoldersBack);
             unhide.run();
             bringBack.run();
         });
+    }
+
+    private void laterThan(long leastNs, Runnable ending) {
+        world.clock.after(leastNs, () -> later(ending));
     }
 
     private void forgetWrites(List<Machine> members, int forgetful) {

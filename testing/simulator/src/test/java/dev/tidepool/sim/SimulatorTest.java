@@ -54,6 +54,8 @@ class SimulatorTest {
                 "fleet: over 32 nodes on shared cores",
                 "one old disk: restored",
                 "one old disk: the original woke",
+                "rollback: restored",
+                "rollback: the original woke",
                 "blackout: under the standing vouch",
                 "blackout: four members need a vouch",
                 "blackout: a node stays away"));

@@ -87,6 +87,8 @@ public final class FleetRun implements Nemesis.Targets {
         run.recover();
         if (world.chance(0.5)) {
             run.blackOut();
+        } else if (world.chance(0.4)) {
+            run.rollBackOneDisk();
         }
         run.close();
     }
@@ -183,6 +185,23 @@ public final class FleetRun implements Nemesis.Targets {
         }
     }
 
+    private void rollBackOneDisk() {
+        if (audit.isEveryCellWhole(cluster, disasters)
+                && cluster.machines.stream().noneMatch(Machine::wasRolledBack)) {
+            long cell = world.pick(cells);
+            Volumes first = cluster.newLibrary(world.pick(SHORTCUTS));
+            Volumes second = cluster.newLibrary(world.pick(SHORTCUTS));
+            List.of(first, second).forEach(library -> writeAndRead(library, cell, true));
+            Rollback.strike(
+                    world,
+                    cluster,
+                    chronicle.newest(cell),
+                    () -> writeAndRead(first, cell, false),
+                    () -> writeAndRead(second, cell, false));
+            requireOrder();
+        }
+    }
+
     private void requireOrder() {
         if (!isInOrderWithin(RECOVERY_NS)) {
             throw new Violation("never put right: " + audit.flaw(cluster, disasters));
@@ -209,17 +228,21 @@ public final class FleetRun implements Nemesis.Targets {
     /** A client that knows nothing finds the volumes by name, writes to them, and reads what they hold. */
     private void readBack() {
         Volumes library = cluster.newLibrary(world.pick(SHORTCUTS));
-        for (long cell : world.pick(MAX_READ_BACK, cells)) {
-            String name = chronicle.newest(cell).name();
-            for (Question question : Question.closing(name + "@" + world.clock.nowNs())) {
-                Testimony.Case opened = testimony.open(cell, question);
-                Outcome outcome = world.await(
-                        "a request",
-                        2 * TIMEOUT_NS,
-                        done -> library.submit(name, Request.of(question.action(), TIMEOUT_NS), done));
-                opened.told(outcome);
-                Violation.unless(outcome instanceof Outcome.Answered, "no progress: %s got %s", name, outcome);
-            }
+        world.pick(MAX_READ_BACK, cells).forEach(cell -> writeAndRead(library, cell, true));
+    }
+
+    private void writeAndRead(Volumes library, long cell, boolean mustBeAnswered) {
+        String name = chronicle.newest(cell).name();
+        long timeoutNs = mustBeAnswered ? TIMEOUT_NS : SECOND;
+        for (Question question : Question.closing(name + "@" + world.clock.nowNs())) {
+            Testimony.Case opened = testimony.open(cell, question);
+            Outcome outcome = world.await(
+                    "a request",
+                    2 * TIMEOUT_NS,
+                    done -> library.submit(name, Request.of(question.action(), timeoutNs), done));
+            opened.told(outcome);
+            Violation.unless(
+                    !mustBeAnswered || outcome instanceof Outcome.Answered, "no progress: %s got %s", name, outcome);
         }
     }
 }

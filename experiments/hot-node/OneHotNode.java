@@ -22,7 +22,7 @@ import java.util.stream.*;
  *
  * <p>usage: java -cp JAR_OF_0.4.0 OneHotNode.java SCRATCH NODE_CORES VOLUMES WAVE,WAVE... BUILD...
  *
- * <p>A wave is KIND:COUNT:PER_SECOND[:TIMES], and the time of median cost is shown.
+ * <p>A wave is KIND:COUNT:PER_SECOND[:TIMES], and the mean cost is shown, with the waits of the median time.
  * A "promote" is a takeover or a primary's two rounds, in turns. A "failover" adds
  * the attach, both decisions and the deposed copy's check. A "put" is a prepare, an accept and a decision, on one of
  * 1,000 volumes. A build is a folder with tidepool.jar and node-jvm.*, and after commas any flags of the JVM or the node.
@@ -48,6 +48,18 @@ public class OneHotNode {
     record Packet(double turn, Party from, List<Message> messages) {}
 
     record Opened(long datagram, byte[] message) {}
+
+    record Figures(Map<String, Long> cpuNs, int requests, String waits) {
+        static String summary(List<Figures> all) {
+            double perUs = 1e3 * all.stream().mapToInt(Figures::requests).sum();
+            String parts = Stream.of("loop", "sync", "jit", "gc", "rest")
+                    .map(kind -> "%s %4.1f".formatted(kind, all.stream().mapToLong(each -> each.cpuNs.getOrDefault(kind, 0L)).sum() / perUs))
+                    .collect(Collectors.joining(" "));
+            all.sort(Comparator.comparing(each -> sum(each.cpuNs)));
+            return "%5.1f us a request (%s) %s".formatted(
+                    all.stream().mapToLong(each -> sum(each.cpuNs)).sum() / perUs, parts, all.get(all.size() / 2).waits);
+        }
+    }
 
     record Build(String name, Process process, InetSocketAddress address) {}
 
@@ -75,13 +87,13 @@ public class OneHotNode {
             }
             for (String wave : args[3].split(",")) {
                 String[] parts = wave.split(":");
-                var lines = new TreeMap<String, List<String>>();
+                var lines = new TreeMap<String, List<Figures>>();
                 for (int i = 0; i < (parts.length > 3 ? Integer.parseInt(parts[3]) : 1); i++) {
                     bench.play(parts, builds, lines);
                     Collections.rotate(builds, 1);
                 }
                 System.out.println(wave);
-                lines.forEach((name, all) -> System.out.printf("  %-30s %s%n", name, all.stream().sorted().toList().get(all.size() / 2)));
+                lines.forEach((name, all) -> System.out.printf("  %-30s %s%n", name, Figures.summary(all)));
             }
         } finally {
             for (Build build : builds) {
@@ -236,7 +248,7 @@ public class OneHotNode {
         return datagrams;
     }
 
-    void play(String[] wave, List<Build> builds, Map<String, List<String>> lines) throws Exception {
+    void play(String[] wave, List<Build> builds, Map<String, List<Figures>> lines) throws Exception {
         int count = Integer.parseInt(wave[1]);
         List<Packet> packets = wave[0].equals("put") ? puts(count) : failovers(count, wave[0].equals("failover"));
         packets.sort(Comparator.comparingDouble(Packet::turn));
@@ -268,7 +280,7 @@ public class OneHotNode {
             heardNs = new long[2 * packets.size()];
         }
 
-        String on(Build build, List<ByteBuffer> datagrams) throws Exception {
+        Figures on(Build build, List<ByteBuffer> datagrams) throws Exception {
             Process profiler = System.getenv("PROFILE") == null ? null : new ProcessBuilder(System.getenv("PROFILE"), "" + build.process.pid(), build.name).start();
             Thread.sleep(profiler == null ? 20 : 1_000);
             Map<String, Long> before = cpuNs(build.process);
@@ -276,7 +288,7 @@ public class OneHotNode {
                 socket.configureBlocking(false);
                 long startNs = System.nanoTime();
                 int sent = 0;
-                for (long nowNs = 0, lastNs = 0; sent < packets.size() || nowNs - lastNs < 150_000_000; nowNs = System.nanoTime() - startNs) {
+                for (long nowNs = 0, lastNs = 0; sent < packets.size() || nowNs - lastNs < 100_000_000; nowNs = System.nanoTime() - startNs) {
                     if (sent < packets.size() && packets.get(sent).turn * nsPerTurn <= nowNs) {
                         socket.send(datagrams.get(sent++).rewind(), build.address);
                         lastNs = nowNs;
@@ -293,11 +305,7 @@ public class OneHotNode {
                 profiler.getOutputStream().close();
                 profiler.waitFor();
             }
-            double perUs = 1e3 * packets.stream().mapToInt(packet -> packet.messages.size()).sum();
-            String parts = Stream.of("loop", "sync", "jit", "gc", "rest")
-                    .map(kind -> "%s %4.1f".formatted(kind, used.getOrDefault(kind, 0L) / perUs))
-                    .collect(Collectors.joining(" "));
-            return "%5.1f us a request (%s) %s".formatted(sum(used) / perUs, parts, waits());
+            return new Figures(used, packets.stream().mapToInt(packet -> packet.messages.size()).sum(), waits());
         }
 
         String waits() throws Exception {

@@ -49,7 +49,8 @@ up to 8% in all. The burst was no shorter there, since the generator's two loops
 A request still costs about 39 µs on that machine, and 21 on the loop. [The benchmark](../docs/benchmark.md) has the figures at full size.
 
 My wrong guess was that decoding rows into objects was most of the gap. A volume without keys has a row of 150 bytes, and it was a twentieth. Of the 8 KB of garbage for a request,
-5 are the JDK's cipher, which Java 17 keys anew whenever the session changes. The kernel, the cipher and the syncs are half of all CPU, so no rewrite of the rest reaches 15 µs.
+5 are the JDK's cipher, which Java 17 keys anew whenever the session changes. The kernel, the cipher and the syncs are half of all CPU, so we concluded that no rewrite reaches 15 µs.
+That was wrong: most of the cipher's half was keying, which could go too. [A later node](cheap-node.md) took 16 µs where this one took 26.
 
 | not built | why |
 | --- | --- |

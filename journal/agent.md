@@ -24,6 +24,8 @@ In the kernel suite the agents answered all 2,581 calls of servers that reached 
 
 ## What it adds to a call
 
+This was 0.4.0's warm-up. [A shorter one](agent-warm-up.md) has replaced it.
+
 The guess was 0.2 ms for two more thread hops and some JSON. The first run added 2.2 ms. All figures are the added median
 of a promote in ms, one run each, on a machine at a load of 25 to 60. The Java client's own median moved between 1.9 and 6.2 ms
 from run to run, so only large steps mean much.

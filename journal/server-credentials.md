@@ -19,7 +19,7 @@ The table of sessions is keyed by the session *and* the claims. With the session
 then send a packet with no claims under it. Mixing the claims into the session id fails the same way, since the sender chooses the id.
 Replies keep the claims in memory for a like reason: two callers with one session id and address must never share a packet.
 
-Revocation is a generation number in the roster, not a time, so no clock can spoil it. Self-renewal was rejected: a stolen credential
+Revocation is a generation number in the roster, not a time, so no clock can spoil it. Self-renewal was rejected at first ([and later built](credential-renewal.md)): a stolen credential
 would never end, and would outlive the rotation of a leaked key. Expiry uses the nodes' median time, and doubts a jump ahead for an hour.
 
 ## What a member believes

@@ -3,6 +3,7 @@ package dev.tidepool.transport;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -54,11 +55,15 @@ public final class KeyWatcher implements AutoCloseable {
             log.accept("Keeping the old keys: " + objection);
         }
         lastObjection = objection;
-        AccessFile chosen = choice.apply(latest);
-        if (!chosen.secrets().equals(inUse.secrets())) {
-            transport.use(chosen);
-            inUse = chosen;
-            log.accept("Now using " + chosen.secrets());
+        try {
+            AccessFile chosen = choice.apply(latest);
+            if (!chosen.secrets().equals(inUse.secrets())) {
+                transport.use(chosen);
+                inUse = chosen;
+                log.accept("Now using " + chosen.secrets());
+            }
+        } catch (RejectedExecutionException loopIsFull) {
+            // Thrown on, it would end all further rounds.
         }
     }
 

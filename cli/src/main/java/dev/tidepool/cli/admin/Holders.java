@@ -17,8 +17,10 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,11 +32,14 @@ import org.jspecify.annotations.Nullable;
  * @param silent the nodes that did not say, so that their callers may be missing
  */
 public record Holders(List<Holder> all, List<String> unheard, List<String> silent) {
+    /** A server's credential that has been silent for this long, while another was not, is left out. */
+    private static final long REPLACED_AFTER_MS = 60_000;
+
     /**
      * One credential in use.
      *
      * @param name null for a reader, since the roster has no labels of readers
-     * @param refused why, if it was
+     * @param refused why, if it is
      */
     public record Holder(
             String role,
@@ -58,7 +63,15 @@ public record Holders(List<Holder> all, List<String> unheard, List<String> silen
                 .mapToObj(i -> nodes.get(i).name())
                 .toList();
         return operator.fromRoster(view -> {
+            Set<Long> speaking = latest.values().stream()
+                    .filter(sighting -> sighting.quietMs() < REPLACED_AFTER_MS)
+                    .map(sighting -> sighting.use().claims())
+                    .filter(claims -> claims.role() == Role.SERVER)
+                    .map(Claims::holder)
+                    .collect(Collectors.toSet());
             List<Holder> all = latest.values().stream()
+                    .filter(each -> each.quietMs() < REPLACED_AFTER_MS
+                            || !speaking.contains(each.use().claims().holder()))
                     .map(sighting -> describe(sighting, view))
                     .sorted(Comparator.comparing(Holder::expires).thenComparing(Holder::who))
                     .toList();

@@ -72,7 +72,7 @@ public final class AgentCommand implements Callable<Integer> {
     @Option(
             names = "--no-rehearsal",
             description =
-                    "Skip the warm-up, which takes about a second of CPU in the background. The first promote then takes some tens of milliseconds longer.")
+                    "Skip the warm-up, which takes a second or two of CPU in the background. The first promote then takes some tens of milliseconds longer.")
     private boolean noRehearsal;
 
     static final class Place {

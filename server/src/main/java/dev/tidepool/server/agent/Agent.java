@@ -3,26 +3,16 @@ package dev.tidepool.server.agent;
 import dev.tidepool.client.ClientBuilder;
 import dev.tidepool.client.ClientLoop;
 import dev.tidepool.client.TidepoolClient;
-import dev.tidepool.client.rehearsal.Rehearsal;
-import dev.tidepool.driver.Route;
 import dev.tidepool.server.disk.PrivateFolder;
 import dev.tidepool.server.gateway.access.Caller;
 import dev.tidepool.server.gateway.api.Quota;
 import dev.tidepool.server.gateway.api.VolumeApi;
 import dev.tidepool.server.gateway.http.HttpServer;
-import dev.tidepool.server.gateway.http.Json;
 import dev.tidepool.server.gateway.http.Routes;
 import dev.tidepool.store.DiskException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.net.UnixDomainSocketAddress;
-import java.nio.ByteBuffer;
-import java.nio.channels.Channels;
-import java.nio.channels.SocketChannel;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -31,9 +21,6 @@ import org.slf4j.LoggerFactory;
 /** A running agent. Killing it loses nothing. */
 public final class Agent implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Agent.class);
-
-    /** With the launcher's flags, the JVM compiles a method after 40 calls. */
-    private static final int REHEARSED_VOLUMES = 64;
 
     private final AgentSocket socket;
     private final TidepoolClient client;
@@ -98,22 +85,10 @@ public final class Agent implements AutoCloseable {
         }
     }
 
-    /**
-     * Has the JVM load and compile a promote's code, while the agent serves. The client plays failovers against stubs,
-     * and one real read through the socket loads the API's share. See journal/agent-warm-up.md. It blocks.
-     */
+    /** Has the JVM load and compile a promote's code, while the agent serves. It blocks. */
     public void warmUp() {
-        Rehearsal.once(REHEARSED_VOLUMES).join();
-        List<Route> held = home.eventLoop().call(client.internals().volumes()::export);
-        if (held.isEmpty()) {
-            return; // Its server's own reads will come before any promote.
-        }
-        byte[] body = Json.write(Map.of("volume", held.get(0).name()));
-        String head = "POST /v1/read HTTP/1.1\r\nConnection: close\r\nContent-Type: " + Json.TYPE
-                + "\r\nContent-Length: " + body.length + "\r\n\r\n";
-        try (var self = SocketChannel.open(UnixDomainSocketAddress.of(socket.path()))) {
-            self.write(new ByteBuffer[] {StandardCharsets.UTF_8.encode(head), ByteBuffer.wrap(body)});
-            Channels.newInputStream(self).readAllBytes();
+        try {
+            WarmUp.run(socket.path(), home.eventLoop().call(client.internals().volumes()::export));
         } catch (IOException e) {
             LOG.warn("The warm-up failed, so the first promote will be slower: {}", e.toString());
         }

@@ -3,11 +3,9 @@ package dev.tidepool.server.credential;
 import dev.tidepool.env.Claims;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.CredentialCheck;
-import dev.tidepool.rpc.Denial;
 import dev.tidepool.server.credential.HolderPage.Use;
 import java.util.ArrayList;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /** The credentials that this node has lately heard. Only on its loop. */
 public final class HolderLog {
@@ -23,9 +21,7 @@ public final class HolderLog {
 
     private final Scheduler scheduler;
     private final CredentialCheck check;
-    private final TreeMap<Use, Heard> uses = new TreeMap<>(Use.ORDER);
-
-    private record Heard(long atNs, @Nullable Denial refusal) {}
+    private final TreeMap<Use, Long> heardAtNs = new TreeMap<>(Use.ORDER);
 
     HolderLog(Scheduler scheduler, CredentialCheck check) {
         this.scheduler = scheduler;
@@ -35,25 +31,24 @@ public final class HolderLog {
 
     void heard(Claims claims, int keyId) {
         var use = new Use(claims, keyId);
-        if (uses.size() < MAX_USES || uses.containsKey(use)) {
-            uses.put(use, new Heard(scheduler.nowNs(), check.objectionTo(claims)));
+        if (heardAtNs.size() < MAX_USES || heardAtNs.containsKey(use)) {
+            heardAtNs.put(use, scheduler.nowNs());
         }
     }
 
     HolderPage after(Use last) {
+        long nowNs = scheduler.nowNs();
         var page = new ArrayList<HolderPage.Sighting>();
-        for (var each = uses.tailMap(last, false).entrySet().iterator(); each.hasNext() && page.size() < PAGE; ) {
-            var entry = each.next();
-            Heard heard = entry.getValue();
-            page.add(new HolderPage.Sighting(
-                    entry.getKey(), (scheduler.nowNs() - heard.atNs) / Scheduler.MS, heard.refusal));
+        for (Use use = heardAtNs.higherKey(last); use != null && page.size() < PAGE; use = heardAtNs.higherKey(use)) {
+            long quietMs = (nowNs - heardAtNs.getOrDefault(use, nowNs)) / Scheduler.MS;
+            page.add(new HolderPage.Sighting(use, quietMs, check.objectionTo(use.claims())));
         }
         return new HolderPage(page);
     }
 
     private void dropOld() {
         long nowNs = scheduler.nowNs();
-        uses.values().removeIf(heard -> nowNs - heard.atNs > KEPT_NS);
+        heardAtNs.values().removeIf(atNs -> nowNs - atNs > KEPT_NS);
         scheduler.after(KEPT_NS / KEPT_MINUTES, this::dropOld);
     }
 }

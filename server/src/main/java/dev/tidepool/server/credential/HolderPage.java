@@ -39,7 +39,7 @@ public record HolderPage(List<Sighting> sightings) implements Writable {
         }
     }
 
-    /** When the credential was last heard, and why it was then refused, if it was. */
+    /** When the credential was last heard, and why it is refused, if it is. */
     public record Sighting(Use use, long quietMs, @Nullable Denial refusal) implements Writable {
         private static Sighting read(WireReader in) {
             return new Sighting(Use.read(in), in.varint(), in.optional(each -> each.oneOf(DENIALS)));

@@ -5,13 +5,17 @@ import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.cell.Action;
+import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
+import dev.tidepool.consensus.Ballot;
 import dev.tidepool.consensus.Consensus;
 import dev.tidepool.consensus.Offer;
+import dev.tidepool.consensus.Prepare;
 import dev.tidepool.consensus.Standing;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.witness.DiskCheck.Finding;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -223,6 +227,21 @@ class RebootTest extends DiskStories {
                         .standing(offered.incarnation())
                         .votes())
                 .isTrue();
+    }
+
+    @Test
+    void aCrashThatLosesAPromiseCostsOnlyTheShortcutsAndRepairWinsThemBack() {
+        pool = new Pool(12, 7, 7, 1, 5);
+        int node = pool.id(2);
+        CellState state = pool.newest(pool.routes.get(0).cell());
+        Ballot light = Ballot.draw(1, false, new SplittableRandom(1));
+        pool.ask(node, Consensus.PREPARE, new Prepare(state.cell(), state.slot(), light, Action.ANY_EPOCH, null, null));
+        pool.kill(node);
+        pool.start(node);
+        pool.clock.runFor(SECOND);
+        assertThat(standingOfSeat(node)).isEqualTo(Standing.INTACT);
+        pool.clock.runFor(610 * SECOND);
+        assertThat(standingOfSeat(node)).isEqualTo(Standing.CURRENT);
     }
 
     @Test

@@ -278,17 +278,6 @@ class OverloadTest {
     }
 
     @Test
-    void nodesWithQueuesAreSparedSomeVotes() {
-        var crowd = new Crowd(6, 40);
-        List<Ended> promotes = crowd.stream(
-                0, 200, Crowd.CELLS, crowd::anyClient, () -> promoted++, () -> new Action.Promote("east", 1));
-        crowd.clock.runFor(10 * Scheduler.SECOND);
-
-        assertThat(promotes).hasSize(Crowd.CELLS).allMatch(Ended::answered);
-        assertThat(crowd.loops.stream().mapToLong(loop -> loop.received).sum()).isLessThan(Crowd.CELLS * 13L);
-    }
-
-    @Test
     void hungDisksSlowNobodyAndHoldBoundedWork() {
         var crowd = new Crowd(7, 20);
         List<MemoryStore> hung = crowd.disks.subList(0, 3);

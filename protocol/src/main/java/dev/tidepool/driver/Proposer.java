@@ -288,9 +288,9 @@ final class Proposer {
         }
     }
 
-    /** Asks for votes in the slot after a state. Urgent work that has met queues asks only the five quickest members. */
+    /** Asks for votes in the slot after a state. */
     private void accept(CellState before, Vote vote, Priority urgency, boolean original) {
-        Phase first = phase;
+        endPhase();
         var call = new QuorumCall<>(
                 rpc,
                 route,
@@ -298,14 +298,8 @@ final class Proposer {
                 urgency,
                 carried -> new Accept(route.cell(), before.slot() + 1, vote, carried),
                 this);
-        if (original && urgent && first != null && first.call().metQueue()) {
-            cancelFallback();
-            call.startAfter(first.call());
-        } else {
-            endPhase();
-            call.start(List.of());
-        }
         phase = new Accepting(call, before, vote, original);
+        call.start(List.of());
     }
 
     private void onAccepted(Accepting accepting, CellState state) {

@@ -55,11 +55,6 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
     private int sends;
     private boolean probing;
     private boolean closed;
-
-    /** The first phase, for as long as it listens for one more member on behalf of this second phase. */
-    private @Nullable QuorumCall<?> predecessor;
-
-    private @Nullable QuorumCall<?> successor;
     private @Nullable AttestationRelay relay;
 
     QuorumCall(
@@ -96,42 +91,6 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
         awaitReplies();
     }
 
-    /** Asks the members that have answered the first phase, and the next one that does. That call ends with this one. */
-    void startAfter(QuorumCall<?> first) {
-        first.timer.cancel();
-        first.successor = this;
-        predecessor = first;
-        if (first.heard() > Seat.MAJORITY) {
-            first.close();
-        }
-        byte[] request = exchange.encode(question.with(null));
-        for (AskedMember member : members) {
-            if (first.replyOf(member.node) != null) {
-                send(member, request);
-            }
-        }
-        awaitReplies();
-    }
-
-    private boolean askIfSpared(int node) {
-        AskedMember member = member(node);
-        if (member == null || !member.spared) {
-            return false;
-        }
-        ask(member);
-        return true;
-    }
-
-    /** Whether a member that has replied has a queue. */
-    boolean metQueue() {
-        for (AskedMember member : members) {
-            if (member.reply != null && rpc.congestion().delayNs(member.node, priority) > 0) {
-                return true;
-            }
-        }
-        return false;
-    }
-
     /** Whether so many members are behind, or have been for so long, that a quorum may need one of them. */
     boolean needsThoseBehind() {
         int behind = 0;
@@ -142,9 +101,6 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
     }
 
     void close() {
-        if (predecessor != null) {
-            predecessor.close();
-        }
         closed = true;
         timer.cancel();
         exchange.close();
@@ -207,12 +163,6 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
     }
 
     private void take(int node, AcceptorState reply) {
-        if (successor != null) {
-            if (successor.askIfSpared(node)) {
-                close();
-            }
-            return;
-        }
         if (!route.admits(reply) || !proposer.canUse(reply)) {
             return;
         }
@@ -254,9 +204,6 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
 
     @Override
     public void busy(int node, long retryAfterNs) {
-        if (successor != null) {
-            return;
-        }
         AskedMember member = member(node);
         if (member != null) {
             member.hinted = true;

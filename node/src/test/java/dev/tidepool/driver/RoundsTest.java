@@ -173,6 +173,17 @@ class RoundsTest {
     }
 
     @Test
+    void aPromoteIsNotRepeatedWhileItsRepliesAreMerelySlow() {
+        long slowNs = 100 * Scheduler.MS;
+        cell.network.delay(slowNs / 2, slowNs / 2);
+        IntStream.rangeClosed(4, 7).forEach(node -> cell.host(node).pause());
+        cell.clock.after(slowNs * 12 / 5, () -> cell.host(4).resume());
+        Outcome granted = cell.client().run(new Action.Promote("west", 1));
+        assertThat(verdict(granted)).isEqualTo(Verdict.OK);
+        assertThat(granted.effort().attempts()).isEqualTo(1);
+    }
+
+    @Test
     void membersThatEachAnswerOnlyNowAndThenStillMakeAQuorum() {
         cell.kill(5, 6, 7);
         for (int second = 0; second < 10; second += 2) {

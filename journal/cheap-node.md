@@ -97,7 +97,8 @@ Each part was then left out in turn. Nine nodes and the load generator on four c
 The drill won all four pairs. The rehearsal's gain shows in CPU, and is within the noise in the waits. Both stay.
 
 **A node that serves warms up in a tenth of the time.** After a power cut on machines with one core and three nodes, nodes were taken for dead 15 to 25 s after their start,
-which is when their warm-ups began together. We inferred that cause, and did not repeat the case for this page. A low thread priority was not tried, since a thread that
+which is when their warm-ups began together. We inferred that cause, and did not repeat the case for this page.
+On seven restarted nodes with four cores, the warm-up now lasted under 30 s, and a node with its compiler used about a quarter of a core meanwhile. A low thread priority was not tried, since a thread that
 waits for a core also holds up every collection.
 
 **The warm-up ends with a full collection.** Its garbage filled a third of a small node's old generation, so nodes with the same history would all have

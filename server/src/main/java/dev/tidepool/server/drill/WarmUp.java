@@ -30,7 +30,7 @@ public final class WarmUp {
         run(Breaks.forCompiler());
     }
 
-    /** Takes about a minute in the background, so that the node's own work hardly notices. */
+    /** Takes half a minute or more in the background, so that the node's own work hardly notices. */
     public static void whileServing() {
         var thread = new Thread(() -> run(Breaks.forServingNode()), "tidepool-warm-up");
         thread.setDaemon(true);

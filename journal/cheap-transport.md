@@ -12,8 +12,8 @@ compile, which it often did in mid-wave. Each datagram also had a system call of
 All figures are from four cores of a shared 32-core virtual machine (AMD EPYC, Java 17), unless they say otherwise. Compare only figures in one table.
 
 - **A hot node** is a real process with 150,000 replicas. It gets waves of 21,000 requests from 14,000 strangers, at 40,000 a second,
-  as in `experiments/hot-node`. The variants run side by side and take each wave in turn. The figure is all CPU of the process for a request, as the
-  median of nine waves. Everything but the transport is as in 0.4.0.
+  much as `experiments/hot-node` sends them. The variants run side by side and take each wave in turn. The figure is all CPU of the process for a request, as the
+  median of nine waves. They were built before the acceptor was made cheap, so the gains are the transport's own.
 - **`PacketCost`**, in the transport's tests, has strangers each ask seven echoing nodes once. It prints what their loop pays for such a round.
 
 ## Which cipher
@@ -38,7 +38,7 @@ call took 96 ns through JNA's direct mapping, and 12 ns through jffi. Java's own
 
 Nettle has a price. A machine must have it, the Java client now runs only on Linux, and a program that embeds the client on Java 24 or later needs a flag to avoid
 a warning. Any native library would bring that warning. Conscrypt needs nothing installed, and costs a node 5.5 µs more. It is kept as
-`experiments/transport/conscrypt.patch`. Nettle 4 will need a small change, since it has another file name and digest calls.
+`experiments/transport/conscrypt.patch`. A Nettle with another file name will need a change. Only x86-64 was run.
 
 ## The other changes
 
@@ -78,6 +78,22 @@ At a node the transport takes about 12 µs, of which the kernel has 8. So only f
 | Segmentation offload, with four datagrams to one peer in a call | 1.9 µs a datagram. Only a load generator, whose thousands of clients share a socket, ever has such runs, so it would flatter the benchmark and help no fleet. Not built |
 | The optimizing compiler for the transport alone | A round went from 71 to 64 µs, and a request from 8.1 to 7.5. That is not worth compiling in a node's first wave |
 | Netty's epoll | Not built. Its batches come only with its channels, and with objects for each datagram |
+
+## Naps
+
+A loop that hears over 8,000 packets a second naps for 1 ms between turns. Other settings took turns in one cluster of nine nodes, with ten waves each
+of 600 promotes in 100 ms (`experiments/transport/naps.patch`).
+
+| a node naps from, packets a second | nap | p50, ms | p99, ms: median and range |
+| --- | --- | --- | --- |
+| 8,000, as before | 1 ms | 23 | 62, 41 to 126 |
+| 2,000 | 1 ms | 18 | 58, 26 to 84 |
+| 2,000 | 1 ms, or until a sync ends | 19 | 57, 24 to 91 |
+| 1,000 | 1 ms | 21 | 49, 23 to 78 |
+| 1,000 | 2 ms | 21 | 38, 23 to 92 |
+
+No setting saved CPU, the ranges overlap, and earlier naps would delay an even storm, which was not measured. So the setting stays. The last row
+deserves a run on a quiet machine with 36 nodes, as does the reply thread's threshold of 16 packets, which was not tuned.
 
 ## Wrong guesses
 

@@ -2,15 +2,16 @@
 
 Each page records one decision: the problem, the options with their numbers, and what failed. A page describes the code as it was
 when the page was written, under the class names of that time. The [manual](../README.md#documentation) describes it as it is.
-Start with [consensus](consensus.md), [fast-path](fast-path.md) and [reboots](reboots.md).
+Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-renewed](five-until-renewed.md).
 
 ## The protocol
 
 | page | decision | status |
 | --- | --- | --- |
-| [consensus](consensus.md) | A cell has no leader and no log, and whoever asks drives it | Current. Its rule for rebooted seats is now the fallback of [reboots](reboots.md) |
+| [consensus](consensus.md) | A cell has no leader and no log, and whoever asks drives it | Current. Its rule for rebooted seats is refined by [five-until-renewed](five-until-renewed.md) |
 | [fast-path](fast-path.md) | Either copy's promote takes one sync | Current |
 | [fewer-rounds](fewer-rounds.md) | An attach takes one round, a promote fetches no keys, and writers take turns | Current |
+| [client-path](client-path.md) | A client touches fewer objects for a promote, and repeats it later | Current |
 | [who-drives](who-drives.md) | The client drives a round, and not a member | Current |
 | [reused-names](reused-names.md) | A deletion takes effect in the catalog, and a reused name skips an epoch | Current |
 | [keyed-refusals](keyed-refusals.md) | A refusal binds every try of a request key | Current |
@@ -22,11 +23,14 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [reboots](re
 
 | page | decision | status |
 | --- | --- | --- |
-| [storage](storage.md) | All cells share one log, and a mark in shared memory tells an old disk | Current. After a reboot, [reboots](reboots.md) takes over |
-| [reboots](reboots.md) | Witnesses prove a rebooted disk, so that its seats need no renewal | Current |
-| [transport](transport.md) | Messages are sealed datagrams on plain NIO | Current, but for the packet size ([node-path](node-path.md)) and the nonces ([memory-snapshots](memory-snapshots.md)) |
+| [storage](storage.md) | All cells share one log, and a mark in shared memory tells an old disk | Current. After a reboot, [five-until-renewed](five-until-renewed.md) takes over |
+| [reboots](reboots.md) | Witnesses prove a rebooted disk, so that its seats need no renewal | Witnesses still find old disks. The rule is replaced by [five-until-renewed](five-until-renewed.md) |
+| [five-until-renewed](five-until-renewed.md) | A rebooted seat counts only in a quorum of five until it is renewed | Current |
+| [transport](transport.md) | Messages are sealed datagrams on plain NIO | The datagrams stay. Their size, nonces, cipher and sockets are changed by [node-path](node-path.md), [memory-snapshots](memory-snapshots.md) and [cheap-transport](cheap-transport.md) |
 | [datagrams-or-tls](datagrams-or-tls.md) | Datagrams stay, after a trial of TCP with TLS | Current |
+| [cheap-transport](cheap-transport.md) | The system's Nettle encrypts, and datagrams are read and sent in batches | Current |
 | [node-path](node-path.md) | Rows are read in place, promises need no write, and a second thread sends replies | Current |
+| [cheap-node](cheap-node.md) | One acceptor is made cheap, and the warm-up plays a whole wave | Current |
 | [overload](overload.md) | Nodes report their queues, and clients do most of the refusing | Current. The back-off among one volume's writers is replaced by [fewer-rounds](fewer-rounds.md) |
 | [limits](limits.md) | A node refuses growth before memory, disk or descriptors run out | Current |
 | [blocking-and-refusals](blocking-and-refusals.md) | No loop waits for its host, and a node that must not run exits | Current |
@@ -41,7 +45,8 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [reboots](re
 | [news-of-a-rack](news-of-a-rack.md) | Nodes take in the news of a silent rack slowly | Current |
 | [placement](placement.md) | One cost function and a hash place a cell near its copies | Current |
 | [catalog](catalog.md) | The catalog's shards are ordinary cells | Current. Deletion and reuse are replaced by [reused-names](reused-names.md) |
-| [repair](repair.md) | Members repair their own cells, under throttles | Members still do. The throttles are replaced by [cheap-repair](cheap-repair.md), and mass renewal by [reboots](reboots.md) |
+| [seven-seats](seven-seats.md) | A new cell needs seven synced seats | Current |
+| [repair](repair.md) | Members repair their own cells, under throttles | Members still do. The throttles are replaced by [cheap-repair](cheap-repair.md) |
 | [many-drivers](many-drivers.md) | Drivers pause by the load that they meet, and moves reach the catalog in batches | The pauses are replaced by [cheap-repair](cheap-repair.md). The batches are current |
 | [swamped-machine](swamped-machine.md) | Drivers give a slow machine rests | Replaced by [cheap-repair](cheap-repair.md) |
 | [cheap-repair](cheap-repair.md) | Swaps go in batches, under one pacer | Current |
@@ -53,9 +58,13 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [reboots](re
 | --- | --- | --- |
 | [gateway](gateway.md) | One port serves HTTP and gRPC, and any node can take a retry | Current. How keys are timed is replaced by [clocks](clocks.md) |
 | [crowded-gateway](crowded-gateway.md) | At a limit, whoever holds the most gives way | Current |
-| [agent](agent.md) | The Java client, as a local process, serves other languages | Current |
-| [server-credentials](server-credentials.md) | Each server has a credential that members enforce, with no handshake | Current |
-| [switchover-and-bars](switchover-and-bars.md) | Both are made of promotes and attaches, which old clients can read | Current |
+| [agent](agent.md) | The Java client, as a local process, serves other languages | Current, but for its [warm-up](agent-warm-up.md) |
+| [agent-readiness](agent-readiness.md) | An agent's readiness is a real read of one of its volumes | Current |
+| [agent-warm-up](agent-warm-up.md) | An agent warms up briefly, with the quick compiler alone | Current |
+| [server-credentials](server-credentials.md) | Each server has a credential that members enforce, with no handshake | Current, but agents now [renew theirs](credential-renewal.md) |
+| [credential-renewal](credential-renewal.md) | Agents renew their own credentials, and keep what works | Current |
+| [switchover-and-bars](switchover-and-bars.md) | Both are made of promotes and attaches, which old clients can read | Current for switchovers. Bars are replaced by [bars](bars.md) |
+| [bars](bars.md) | Members veto any value that gives a barred server a copy | Current |
 | [watch](watch.md) | Members tell watchers of their votes | Current |
 | [listing](listing.md) | A list is a search of the nodes' rows, confirmed by reads | Current |
 | [harborline](harborline.md) | The sample block store copies first and attaches last | Current |
@@ -80,13 +89,11 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [reboots](re
 | [verifier](verifier.md) | A history is split by epoch, and then searched by key | Current |
 | [replay](replay.md) | A wait counts from when its operation was due | Current |
 | [senders](senders.md) | The load generator gets its share of the CPU, and compiles without guesses | Current |
-| [waves](waves.md) | The storm is measured in waves; what the generator, the compilers and the start cost | Current |
-| [benchmark-history](benchmark-history.md) | Benchmark runs up to 0.3.0 | Replaced by [the benchmark](../docs/benchmark.md) |
+| [waves](waves.md) | The storm is measured in waves, and not evenly; what the generator, the compilers and the start cost | Current |
+| [benchmark-history](benchmark-history.md) | Benchmark runs and other figures up to 0.4.0 | Replaced by [the benchmark](../docs/benchmark.md) |
 | [speed](speed.md) | Compiler settings, warm-up and deferred work make a storm fast | Current, but its even storm is replaced by [waves](waves.md), and repair's hold during a storm by [cheap-repair](cheap-repair.md) |
-| [waves](waves.md) | The headline storm arrives in waves, and not evenly | Current |
-| [benchmark-history](benchmark-history.md) | Benchmark runs up to 0.3.0 | Replaced by [the benchmark](../docs/benchmark.md) |
 | [baseline](baseline.md) | The version that later ones are measured against | A record |
-| [scale](scale.md) | Runs on up to 1,000 machines | A record. Its renewals are replaced by [reboots](reboots.md) |
+| [scale](scale.md) | Runs on up to 1,000 machines | A record |
 | [growth](growth.md) | Runs with 300 nodes and with 20,000,000 volumes on one machine | A record |
 | [review](review.md) | Readings of the code before 0.2.0, and what they found | A record |
 | [independent-check](independent-check.md) | Each release's promises, tried on real processes | A record |

@@ -1,7 +1,7 @@
-# Benchmark runs up to 0.3.0
+# Benchmark runs up to 0.4.0
 
-These runs are replaced by those in [the benchmark](../docs/benchmark.md). Their storms arrive evenly, which
-[flattered us](waves.md). The commands at the end work at commit `327c4ec`.
+These runs are replaced by those in [the benchmark](../docs/benchmark.md). Those [of 0.4.0](#040) come last. The earlier storms arrive evenly, which
+[flattered us](waves.md), and [their commands](#repeating-these-runs) work at commit `327c4ec`.
 
 2,000,000 volumes on 36 nodes, on virtual machines with 32 AMD EPYC cores, one disk and Java 17 (ZooKeeper on 25). Each
 cell lists every run in order, and waits are in ms. The verifier found no wrong answer in any run. Every operation was
@@ -215,3 +215,140 @@ done
 
 bench/run --plot journal/storm.csv >journal/storm.svg    # storm.csv holds rows of the runs' timeline.csv
 ```
+
+## 0.4.0
+
+The fleet has 2,000,000 volumes on 36 nodes. All of it, with the load generator, runs on one virtual machine with 32 AMD
+EPYC cores, one disk and Java 17 (ZooKeeper on 25). A cell lists every run in order, and waits are in ms. The verifier
+found no wrong answer, and every promote was granted. **Every target is missed**.
+
+| measure | Tidepool | 0.3.0 | ZooKeeper | etcd | the floor | target |
+| --- | --- | --- | --- | --- | --- | --- |
+| **`waves`: the promotes' p99** | **937, 829, 803** | 726, 1,040, 940 | 320, 402, 470 | 921, 728 | 84, 101, 68 | a third of the best peer's, and 3 floors |
+| their p50 | 186, 214, 158 | 155, 230, 189 | 84, 96, 84 | 233, 285 | 2.7, 4.9, 5.5 | |
+| the attaches' p99 | 578, 382, 277 | 478, 710, 762 | | | | |
+| the rack's return: the longest of 60,000 checks | 750, 1,427, 1,427 | 854, 2,304, 2,076 | | | | 1,000 |
+| the longest of all other work | 927, 780, 573 | 898, 5,268, 2,942 | | | | |
+| the promotes' p99 on Java 25, with the third seed | 743 | | | | | |
+| the same on 132 nodes, and Java 17 † | 3,389, and 6,257 other operations unanswered | | | | 71 | twice that on 36 |
+| `at-once`, s † | 1.65, 1.65, 1.86 | 1.88, 2.09, 2.08 | 1.64, 1.67, 1.61 | 2.37, 2.25 | 0.42, 0.46, 0.48 | half the best peer's |
+| a node's CPU for a request, µs † | 49, 53, 56 | 55, 62, 62 | | | | 15 |
+| a client's CPU for a promote, µs † | 261, 228, 285 | 259, 257, 263 | | | | 70 |
+| `storm`, evenly over 10 s: p99 † | 41 | | | | 2.7 | 1.5 floors |
+| `attach`, the same with attaches † | 162 | | | | | 2 floors |
+| `rate`: writes a second † ‡ | 16,000 | | | | | 50,000 |
+| `stale`: reads unanswered, of over a million ‡ | 8,121 | | | | | none |
+| `zone`: the longest promote; the longest of other work ‡ | 929; 8,287 | | | | 26 | 1,000 |
+| `start`, s ‡ | 4.4, 4.0, 3.7 | 6.2, 4.6, 4.7 | | | | 3 |
+| a node's CPU until then, s ‡ | 6.6, 6.0, 5.9 | 7.4, 5.7, 5.7 | | | | 3 |
+| creating the volumes, s | 28, 34, 31 | 29, 28, 31 | 13, 14, 15 | 11, 11 | | |
+
+† Tidepool played with `--trim`, and a warm-up of 2 to 5 s except in `rate`. The peers always hold all volumes.
+‡ Commit `31c4e6d`, on a quiet host, with seeds 9101 to 9103.
+
+The other rows are of commit `fd81a16`, with seeds 9201 to 9203, on one host where the systems took turns. That host had
+other tenants: its cores waited for it 36 to 237 s in each turn of 3 to 5 minutes, and longest in the turn with `storm` and `attach`.
+So the three runs of `waves` do not show a change from 0.3.0.
+
+**The even storm is slower than in 0.3.0**, because repair now runs during it. On a quiet host, three trimmed storms of 7 s had a p99 of 20 to 26 ms, where 0.3.0 has about 7.
+The table's row is from before repair [gave way to failovers](../docs/repair.md#pace).
+
+[waves](waves.md) has the profiles.
+
+### How they were measured
+
+**Footprint.** Seven nodes, so each holds every volume. Memory is the growth from 100,000 to 400,000 replicas, divided
+by 300,000: the live heap after a full collection, and the resident size before it. Idle CPU is the mean over 15 s,
+from 15 s after the last creation, and again, settled, from about 2 minutes after it. For the restart, one node is killed and three are stopped, so that no write can
+succeed without its vote; the time runs from starting its process to the first write granted, with its files cached.
+
+The peers had at most 4,000 requests in flight, and created 1,000 records in each transaction. Afterwards 100 deposed copies promoted at an old epoch, and every
+volume was read back. Tidepool got a new cluster for each case, and a peer one for all cases of a run. The load generator played all 40,000 clients on 16 threads of one JVM.
+
+### The peers' settings
+
+Both suspect a silent leader after 1 s. The driver asks every member for its state each 25 ms and moves at once, which
+is faster than their own clients.
+
+| system | layout | settings |
+| --- | --- | --- |
+| `etcd` | members and driver share all cores | pre-vote, `GOGC=200` |
+| `etcd-pinned` | 3 cores for each member, `SCHED_BATCH`; the driver has the rest | the same |
+| `zookeeper` | 2 cores for each member, likewise | 3.9.6, G1 with 3 GB, asynchronous sending; snapshots rare; ACL checks, digests and metrics off. `--zookeeper-java` names a newer JVM |
+
+The floor does not repeat a request, so a datagram lost to a small `net.core.rmem_max` can leave it unanswered.
+
+### Repair
+
+`experiments/repair/felt.py` replays a [workload](../docs/workloads.md) and gives the time until all cells are whole, the CPU for each swap, and the clients' waits.
+All ran on a 32-core AMD EPYC virtual machine. The first three rows are single runs beside other work. The rest are single runs or ranges on a machine of their own,
+with the pace set a little above and below the one of 0.4.0. Every history verified, and nothing went unanswered.
+
+| Case | Cores | Whole, from the fault | CPU a swap | p99 of requests, without and during the repair |
+| --- | --- | --- | --- | --- |
+| `node-death --volumes 8600`, on 12 nodes: 4,900 seats | 32, shared | 3.8 s | 1.8 ms | 4 ms; 11 |
+| `storm --volumes 8600 --failovers 1500`: the rack's one node has 5,100 seats | 32, shared | 3.3 s, during the storm | 1.7 ms | 4 ms; 7. For promotes 5 ms; 18 |
+| `node-death --nodes 24 --rate 2000` with `DEATHS=5,10,25,30,35`: six deaths, 34,500 swaps | 32, shared | 3.9 s after the last | 0.8 ms | 3 ms; 15 |
+| `node-death --nodes 36 --volumes 20000 --rate 900`: 3,900 seats | 8 | 3.8 to 4.8 s, and once 7.4 | 2.3 to 3.9 ms | 5 ms; 40 to 140, and once 440 |
+| `drain`, at that size | 8 | 2.8 to 3.8 s | 2.3 to 2.9 ms | 5 ms; 30 to 110 |
+| `node-death --volumes 172000`, on 12 nodes: 102,000 seats | 16; 8 | 10 s; 21 s | 0.6 ms; 0.8 ms | 3 to 7 ms; 10 to 23 |
+| `node-death --full --nodes 126 --rate 3000`: 116,000 seats | 32 | 18 s | 1.7 ms | 3 ms; 37 |
+
+About 2 s pass before a death is known. So where several nodes share a core, clients do feel a repair for the seconds that it lasts.
+The [journal](cheap-repair.md) has each run.
+
+### Watches, and the sample block store
+
+With a watcher on each volume of a storm of 60,000 promotes, half heard within 13 ms of the grant, 99% within 33 ms, and all within 95 ms. Members send no news while a promote
+waits, but it does take some of their CPU. These figures are from `experiments/inventory`, with 2,000,000 volumes on 36 nodes, on one busy machine with 32 AMD EPYC cores.
+
+`examples/harborline/check` has `fio` and `qemu-io` judge the Java servers, and the Python ones on their agents. During each
+fault a `fio` job writes blocks that are never written again, and during two of them another rewrites and verifies blocks as fast
+as it can. `qemu-io` writes others at the start, and reads them after each fault. After a fourth failover all of them must read back. The stall is the longest
+wait that `fio` saw for one request. nftables makes the cuts, and a Python server's agent is killed with it.
+
+| fault | Java | Python |
+| --- | --- | --- |
+| the primary is killed | 1.08 s | 1.08 s |
+| the primary reaches only its host | 1.10 s | 1.08 s |
+| the two copies lose each other | 1.07 s | 1.05 s |
+
+Both wait for 1 s of silence before they promote. The figures are from one run, on a busy 32-core AMD EPYC machine.
+
+### A recovery
+
+`experiments/recovery/drill 50000` loses 4 of 7 nodes, follows the runbook and checks every volume. With 4,096 shards, on 6 shared
+cores, the catalog took 48 s, the plan 6 s and the volumes 61 s (one run). Cells whose lost members were wiped, and not removed, each cost a
+timeout of 3 s, 512 at a time.
+
+### Gossip and failure detection
+
+These are simulated, with one seed, 0.1 to 1 ms a hop, and no CPU or sync time. They were taken before 0.4.0, which adds [ticks](../docs/disks.md)
+and versions to a node's traffic. The [journal](roster.md#simulated-cost-before-040) has the bytes and messages.
+
+| nodes | 36 | 300 | 2,800 |
+| --- | --- | --- | --- |
+| a change reaches all | 0.07 s | 0.11 s | 0.15 s |
+| all know of a killed node: mean, worst of 10 | 2.0 s, 2.2 s | 2.0 s, 2.1 s | 2.0 s, 2.4 s |
+| all know of a dead rack; a dead zone | 2.4 s; 3.0 s | 2.9 s; 3.4 s | 3.0 s; 3.8 s |
+
+To repeat the last column, run `dev.tidepool.health.GossipAtScale 2800 66 40000 4096` from the test classes of `node`, with `-Xmx20g`. The arguments are
+the nodes, racks, servers and shards. It takes several minutes.
+
+### One overloaded core
+
+Before 0.4.0, nine nodes on one core answered 6,200 to 7,700 operations a second when offered from 2 to 12 times that. They granted every
+promote, with a p99 of at most 235 ms, and none grew past 174 MiB. That has not been measured again for 0.4.0. The
+[journal](overload.md#figures-before-040) has each run, and those of hot spots and stale crowds. To repeat one:
+
+```sh
+./tidepool workload flood /tmp/w --nodes 9 --zones 1 --volumes 100000 --failovers 600 --rate 500 --warmup-ms 12000 \
+  --servers 600 --load-rate 65000
+experiments/overload/confined.py /tmp/w --history /tmp/h.csv --scratch /tmp --node-cores 0 --generator-cores 1-5 \
+  --confine-at 10 --loops 4 --heap 4g
+```
+
+`OverloadFigures`, in the tests of `node`, runs the real client and member code in virtual time, on seven nodes that serve 2,170 writes a second.
+With 2, 10, 100 and 600 servers writing one volume, 1,000 times a second in all, every write is answered. The p99 waits
+are 13 ms, 45 ms, 0.35 s and 5.2 s. Writers [take turns](../docs/protocol.md#rivals), so the wait is about their number times one
+slot, and slower disks or networks lengthen it. An attach beside 100 writers took at most 6 ms. One volume serves at most 32 writes a slot.

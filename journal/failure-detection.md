@@ -50,4 +50,4 @@ starves them: see [scale.md](scale.md).
 - Holds are timed on each node's own clock, so a restarted node waits the full time again.
 - A crawling disk is seen only while something waits for it. Once emptied, its node looks fit again after 10 s.
 
-The current figures are in [docs/membership.md](../docs/membership.md).
+[Later figures](benchmark-history.md#gossip-and-failure-detection) are with the other past runs.

@@ -1,6 +1,6 @@
 # Growing on one machine
 
-The figures and their method are [below](#the-runs-in-detail), and what follows from them is in [the manual](../docs/growth.md). The machine was overloaded throughout.
+The figures and their method are [below](#the-runs-in-detail), and what follows from them is in [the manual](../docs/capacity.md#sizing). The machine was overloaded throughout.
 
 ## What woke an idle node
 

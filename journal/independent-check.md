@@ -10,7 +10,7 @@ sent and got back with each promise. It also wrote this page, and the fixes belo
   each see just 4 members, every member moved and every former host dead, and both copies duelling through cuts and reboots.
 - `verify` passed every history. So did a second checker of about 40 lines, a plain search for a linearization, apart from one
   volume on which it ran out of budget. Both rejected a history in which one read had been made stale.
-- The [kernel suite](../docs/testing.md#the-kernel-suite), written for this check: 58 s, and 95 s on two shared cores.
+- The [kernel suite](../docs/testing.md#checks-from-outside), written for this check: 58 s, and 95 s on two shared cores.
 - An operator's session on 27,096 cells: a full tmpfs, overwritten log bytes, `repair stop`, a power cut with one node
   missing, `vouch`, a new node, `drain` and `undrain`.
 
@@ -79,7 +79,7 @@ of 10 to 380, and each figure is one run. **No wrong answer was found. The 30-mi
 | `racing-copies` | 7,671 | 0 | One winner in each of 600 races; p99 10 ms |
 | `node-death`, 400 promotes a second | 15,249 | 0 | 4,957 seats whole 3.8 s after the kill, down from 14.8 s; promote p99 110 ms |
 
-The seeds were 83117 to 83122, and the load about 40. [`interop/faults`](../docs/api.md#checks-and-cost) was written for this
+The seeds were 83117 to 83122, and the load about 40. [`interop/faults`](../docs/testing.md#checks-from-outside) was written for this
 check. When it was made to change the key at each retry, both its own checks and `verify` failed, as they should.
 The [simulator](simulator.md) caught all 27 planted bugs, and passed 100,000 cell and 1,000 fleet seeds.
 
@@ -177,7 +177,7 @@ during it, so take that stretch as a race that repair sometimes wins.
 ## Through HTTP, gRPC and the Java client
 
 No run under faults had ever sent a transaction, a `create` or a `delete`, and a wrong "no such volume" would only have been
-retried. The [callers](../docs/testing.md#real-processes-through-every-interface) now do all of these, and judge them.
+retried. The [callers](../docs/testing.md#checks-from-outside) now do all of these, and judge them.
 When they were made to leave out one key of 2% of their transactions, the judge failed the run, as it should.
 
 | Commit | Run | Operations | Result; no judge found a wrong answer |

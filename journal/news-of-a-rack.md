@@ -72,3 +72,25 @@ about as much gossip, and two spread passes. Returns are not gathered, as a rene
 
 The audits' stagger shrinks with the cluster, though a node's audit does not. On 96 nodes it is one second, and the attaches' p99
 was 151 ms in that second, against 18 to 53 in the others.
+
+## The values in 0.5.0
+
+| news | what each node does |
+| --- | --- |
+| a death, a disk that is not proven, or a drain | passes over its own table at once, 256 rows at a time |
+| nodes that are only held | gathers the news for 1.2 s, and then recounts its cells over about a second. A death cuts both short |
+| their return | recounts at the same pace, and faster once it finds a cell in need |
+| any of these | 10 s later, and 10 ms more for each node before it, [checks its share of the catalog](../docs/monitoring.md#lost-cells) |
+
+So the census shows a silent rack about 4 s after it fell silent. A node takes in changes at most once in 0.5 ms for each node of
+the cluster, which is 1.4 s at 2,800. Gossip is passed on after 20 ms. In a burst that wait doubles, up to 0.25 ms for each node
+and at most 160 ms.
+
+| | 36 nodes | 300 | 2,800 |
+| --- | --- | --- | --- |
+| gossip's longest wait in a burst; the first news always waits 20 ms | 20 ms | 75 ms | 160 ms |
+| the least time between two updates of a node's view | under 0.1 s | 0.15 s | 1.4 s |
+| the nodes begin their audits of the catalog, 10 s after a change, over | 0.4 s | 3 s | 28 s |
+
+A death, a return or a drain updates only those nodes in the view and in placement, but each node still passes over its own table for it.
+A change of labels or address rebuilds both whole, in tasks of up to 7 ms at 2,800 nodes.

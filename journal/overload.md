@@ -314,3 +314,69 @@ goodput over 100%. The flood lasts 4 s. `OverloadTest` holds cases of up to 3,00
 | 300 | writes, 10 times | 112% | 8 / 14 | 2 |
 | 3,000 | writes, 2 times | 96% | 11 / 17 | 144 |
 | 3,000 | writes, 10 times | 95% | 10 / 49 | 827 |
+
+## The values in 0.5.0
+
+### In a node
+
+Requests wait in five lanes. A turn serves 64 in this order, and at least 8 from each lane, so that none starves. Once
+failovers have had a queue for half a second, as when a zone dies, each of the two lanes of other client work gets at least 24. While
+the socket is backed up, the last three lanes get 24, so that failovers and heartbeats are read sooner. Background work is also
+limited by its size, to about 4 KB a turn, or 1 KB while other requests are queued.
+
+| lane | holds | memory | refuses |
+| --- | --- | --- | --- |
+| heartbeats | probes | 1 MiB | when full |
+| failovers | all that a promote needs | 32 MiB, about 90,000 promotes | when full |
+| sequels | votes and decisions of client work that has begun | 8 MiB | when full |
+| clients | reads, first phases, look-ups | 8 MiB | when full, and as below |
+| background | repair, moves, gossip, bulk creation | 8 MiB | when full |
+
+With a heap under about 310 MiB, all lanes shrink alike, to a third of what the node [keeps free of rows](../docs/capacity.md).
+
+| delay in the client lane | what happens |
+| --- | --- |
+| 10 ms | Replies report it, and clients slow down. In any lane, a copy of a queued request is dropped |
+| 20 ms | A caller or cell that has over half of the queue, and over 256 requests in it, is refused |
+| 1 to 2 s | From none to all new requests are refused. The choice goes by the request's random id, so a cell's members drop the same ones |
+
+A node's hint is one to two times the sum of 50 ms and the delay. In the client lane it tells each caller at most ten
+times a second, and at most 16 callers a turn. The other refusals are silent, and the metrics count both.
+
+**A slow disk** delays only that node's votes, and no quorum waits for it. Once 16,384 answers await a sync, the node
+refuses whatever else would, with a hint of 200 ms. For failovers the limit is 65,536.
+
+### In a client
+
+A *round* serves all the operations that wait for one volume. Rounds and look-ups pass the client's *limiter*. Promotes, attaches and
+writes that are already proposed never do.
+
+| when | what the limiter does |
+| --- | --- |
+| 4 of a cell's members have reported a queue in the last 2 s, or the last 4 replies of all have | The round needs a place in the window. It first asks only 4 of those members, preferring short queues, and the others if that is not enough. Votes and decisions still go to all 7 |
+| only a minority has | Nothing, unless the client is already holding other rounds for a queue |
+| a round is 10 ms overdue, with 4 members silent | Rounds that need the same members wait for it. That is no refusal: the cause may be a cut. After 0.5 s they leave the line to rounds for other cells |
+| a look-up is overdue | Other look-ups wait for it, for up to 1 s |
+| a cell turns out to have moved to crowded nodes | The round waits for a new place |
+
+| limit | value | beyond it |
+| --- | --- | --- |
+| window | 25 ms divided by the delay; at 1, a random pause of up to 0.8 s between rounds | the round is held; if over 4 are, the newest goes first |
+| time held | 0.7 s, once the client has held rounds for 3 s and they are not clearing fast enough to end within 9 s; until then, and for the last round, the timeout | `OVERLOADED`, retry in 0.25 to 20 s |
+| operations waiting for one volume | 512, and 16 more promotes | `OVERLOADED`, retry in 50 ms |
+| operations in one client | 16,384, and as many more promotes | `OVERLOADED`, retry in 100 ms |
+| one action | 128 KiB | `IllegalArgumentException` |
+| one slot | 32 commands, or about 8 KiB | the rest take the next slot |
+
+**A hint is a booking.** Each refused round gets a later time than the one before, with room for each of its operations, so
+that retries come back at half the rate at which the client has been served. Past 10 s ahead, hints are spread from 10 to
+20 s. A promote need not wait for one.
+
+**A timeout gets a hint too**, if a node has just reported a queue or the client has held rounds for one in the last 10 s.
+So a cell that is cut off during a flood may show as `OVERLOADED`, and as `NO_MAJORITY` only afterwards. A write that was
+already proposed ends as `Unknown`.
+
+A request is sent again no sooner than twice the delay that its nodes report. A promote also waits three times as long as
+its slowest reply took, up to 0.5 s, because no node reports a wait for a socket or a core. Ordinary work with no reply at all is
+repeated to two members in turn, after 0.25 s and at least once a second. A node's own driver, which serves its HTTP and
+gRPC callers, has one client's share.

@@ -8,7 +8,7 @@ must never lose its majority with its peer's rack. It also has to work on cluste
 
 ## Policies
 
-All were scored by `PlacementScoreTest`, on the fleet and faults that docs/placement.md describes. The numbers in a name
+All were scored by `PlacementScoreTest`, on the fleet and faults that are described [below](#scores). The numbers in a name
 are members in the primary's rack, in the secondary's, and elsewhere in the primary's zone. The rivals are naive on
 purpose: they draw the remaining members at random, and treat copies in two zones like any others.
 
@@ -50,3 +50,28 @@ seats a node. On the uneven fleet the worst node holds 1.176 times its rack's me
 The hash is taken over all nodes of the candidate racks, and not first over racks, so that an added node moves no seat
 between old nodes. The guess was 1 to 2 µs a cell. It measured 2.9 µs on 36 nodes, 3.6 on 132 and 4.9 on 2,800 (one core
 of a shared AMD EPYC, 2,000,000 cells), and was left there: that is 10 s of one core for a whole fleet's volumes.
+
+## Scores
+
+The percentage of copies that reach a majority. The five cuts count pairs that can still talk. The three deaths count
+copies whose peer died. The fleet has 2,800 nodes, three to a machine, in 3 zones of 22 racks of 10 to 75 nodes. Of the
+20,000 volumes, 80% have their copies in two racks of a zone, 15% in two zones and 5% in one rack. Each fault is drawn
+100 times.
+
+| Placement | Rack cut off | Zone cut off | Zone split | One-way | Random links | Rack dies | 3 racks of a zone die | Zone dies |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| **Tidepool** | 100 | 100 | 100 | 100 | 100 | 100 | 98.52 | 100 |
+| Anywhere, at random | 99.92 | 62.35 | 67.07 | 90.64 | 78.87 | 100 | 99.98 | 82.17 |
+| In the primary's zone, at random | 99.91 | 100 | 91.88 | 90.68 | 79.35 | 99.97 | 98.88 | 49.87 |
+| Tidepool, with 1% of nodes also down | 100 | 99.78 | 99.64 | 99.91 | 99.78 | 99.88 | 97.60 | 99.91 |
+| Tidepool on 132 nodes (2 a rack) | 99.92 | 100 | 99.59 | 99.79 | 99.54 | 100 | 98.70 | 100 |
+| Tidepool on 36 nodes (30 racks have none) | 99.92 | 100 | 93.36 | 93.66 | 86.87 | 100 | 100 | 100 |
+
+*Zone split*: each half hears only itself. *One-way*: a third of the racks cannot send to another third. *Random links*:
+each direction between two racks is dead with a chance of 1 in 5.
+
+With 2,000,000 volumes on that fleet, no node holds more than 1.18 times the mean of its rack. Between racks the load
+follows the volumes, not the nodes: nodes hold from 3,423 to 16,846 seats, the most in the smallest racks. Give racks
+nodes in proportion to their storage servers, and at least 2 each (4 if both copies may share a rack).
+
+`mvn -pl node -am -Dsurefire.failIfNoSpecifiedTests=false test -Dtest=PlacementScoreTest` prints these figures, and fails if a threshold is missed.

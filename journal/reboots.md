@@ -55,7 +55,7 @@ then arrives late would take a quorum away, so the evidence was changed instead.
 
 ## What real power cuts broke
 
-The same [four cuts](../docs/scale.md#power-cuts) were played three times on 36 machines. No answer was wrong in any run.
+The same [four cuts](scale.md#power-cuts-under-040) were played three times on 36 machines. No answer was wrong in any run.
 
 | run | from a start to a trusted disk, median | what was wrong |
 | --- | --- | --- |

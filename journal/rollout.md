@@ -43,7 +43,7 @@ The first run found that the command had not fetched the roster before its first
 
 The idea: a cell takes all its members from nodes of one colour, and a release goes out colour by colour. They are not built.
 Their cost was computed with the real placement on the same fleet, by making only one colour's nodes usable for each cell. Colours were dealt in
-turn, to machines or to nodes, and each cell drew one at random. The scores are those of docs/placement.md; the others stayed within 0.25 of the first row.
+turn, to machines or to nodes, and each cell drew one at random. The scores are those of [placement](placement.md#scores); the others stayed within 0.25 of the first row.
 
 | colours | zone split | one-way | random links | most seats over the rack's mean | cells with two members on a machine | steps, a colour at a time |
 | --- | --- | --- | --- | --- | --- | --- |

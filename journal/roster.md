@@ -55,7 +55,7 @@ Time until every node knows of every death, at 300 nodes, over 20 seeds:
   silent, so corrections had nobody to go to, and the cluster had not recovered 10 s later in any of 8 seeds. Silence is
   now only a preference.
 
-The current figures are in [docs/membership.md](../docs/membership.md).
+[Later figures](benchmark-history.md#gossip-and-failure-detection) are with the other past runs.
 
 ## A client that did not find four moved nodes
 

@@ -137,7 +137,7 @@ The nearest to a like pair is the 242 machines against the later 250, with pings
 
 ## A thousand machines
 
-The figures are in [docs/scale.md](../docs/scale.md) and [below](#the-runs-of-030-in-detail). Nothing needed changing to start, found or play.
+The figures are [below](#the-results-of-030-on-1000-machines), with [their details](#the-runs-of-030-in-detail). Nothing needed changing to start, found or play.
 
 - **We expected the network's idle links to decide the tail**, since above 256 machines it sets them up on demand. Each machine pinged all others to keep them
   open, and a ping's p99 was then 2.6 ms. It was not tried without.
@@ -216,3 +216,73 @@ That release renewed each of a rebooted zone's 4,600,000 or so seats, in 1,070,0
 
 On 1,000 machines, four were about twice as slow as the rest, and repair swamped them. For over three minutes the last one's nodes kept falling silent,
 and `status` showed some 6,000 cells without a quorum.
+
+## The results of 0.3.0 on 1,000 machines
+
+The cases were played in this order on one cluster, at b4fa15b (0.3.0) with seed 60106. Each row is one run. Pings are within a zone,
+where most quorums lie, and from the time of the case's promotes if it has any. Between zones the median was 1.1 ms more.
+
+| case | aim | outcome | ping p50, p99 |
+| --- | --- | --- | --- |
+| `storm` | all granted, p99 10 ms, p99.9 50 ms, none over 1 s | All 60,000 promotes granted: p50 3.6 ms, **p99 9.2 ms, p99.9 15 ms**, longest 40 ms. All attaches too: p99 8.1 ms, longest 58 ms | 1.0, 2.6 ms |
+| `at-once` | cleared in 1 s | All 60,000 granted, **the last in 0.45 s** | 1.1, 50 ms |
+| `storm-again` | as `storm` | All granted. Promotes: p50 3.3 ms, **p99 7.2 ms, p99.9 9.9 ms**, longest 49 ms. Attaches: p99 7.8 ms, longest 61 ms | 1.0, 2.3 ms |
+| `deaths` | whole in 15 s, every write commits | Three pairs were **whole 5.9, 6.4 and 5.0 s** after the first kill. All 30,000 writes committed, the slowest in 0.22 s | 1.0, 2.5 ms |
+| `cuts` | whoever reaches a majority commits | **All 38,338 writes that reached one** committed during their cut, and none of the 9,662 others. Both copies committed in all 14,325 connected pairs | 1.0, 2.4 ms |
+| `stale` | all answered, none wrongly | **All 1,000,000 reads answered**, 93% after a redirect: p99 9.0 ms, longest 178 ms. All 6,000 promotes granted, p99 11 ms | 1.0, 4.0 ms |
+| `power` | nothing acknowledged is lost | **All 29,916 acknowledged writes were read back.** 82 writes failed and 2 stayed unknown | 1.1, 10 ms |
+
+Every history verified with its measured clock error, which was 4.7 ms for `power` and 15.5 ms for the others, and also with none allowed.
+
+The cluster was founded 68 s after the last machine's `up`, and forty machines created the volumes in 13 to 43 s each.
+
+999 machines had one AMD EPYC core, 4 GiB, and two or three nodes each, with `--replicas 40000 --no-api`. They were in 66 racks, and also
+ran the senders of their rack's storage servers. The network was a mesh of tunnels with a 1,500-byte MTU, set to 2 ms between zones.
+Each machine's firewall made the cuts, and a power cut dropped unsynced writes. Syncs were not slowed, and are quoted at under 1 ms.
+Such machines differ in speed by a factor of 2, and from day to day.
+
+| case | at full size |
+| --- | --- |
+| `storm`, `storm-again` | a rack is cut off; 60,000 promotes in 10 s, then their attaches, over 2,000 other operations a second |
+| `at-once` | as many promotes, due at one moment |
+| `deaths` | in each of three racks two nodes are killed, 2.4, 2.8 and 0.4 s apart, under writes |
+| `cuts` | a mute rack; two racks apart; a zone split in half; a zone cut off |
+| `stale` | half of a zone is drained; from 60 s later, 1,000,000 reads in 30 s by locations from before |
+| `power` | a rack, then its zone, loses power under writes, and restarts 5 s later; the writes are read back after 70 s more |
+
+## Power cuts under 0.4.0
+
+One run at 14ce9a0, with 36 nodes on 36 virtual machines of 2 cores, and 200,000 volumes. Another machine sent 1,100 promotes and writes a second, and at the end read every write back.
+A cut dropped unsynced writes and the mark, and the nodes were started again within 3 s. No operator acted. All 289,014 operations verified.
+
+| case | from the start to a trusted disk: median, longest | to the answer of the last promote that waited | afterwards |
+| --- | --- | --- | --- |
+| a zone | 3.9, 5.6 s | 5.2 s | whole, with no swap |
+| all three zones; two nodes stay down and one is wiped | 4.1, 6.1 s | 7.2 to 8.4 s | every cell commits, and is whole once those two are replaced |
+| a zone, and a rack of it again 5 s after the start | 3.9, 8.5 s | 5.6 s | whole 13 s after the rack's return, with no swap |
+| a zone's network, and 3 s later its power; two nodes stay down | none: all are unwitnessed | 7.7 s | every cell commits. Renewal beside the two silent nodes takes minutes |
+
+Every promote that was asked after a start was answered. Of those asked before, 97 reached their limit of 10 s. **The aim of 5 s is missed on such machines**, where a node
+needs 1.4 s to listen, and then compares 39,000 seats with its partners in cold code.
+
+## Where the advice on sizing comes from
+
+The sources are runs of 0.3.0 and earlier.
+
+| | guide | from |
+| --- | --- | --- |
+| nodes | 7 × volumes ÷ 5,000, so 2,800 for 2,000,000 | the size for which [repair](../docs/repair.md) has its aim |
+| memory | allow 250 MB a node without HTTP | at most 156 MiB resident in the runs above, after taking on a drained node's seats |
+| CPU and network, for a storm's p99 of 10 ms | at most 3 nodes to a core, and a ping's p99 under 3 ms | the 1,000 machines. They were 13% busy between cases, pings included, and the storm's zone 20 to 27% |
+| CPU, for every other aim | at most 5 or 6 nodes to a core | the 250 machines, which did not play `cuts` |
+| CPU, to drain a whole zone | expect minutes, and give more cores if that is too long | draining 487 nodes took about 60 s on the 1,000 machines, and 6 minutes on the 250 |
+| CPU, the least | in a small cluster, 15 nodes to a core recovered from a zone's power cut, though live nodes were taken for dead meanwhile | 360 nodes on 24 cores |
+| CPU at start | about 6 core-seconds a node, mostly for the warm-up | `--no-rehearsal` skips it, and the first failovers are then slower |
+| machines in a rack | at least 2, and 3 is better | a silent rack of one machine is [repaired at once](../docs/repair.md#when-a-node-is-repaired), not waited for |
+
+## The clock error of a split replay
+
+Just before the start, a share asks the clock node for its time 20 times and sets its clock by the quickest
+answer. Half of that round trip bounds the error. After the last event it measures again, and adds the drift. `merge` gives
+the largest bound of any share, and refuses shares with different starts or no second measurement. The bound assumes that
+clocks drift one way during a run, so do not let the clock node's time be stepped back and forth.

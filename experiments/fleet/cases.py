@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Writes the fault cases of docs/scale.md for one cluster on real machines.
+"""Writes the fault cases of docs/benchmark.md for one cluster on real machines.
 
 usage: cases.py BASE OUT MACHINES CASE...
 

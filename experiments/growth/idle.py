@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Starts a cluster on this machine, and measures its start, its nodes at rest and the spread of a roster change.
 
-usage: idle.py SCRATCH NODES SERVERS [OPTION OF `up`...]    See docs/growth.md.
+usage: idle.py SCRATCH NODES SERVERS [OPTION OF `up`...]    See journal/growth.md.
 """
 import asyncio
 import collections

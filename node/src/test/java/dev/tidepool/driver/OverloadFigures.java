@@ -6,7 +6,7 @@ import dev.tidepool.driver.Crowd.Ended;
 import dev.tidepool.wire.Bytes;
 import java.util.List;
 
-/** Prints the simulated figures of docs/overload.md. */
+/** Prints the simulated figures of journal/overload.md. */
 public final class OverloadFigures {
     private static final int SECONDS = 4;
     private static final int FLOODED_CELLS = 3_000;

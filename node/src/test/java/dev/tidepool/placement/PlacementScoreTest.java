@@ -18,7 +18,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Scores the placement and its rivals under {@link Outage}s, and prints the tables of docs/placement.md. */
+/** Scores the placement and its rivals under {@link Outage}s, and prints the tables of journal/placement.md. */
 class PlacementScoreTest {
     private static final int VOLUMES = 20_000;
     private static final int DRAWS = 100;

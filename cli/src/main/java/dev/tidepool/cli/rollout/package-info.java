@@ -1,4 +1,4 @@
-/** Takes a change through a cluster in steps that leave every cell slack. See docs/rollout.md. */
+/** Takes a change through a cluster in steps that leave every cell slack. See docs/runbooks.md. */
 @NullMarked
 package dev.tidepool.cli.rollout;
 

@@ -15,8 +15,10 @@
     <module>transport</module>
     <module>client</module>
     <module>server</module>
-    <module>workload</module>
+    <module>csv</module>
     <module>cli</module>
+    <module>workload</module>
+    <module>replay</module>
     <module>testing/simulator</module>
     <module>bench</module>
     <module>examples/harborline</module>

@@ -17,8 +17,12 @@
     </dependency>
     <dependency>
       <groupId>dev.tidepool</groupId>
-      <artifactId>tidepool-workload</artifactId>
+      <artifactId>tidepool-csv</artifactId>
       <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
     </dependency>
     <dependency>
       <groupId>me.tongfei</groupId>
@@ -32,6 +36,16 @@
 
   <build>
     <plugins>
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <executions>
+          <execution>
+            <goals>
+              <goal>test-jar</goal>
+            </goals>
+          </execution>
+        </executions>
+      </plugin>
       <!-- Kept beside the jar, since a machine's temporary folder may be full or run no programs. -->
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>

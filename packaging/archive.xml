@@ -13,6 +13,10 @@
       <source>../cli/target/tidepool.jar</source>
       <outputDirectory>lib</outputDirectory>
     </file>
+    <file>
+      <source>../replay/target/tidepool-replay.jar</source>
+      <outputDirectory>lib</outputDirectory>
+    </file>
   </files>
   <fileSets>
     <fileSet>

@@ -13,7 +13,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.tidepool</groupId>
-      <artifactId>tidepool-cli</artifactId>
+      <artifactId>tidepool-replay</artifactId>
       <version>${project.version}</version>
     </dependency>
   </dependencies>

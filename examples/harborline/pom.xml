@@ -18,7 +18,7 @@
     </dependency>
     <dependency>
       <groupId>dev.tidepool</groupId>
-      <artifactId>tidepool-cli</artifactId>
+      <artifactId>tidepool-replay</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>

@@ -16,7 +16,7 @@ import dev.tidepool.bench.report.Plot;
 import dev.tidepool.bench.report.Results;
 import dev.tidepool.bench.report.Scorecard;
 import dev.tidepool.bench.report.Timeline;
-import dev.tidepool.workload.format.BadInputException;
+import dev.tidepool.csv.BadInputException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

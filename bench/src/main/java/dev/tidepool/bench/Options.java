@@ -2,8 +2,8 @@ package dev.tidepool.bench;
 
 import dev.tidepool.bench.host.Processes;
 import dev.tidepool.bench.plan.Case;
-import dev.tidepool.workload.format.BadInputException;
-import dev.tidepool.workload.format.Words;
+import dev.tidepool.csv.BadInputException;
+import dev.tidepool.csv.Words;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;

@@ -1,14 +1,9 @@
 package dev.tidepool.cli;
 
 import dev.tidepool.cli.command.AgentCommand;
-import dev.tidepool.cli.command.DemoCommand;
 import dev.tidepool.cli.command.DownCommand;
 import dev.tidepool.cli.command.InitCommand;
-import dev.tidepool.cli.command.MergeCommand;
 import dev.tidepool.cli.command.NodeCommand;
-import dev.tidepool.cli.command.PlayCommand;
-import dev.tidepool.cli.command.ReplayCommand;
-import dev.tidepool.cli.command.SplitCommand;
 import dev.tidepool.cli.command.UpCommand;
 import dev.tidepool.cli.command.inspect.ExplainCommand;
 import dev.tidepool.cli.command.inspect.StatusCommand;
@@ -47,15 +42,15 @@ import dev.tidepool.cli.command.volume.TxnCommand;
 import dev.tidepool.cli.command.volume.WatchCommand;
 import dev.tidepool.cli.console.CommandFailure;
 import dev.tidepool.cli.console.Exit;
+import dev.tidepool.csv.BadInputException;
 import dev.tidepool.store.DiskException;
-import dev.tidepool.workload.format.BadInputException;
-import dev.tidepool.workload.generate.WorkloadCommand;
-import dev.tidepool.workload.verify.VerifyCommand;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.FileSystemException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.ServiceLoader;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -79,7 +74,6 @@ import picocli.CommandLine.Model.CommandSpec;
 public final class Tidepool {
     /** In the order of the help. */
     private static final List<Class<?>> COMMANDS = List.of(
-            DemoCommand.class,
             UpCommand.class,
             DownCommand.class,
             InitCommand.class,
@@ -121,13 +115,7 @@ public final class Tidepool {
             GetCommand.class,
             PutCommand.class,
             CasCommand.class,
-            TxnCommand.class,
-            WorkloadCommand.class,
-            ReplayCommand.class,
-            SplitCommand.class,
-            PlayCommand.class,
-            MergeCommand.class,
-            VerifyCommand.class);
+            TxnCommand.class);
 
     private static final int HELP_COLUMNS = 100;
 
@@ -160,11 +148,13 @@ public final class Tidepool {
 
     /** Only the one that is named, if any: reading all their options would slow the start of every node. */
     private static List<Class<?>> commandsFor(String[] arguments) {
-        List<Class<?>> named = COMMANDS.stream()
+        var all = new ArrayList<>(COMMANDS);
+        ServiceLoader.load(CommandGroup.class).forEach(group -> all.addAll(group.commands()));
+        List<Class<?>> named = all.stream()
                 .filter(command -> arguments.length > 0
                         && command.getAnnotation(Command.class).name().equals(arguments[0]))
                 .toList();
-        return named.isEmpty() ? COMMANDS : named;
+        return named.isEmpty() ? all : named;
     }
 
     private static CommandLine withHelp(CommandLine command) {

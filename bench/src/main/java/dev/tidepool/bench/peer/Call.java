@@ -1,11 +1,11 @@
 package dev.tidepool.bench.peer;
 
 import dev.tidepool.bench.plan.Arrival;
+import dev.tidepool.csv.Volumes;
 import dev.tidepool.workload.format.HistoryRow;
 import dev.tidepool.workload.format.Op;
 import dev.tidepool.workload.format.Operation;
 import dev.tidepool.workload.format.Outcome;
-import dev.tidepool.workload.format.Volumes;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,7 @@
 package dev.tidepool.bench.peer;
 
+import dev.tidepool.csv.Volumes;
 import dev.tidepool.workload.format.HistoryRow;
-import dev.tidepool.workload.format.Volumes;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

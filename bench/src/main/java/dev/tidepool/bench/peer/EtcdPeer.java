@@ -1,7 +1,7 @@
 package dev.tidepool.bench.peer;
 
 import com.google.protobuf.ByteString;
-import dev.tidepool.workload.format.Volumes;
+import dev.tidepool.csv.Volumes;
 import io.etcd.jetcd.api.Compare;
 import io.etcd.jetcd.api.KVGrpc;
 import io.etcd.jetcd.api.MaintenanceGrpc;

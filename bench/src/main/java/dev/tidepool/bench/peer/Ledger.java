@@ -2,8 +2,8 @@ package dev.tidepool.bench.peer;
 
 import dev.tidepool.bench.plan.Arrival;
 import dev.tidepool.bench.report.Scorecard;
+import dev.tidepool.csv.Volumes;
 import dev.tidepool.workload.format.HistoryRow;
-import dev.tidepool.workload.format.Volumes;
 import dev.tidepool.workload.verify.Verifier;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -1,6 +1,6 @@
 package dev.tidepool.bench.peer;
 
-import dev.tidepool.workload.format.Volumes;
+import dev.tidepool.csv.Volumes;
 import java.util.concurrent.CompletableFuture;
 
 /** A way to one member of a peer. Thread-safe. */

@@ -2,7 +2,7 @@ package dev.tidepool.bench.peer;
 
 import dev.tidepool.bench.host.Cores;
 import dev.tidepool.bench.host.Processes;
-import dev.tidepool.workload.format.BadInputException;
+import dev.tidepool.csv.BadInputException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

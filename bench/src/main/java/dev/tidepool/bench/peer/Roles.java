@@ -1,6 +1,6 @@
 package dev.tidepool.bench.peer;
 
-import dev.tidepool.workload.format.Volumes;
+import dev.tidepool.csv.Volumes;
 import java.nio.charset.StandardCharsets;
 
 /** A volume's record as a peer stores it. The epoch is also the entry's version there, counted from 1. */

@@ -1,6 +1,6 @@
 package dev.tidepool.bench.peer;
 
-import dev.tidepool.workload.format.Volumes;
+import dev.tidepool.csv.Volumes;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,6 +1,6 @@
 package dev.tidepool.bench.plan;
 
-import dev.tidepool.workload.format.Words;
+import dev.tidepool.csv.Words;
 import java.util.List;
 
 /** One thing to measure. */

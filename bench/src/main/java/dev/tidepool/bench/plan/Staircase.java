@@ -1,7 +1,7 @@
 package dev.tidepool.bench.plan;
 
+import dev.tidepool.csv.Volumes;
 import dev.tidepool.workload.format.Outcome;
-import dev.tidepool.workload.format.Volumes;
 import dev.tidepool.workload.report.Waits;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,6 +1,6 @@
 package dev.tidepool.bench.report;
 
-import dev.tidepool.workload.format.CsvOutput;
+import dev.tidepool.csv.CsvOutput;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,6 +1,6 @@
 package dev.tidepool.bench.report;
 
-import dev.tidepool.workload.format.BadInputException;
+import dev.tidepool.csv.BadInputException;
 import dev.tidepool.workload.format.HistoryRow;
 import dev.tidepool.workload.report.Waits;
 import java.io.IOException;

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.bench.plan.Arrival;
 import dev.tidepool.bench.report.Results;
+import dev.tidepool.csv.Volumes;
 import dev.tidepool.workload.format.HistoryRow;
 import dev.tidepool.workload.format.Outcome;
-import dev.tidepool.workload.format.Volumes;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

@@ -1,5 +1,6 @@
 package dev.tidepool.cli.admin;
 
+import dev.tidepool.csv.BadInputException;
 import dev.tidepool.recovery.Image;
 import dev.tidepool.topology.Site;
 import dev.tidepool.transport.PrivateFile;
@@ -7,7 +8,6 @@ import dev.tidepool.wire.MalformedException;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
-import dev.tidepool.workload.format.BadInputException;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;

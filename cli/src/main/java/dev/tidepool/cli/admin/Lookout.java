@@ -2,6 +2,7 @@ package dev.tidepool.cli.admin;
 
 import dev.tidepool.cli.console.CommandFailure;
 import dev.tidepool.cli.console.Exit;
+import dev.tidepool.csv.BadInputException;
 import dev.tidepool.inspect.Explanation;
 import dev.tidepool.inspect.Forecast;
 import dev.tidepool.inspect.Inspector;
@@ -14,7 +15,6 @@ import dev.tidepool.roster.RosterView;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.transport.ClusterFile;
 import dev.tidepool.witness.StandingVouch;
-import dev.tidepool.workload.format.BadInputException;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -2,15 +2,15 @@ package dev.tidepool.cli.admin;
 
 import dev.tidepool.cell.Seat;
 import dev.tidepool.cli.console.Console;
+import dev.tidepool.csv.BadInputException;
+import dev.tidepool.csv.Node;
+import dev.tidepool.csv.Server;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.topology.Site;
 import dev.tidepool.topology.Words;
 import dev.tidepool.transport.ClusterFile;
-import dev.tidepool.workload.format.BadInputException;
-import dev.tidepool.workload.format.Node;
-import dev.tidepool.workload.format.Server;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -1,9 +1,9 @@
 package dev.tidepool.cli.command;
 
 import dev.tidepool.cli.console.BadInput;
+import dev.tidepool.csv.BadInputException;
 import dev.tidepool.server.gateway.Gateway;
 import dev.tidepool.transport.AddressBook;
-import dev.tidepool.workload.format.BadInputException;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.File;
 import java.nio.file.Path;

@@ -2,10 +2,10 @@ package dev.tidepool.cli.command;
 
 import dev.tidepool.cli.admin.Operator;
 import dev.tidepool.client.TidepoolClient;
+import dev.tidepool.csv.BadInputException;
 import dev.tidepool.server.gateway.access.Authority;
 import dev.tidepool.transport.AccessFile;
 import dev.tidepool.transport.ClusterFile;
-import dev.tidepool.workload.format.BadInputException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

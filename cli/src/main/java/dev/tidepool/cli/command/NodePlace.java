@@ -1,8 +1,8 @@
 package dev.tidepool.cli.command;
 
 import dev.tidepool.cli.admin.Topology;
-import dev.tidepool.workload.format.BadInputException;
-import dev.tidepool.workload.format.Node;
+import dev.tidepool.csv.BadInputException;
+import dev.tidepool.csv.Node;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;

@@ -1,6 +1,6 @@
 package dev.tidepool.cli.console;
 
-import dev.tidepool.workload.format.BadInputException;
+import dev.tidepool.csv.BadInputException;
 import java.util.function.Supplier;
 
 /** The libraries refuse a bad argument with {@link IllegalArgumentException}; where it is the user's, they are told. */

@@ -3,12 +3,11 @@ package dev.tidepool.cli.local;
 import dev.tidepool.cli.admin.Topology;
 import dev.tidepool.cli.console.CommandFailure;
 import dev.tidepool.cli.console.Exit;
+import dev.tidepool.csv.Node;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.server.disk.DiskStore;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.transport.PrivateFile;
-import dev.tidepool.workload.format.Node;
-import dev.tidepool.workload.format.Workload;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -27,6 +26,7 @@ import java.util.stream.Stream;
  * for each its data, its log and the id of its process.
  */
 public final class LocalNodes {
+    private static final String LIST_FILE = "nodes.csv";
     private static final long STOP_TIMEOUT_SECONDS = 15;
     private static final long POLL_MS = 20;
 
@@ -43,7 +43,7 @@ public final class LocalNodes {
 
     /** The nodes that have been started from this folder. */
     public static List<Node> listedIn(Path folder) {
-        Path list = folder.resolve(Workload.NODES_FILE);
+        Path list = folder.resolve(LIST_FILE);
         return Files.exists(list) ? Node.read(list) : List.of();
     }
 
@@ -103,14 +103,14 @@ public final class LocalNodes {
             launch.removeMark();
             Folders.delete(launch.folder());
         }
-        Files.deleteIfExists(folder.resolve(Workload.NODES_FILE));
+        Files.deleteIfExists(folder.resolve(LIST_FILE));
     }
 
     /** The next {@code up} reads the list, so a power cut must leave it whole. */
     private void saveList(List<Node> nodes) throws IOException {
-        Path draft = folder.resolve(Workload.NODES_FILE + ".draft");
+        Path draft = folder.resolve(LIST_FILE + ".draft");
         Node.write(draft, nodes);
-        PrivateFile.replace(folder.resolve(Workload.NODES_FILE), Files.readAllBytes(draft));
+        PrivateFile.replace(folder.resolve(LIST_FILE), Files.readAllBytes(draft));
         Files.delete(draft);
     }
 

@@ -1,7 +1,7 @@
 package dev.tidepool.cli.local;
 
+import dev.tidepool.csv.Node;
 import dev.tidepool.transport.AddressBook;
-import dev.tidepool.workload.format.Node;
 import java.io.IOException;
 import java.net.DatagramSocket;
 import java.net.ServerSocket;

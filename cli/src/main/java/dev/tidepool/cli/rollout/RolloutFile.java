@@ -1,9 +1,9 @@
 package dev.tidepool.cli.rollout;
 
+import dev.tidepool.csv.BadInputException;
 import dev.tidepool.roster.Protocol;
 import dev.tidepool.topology.Site;
 import dev.tidepool.transport.PrivateFile;
-import dev.tidepool.workload.format.BadInputException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.cli.Tidepool;
 import dev.tidepool.cli.local.Loopback;
-import dev.tidepool.workload.format.Node;
+import dev.tidepool.csv.Node;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.InetAddress;

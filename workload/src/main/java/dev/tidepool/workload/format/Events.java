@@ -1,5 +1,9 @@
 package dev.tidepool.workload.format;
 
+import dev.tidepool.csv.BadInputException;
+import dev.tidepool.csv.CsvInput;
+import dev.tidepool.csv.CsvOutput;
+import dev.tidepool.csv.Volumes;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -108,7 +112,7 @@ public final class Events {
                             o.op(),
                             o.volume(),
                             o.server(),
-                            CsvOutput.epoch(o.epoch()),
+                            Operation.epochText(o.epoch()),
                             o.key(),
                             o.expect(),
                             o.value());

@@ -1,5 +1,6 @@
 package dev.tidepool.workload.format;
 
+import dev.tidepool.csv.Words;
 import java.util.Map;
 
 /** What a fault event does to the parties that it selects. */

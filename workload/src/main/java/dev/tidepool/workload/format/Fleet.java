@@ -1,5 +1,8 @@
 package dev.tidepool.workload.format;
 
+import dev.tidepool.csv.BadInputException;
+import dev.tidepool.csv.Node;
+import dev.tidepool.csv.Server;
 import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.HashMap;

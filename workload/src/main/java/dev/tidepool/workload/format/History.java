@@ -1,5 +1,7 @@
 package dev.tidepool.workload.format;
 
+import dev.tidepool.csv.CsvInput;
+import dev.tidepool.csv.CsvOutput;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -85,7 +87,7 @@ public final class History {
                         row.op(),
                         row.volume(),
                         row.server(),
-                        CsvOutput.epoch(row.epoch()),
+                        Operation.epochText(row.epoch()),
                         row.key(),
                         row.expect(),
                         row.value(),
@@ -93,7 +95,7 @@ public final class History {
                         row.startUs(),
                         row.endUs(),
                         row.outcome(),
-                        CsvOutput.epoch(row.gotEpoch()),
+                        Operation.epochText(row.gotEpoch()),
                         row.gotPrimary(),
                         row.gotSecondary(),
                         row.gotValue(),

@@ -15,4 +15,8 @@ public record Operation(
     public boolean namesSecondary() {
         return op == Op.ATTACH || (op == Op.CREATE && !value.isEmpty());
     }
+
+    static String epochText(long epoch) {
+        return epoch == NO_EPOCH ? "" : Long.toString(epoch);
+    }
 }

@@ -1,5 +1,6 @@
 package dev.tidepool.workload.format;
 
+import dev.tidepool.csv.Words;
 import java.util.Map;
 
 /** How an operation ended. */

@@ -1,5 +1,9 @@
 package dev.tidepool.workload.format;
 
+import dev.tidepool.csv.CsvOutput;
+import dev.tidepool.csv.Node;
+import dev.tidepool.csv.Server;
+import dev.tidepool.csv.Volumes;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,7 +18,7 @@ public record Workload(Fleet fleet, Volumes volumes, List<Event> events) {
 
     public static Workload read(Path folder) {
         Fleet fleet = Fleet.read(folder.resolve(NODES_FILE), folder.resolve(SERVERS_FILE));
-        Volumes volumes = Volumes.read(folder.resolve(VOLUMES_FILE), fleet);
+        Volumes volumes = Volumes.read(folder.resolve(VOLUMES_FILE), fleet.servers(), fleet::knownServer);
         return new Workload(fleet, volumes, Events.read(folder.resolve(EVENTS_FILE), fleet, volumes));
     }
 

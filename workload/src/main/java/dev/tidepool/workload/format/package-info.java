@@ -2,7 +2,7 @@
  * The CSV files of a workload and of a history, as described in docs/workloads.md.
  *
  * <p>An absent text field is the empty string, never null. Whatever a reader returns has been checked; anything wrong
- * is a {@link dev.tidepool.workload.format.BadInputException} that names the file, the line and the cause.
+ * is a {@link dev.tidepool.csv.BadInputException} that names the file, the line and the cause.
  */
 @NullMarked
 package dev.tidepool.workload.format;

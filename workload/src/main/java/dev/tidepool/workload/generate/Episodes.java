@@ -1,8 +1,8 @@
 package dev.tidepool.workload.generate;
 
+import dev.tidepool.csv.Node;
 import dev.tidepool.workload.format.Fault;
 import dev.tidepool.workload.format.FaultAction;
-import dev.tidepool.workload.format.Node;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

@@ -1,9 +1,9 @@
 package dev.tidepool.workload.generate;
 
+import dev.tidepool.csv.Server;
+import dev.tidepool.csv.Volumes;
 import dev.tidepool.workload.format.Op;
 import dev.tidepool.workload.format.Operation;
-import dev.tidepool.workload.format.Server;
-import dev.tidepool.workload.format.Volumes;
 import dev.tidepool.workload.generate.Script.Copies;
 import java.util.ArrayList;
 import java.util.BitSet;

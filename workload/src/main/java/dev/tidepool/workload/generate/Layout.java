@@ -1,9 +1,9 @@
 package dev.tidepool.workload.generate;
 
+import dev.tidepool.csv.Node;
+import dev.tidepool.csv.Server;
+import dev.tidepool.csv.Volumes;
 import dev.tidepool.workload.format.Fleet;
-import dev.tidepool.workload.format.Node;
-import dev.tidepool.workload.format.Server;
-import dev.tidepool.workload.format.Volumes;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

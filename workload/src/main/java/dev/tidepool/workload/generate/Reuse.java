@@ -1,8 +1,8 @@
 package dev.tidepool.workload.generate;
 
+import dev.tidepool.csv.Server;
 import dev.tidepool.workload.format.Op;
 import dev.tidepool.workload.format.Operation;
-import dev.tidepool.workload.format.Server;
 import java.util.List;
 
 /** Deletes and creates some names again and again, while servers race to use them. */

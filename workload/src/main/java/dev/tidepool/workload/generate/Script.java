@@ -1,5 +1,6 @@
 package dev.tidepool.workload.generate;
 
+import dev.tidepool.csv.Volumes;
 import dev.tidepool.workload.format.Event;
 import dev.tidepool.workload.format.Fault;
 import dev.tidepool.workload.format.FaultAction;
@@ -7,7 +8,6 @@ import dev.tidepool.workload.format.Fleet;
 import dev.tidepool.workload.format.Op;
 import dev.tidepool.workload.format.Operation;
 import dev.tidepool.workload.format.Selection;
-import dev.tidepool.workload.format.Volumes;
 import dev.tidepool.workload.format.Workload;
 import java.util.ArrayList;
 import java.util.BitSet;

@@ -1,6 +1,6 @@
 package dev.tidepool.workload.generate;
 
-import dev.tidepool.workload.format.BadInputException;
+import dev.tidepool.csv.BadInputException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 

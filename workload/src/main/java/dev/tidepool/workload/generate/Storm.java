@@ -1,8 +1,8 @@
 package dev.tidepool.workload.generate;
 
-import dev.tidepool.workload.format.BadInputException;
+import dev.tidepool.csv.BadInputException;
+import dev.tidepool.csv.Node;
 import dev.tidepool.workload.format.FaultAction;
-import dev.tidepool.workload.format.Node;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.LinkedHashMap;

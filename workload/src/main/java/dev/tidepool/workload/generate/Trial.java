@@ -1,10 +1,10 @@
 package dev.tidepool.workload.generate;
 
+import dev.tidepool.csv.Node;
+import dev.tidepool.csv.Server;
 import dev.tidepool.workload.format.FaultAction;
-import dev.tidepool.workload.format.Node;
 import dev.tidepool.workload.format.Op;
 import dev.tidepool.workload.format.Operation;
-import dev.tidepool.workload.format.Server;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.function.BiConsumer;

@@ -1,6 +1,6 @@
 package dev.tidepool.workload.generate;
 
-import dev.tidepool.workload.format.BadInputException;
+import dev.tidepool.csv.BadInputException;
 import dev.tidepool.workload.format.Event;
 import dev.tidepool.workload.format.Workload;
 import java.io.PrintWriter;

@@ -1,9 +1,9 @@
 package dev.tidepool.workload.verify;
 
+import dev.tidepool.csv.Volumes;
 import dev.tidepool.workload.format.HistoryRow;
 import dev.tidepool.workload.format.Operation;
 import dev.tidepool.workload.format.Outcome;
-import dev.tidepool.workload.format.Volumes;
 import dev.tidepool.workload.format.Workload;
 import dev.tidepool.workload.verify.Finding.Kind;
 import java.util.ArrayList;

@@ -1,6 +1,6 @@
 package dev.tidepool.workload.verify;
 
-import dev.tidepool.workload.format.BadInputException;
+import dev.tidepool.csv.BadInputException;
 import dev.tidepool.workload.format.History;
 import dev.tidepool.workload.format.Workload;
 import dev.tidepool.workload.report.Summary;

@@ -3,6 +3,9 @@ package dev.tidepool.workload.format;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidepool.csv.BadInputException;
+import dev.tidepool.csv.Server;
+import dev.tidepool.csv.Volumes;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;

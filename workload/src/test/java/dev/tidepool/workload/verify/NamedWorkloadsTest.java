@@ -3,13 +3,13 @@ package dev.tidepool.workload.verify;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidepool.csv.Volumes;
 import dev.tidepool.workload.format.Fault;
 import dev.tidepool.workload.format.History;
 import dev.tidepool.workload.format.HistoryRow;
 import dev.tidepool.workload.format.Op;
 import dev.tidepool.workload.format.Operation;
 import dev.tidepool.workload.format.Outcome;
-import dev.tidepool.workload.format.Volumes;
 import dev.tidepool.workload.format.Workload;
 import dev.tidepool.workload.generate.WorkloadCommand;
 import java.nio.file.Path;

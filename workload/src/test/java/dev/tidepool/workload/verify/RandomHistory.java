@@ -1,9 +1,9 @@
 package dev.tidepool.workload.verify;
 
+import dev.tidepool.csv.Volumes;
 import dev.tidepool.workload.format.HistoryRow;
 import dev.tidepool.workload.format.Op;
 import dev.tidepool.workload.format.Outcome;
-import dev.tidepool.workload.format.Volumes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -2,8 +2,8 @@ package dev.tidepool.cli.command.inspect;
 
 import dev.tidepool.cli.admin.Lookout;
 import dev.tidepool.cli.command.ClusterOption;
+import dev.tidepool.csv.BadInputException;
 import dev.tidepool.transport.ClusterFile;
-import dev.tidepool.workload.format.BadInputException;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -8,7 +8,7 @@ import dev.tidepool.cli.admin.Operator;
 import dev.tidepool.cli.command.ClusterOption;
 import dev.tidepool.cli.console.Console;
 import dev.tidepool.cli.console.Exit;
-import dev.tidepool.workload.format.BadInputException;
+import dev.tidepool.csv.BadInputException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

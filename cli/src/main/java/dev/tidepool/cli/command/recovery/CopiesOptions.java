@@ -1,10 +1,10 @@
 package dev.tidepool.cli.command.recovery;
 
 import dev.tidepool.cli.admin.Reviver;
+import dev.tidepool.csv.BadInputException;
+import dev.tidepool.csv.CsvOutput;
+import dev.tidepool.csv.Volumes;
 import dev.tidepool.recovery.Image;
-import dev.tidepool.workload.format.BadInputException;
-import dev.tidepool.workload.format.CsvOutput;
-import dev.tidepool.workload.format.Volumes;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;

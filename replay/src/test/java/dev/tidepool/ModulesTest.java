@@ -1,0 +1,75 @@
+package dev.tidepool;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import javax.xml.parsers.DocumentBuilderFactory;
+import javax.xml.xpath.XPathConstants;
+import javax.xml.xpath.XPathFactory;
+import org.junit.jupiter.api.Test;
+import org.w3c.dom.NodeList;
+
+/** What each module brings to whoever depends on it, by the POMs. The compiler holds the code to them. */
+class ModulesTest {
+    private static final Path ROOT = Path.of("..");
+
+    @Test
+    void eachModuleSeesOnlyThoseBeforeIt() throws Exception {
+        var before = new ArrayList<String>();
+        for (String module : select("", "/project/modules/module")) {
+            assertThat(dependencies(module)).as(module).isSubsetOf(before);
+            before.add(module);
+        }
+        assertThat(before).startsWith("protocol", "replica", "control", "node");
+    }
+
+    @Test
+    void theClientBringsNoStoreRepairOrRecovery() throws Exception {
+        assertThat(packages("client"))
+                .contains("client", "driver", "transport")
+                .doesNotContain("store", "member", "repair", "recovery", "server");
+    }
+
+    @Test
+    void aNodeBringsNoLoadGeneratorOrVerifier() throws Exception {
+        assertThat(packages("cli")).contains("store", "repair").doesNotContain("workload", "replay");
+        assertThat(packages("replay")).contains("workload", "replay");
+    }
+
+    /** The last names of the packages in the module's jar and in those that it brings. */
+    private static Set<String> packages(String module) throws Exception {
+        var names = new TreeSet<String>();
+        try (Stream<Path> paths = Files.walk(ROOT.resolve(module).resolve("src/main/java"))) {
+            paths.filter(Files::isDirectory)
+                    .forEach(path -> names.add(path.getFileName().toString()));
+        }
+        for (String dependency : dependencies(module)) {
+            names.addAll(packages(dependency));
+        }
+        return names;
+    }
+
+    private static List<String> dependencies(String module) throws Exception {
+        return select(module, "/project/dependencies/dependency[groupId='dev.tidepool'][not(scope='test')]/artifactId")
+                .stream()
+                .map(artifact -> artifact.replace("tidepool-", ""))
+                .toList();
+    }
+
+    private static List<String> select(String module, String path) throws Exception {
+        var pom = DocumentBuilderFactory.newInstance()
+                .newDocumentBuilder()
+                .parse(ROOT.resolve(module).resolve("pom.xml").toFile());
+        var found = (NodeList) XPathFactory.newInstance().newXPath().evaluate(path, pom, XPathConstants.NODESET);
+        return IntStream.range(0, found.getLength())
+                .mapToObj(i -> found.item(i).getTextContent())
+                .toList();
+    }
+}

@@ -55,6 +55,7 @@ tests:
       - {series: 'up{job="tidepool-agent", instance="s1:7401"}', values: 1 0x10}
       - {series: 'up{job="tidepool-agent", instance="s2:7401"}', values: 1x4 0 1x5}
       - {series: 'tidepool_agent_not_ready{server="s3", reason="credential_revoked"}', values: 1x10}
+      - {series: 'tidepool_agent_not_ready{server="s4", reason="barred"}', values: 1x10}
     alert_rule_test:
       - eval_time: 5m
         alertname: TidepoolAgentDown
@@ -225,17 +226,19 @@ tests:
               action: Look for "A bug was contained" in its log, and report it.
 
 
-  - name: refused callers and a credential near its end alert, but not a member's doubt
+  - name: refused callers and a credential near its end alert, but not one command with an old file
     interval: 1m
     input_series:
       - {series: 'tidepool_access_denied_total{instance="a", reason="unproven"}', values: 0+5x15}
-      - {series: 'tidepool_access_denied_total{instance="a", reason="expired"}', values: 0x5 1+9x9}
+      - {series: 'tidepool_lockouts_total{instance="a", reason="expired"}', values: 0x5 1+1x9}
+      - {series: 'tidepool_lockouts_total{instance="a", reason="unknown_key"}', values: 0x5 40x9}
       - {series: 'tidepool_credential_soonest_expiry_seconds{instance="a"}', values: 0x15}
       - {series: 'tidepool_credential_soonest_expiry_seconds{instance="b"}', values: 605100x15}
     alert_rule_test:
       - {eval_time: 4m, alertname: TidepoolCallersRefused}
       - {eval_time: 4m, alertname: TidepoolCredentialExpiring}
-      - eval_time: 8m
+      - {eval_time: 8m, alertname: TidepoolCallersRefused}
+      - eval_time: 10m
         alertname: TidepoolCallersRefused
         exp_alerts:
           - exp_labels: {severity: page, reason: expired}
@@ -249,3 +252,20 @@ tests:
             exp_annotations:
               summary: A credential that is in use expires within a week
               action: "`tidepool credential list` says whose. Issue it again and replace the file, which needs no restart."
+
+  - name: a stale token that keeps coming is a ticket and no page, and a member's doubt is neither
+    interval: 1m
+    input_series:
+      - {series: 'tidepool_access_denied_total{instance="a", reason="unproven"}', values: 0+5x90}
+      - {series: 'tidepool_access_denied_total{instance="a", reason="expired"}', values: 0x45 1+30x45}
+      - {series: 'tidepool_lockouts_total{instance="a", reason="expired"}', values: 0x90}
+    alert_rule_test:
+      - {eval_time: 44m, alertname: TidepoolRequestsDenied}
+      - {eval_time: 80m, alertname: TidepoolCallersRefused}
+      - eval_time: 80m
+        alertname: TidepoolRequestsDenied
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations:
+              summary: Some caller keeps showing a bad token, or asking for what it may not have
+              action: "No failover depends on it. `tidepool status` says who it is."

@@ -114,11 +114,22 @@ groups:
           summary: "The disk of {{ $labels.instance }} takes no writes"
           action: Free some space, or replace the disk. Never restore a data folder from a copy.
       - alert: TidepoolCallersRefused
-        expr: sum by (reason) (increase(tidepool_access_denied_total{reason!="unproven"}[5m])) > 0
+        # A client that is locked out speaks every 45 s at the least. One command with an old file is over sooner.
+        expr: sum by (reason) (increase(tidepool_lockouts_total[3m])) > 0
+        for: 4m
         labels: {severity: page}
         annotations:
           summary: "Nodes refuse a credential, key or token: {{ $labels.reason }}"
           action: "A storage server that is refused cannot fail over. `tidepool status` says whose it is."
+      - alert: TidepoolRequestsDenied
+        expr: >-
+          sum(increase(tidepool_access_denied_total{reason!="unproven"}[10m])) > 0
+          unless sum(increase(tidepool_lockouts_total[10m])) > 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: Some caller keeps showing a bad token, or asking for what it may not have
+          action: "No failover depends on it. `tidepool status` says who it is."
       - alert: TidepoolCredentialExpiring
         expr: min(tidepool_credential_soonest_expiry_seconds > 0) - time() < 7 * 86400
         labels: {severity: ticket}
@@ -133,12 +144,19 @@ groups:
           summary: "The agent at {{ $labels.instance }} does not answer, so its server cannot fail over"
           action: See `systemctl status tidepool-agent` there, unless the whole server is down.
       - alert: TidepoolAgentNotReady
-        expr: tidepool_agent_not_ready == 1
+        expr: tidepool_agent_not_ready{reason!="barred"} == 1
         for: 2m
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.server }} could not fail over: {{ $labels.reason }}"
           action: Its agent's /readyz says more. `tidepool credential issue` replaces a credential that is refused.
+      - alert: TidepoolServerBarred
+        expr: tidepool_agent_not_ready{reason="barred"} == 1
+        for: 1d
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.server }} runs, but has been barred for a day"
+          action: "`tidepool unbar` lets it take copies again, and `tidepool remove-server` forgets it."
       - alert: TidepoolTwinRefused
         expr: tidepool_twin_refused == 1
         labels: {severity: ticket}

@@ -100,9 +100,14 @@ test("promtool accepts the metrics, and they hold all that the rules and the man
 
 test("the page asks for a token if its link brings none, and then sends it", async () => {
   const page = await open(undefined, home, null);
+  await page.getByLabel("This node needs a token").waitFor();
+  assert.equal(await page.locator(".bad:visible, .notice:visible").count(), 0, "a first visit is no fault");
+  assert.equal(await page.title(), "Tidepool");
+  await keep(page, "first-visit");
   await page.getByLabel("This node needs a token").fill("wrong");
   await page.getByRole("button", { name: "Use token" }).click();
   await page.getByText("this is not a token").waitFor();
+  await assert.rejects(page.waitForRequest("**/v1/status", { timeout: 3_000 }), "a refused token is not sent again");
   await page.getByLabel("This node needs a token").fill(cluster.token);
   await page.getByRole("button", { name: "Use token" }).click();
   await page.getByText("All is well").waitFor();
@@ -133,13 +138,43 @@ test("neither the page nor the title of a hung node says that all is well", asyn
   await page.getByText("All is well").waitFor();
   cluster.kill("n0", "SIGSTOP");
   try {
-    await page.getByText("its answer is overdue").waitFor();
+    await page.getByText("This node gives no status").waitFor();
     assert.equal(await page.title(), "No current status · Tidepool");
     assert.equal(await page.getByText("All is well").count(), 0);
   } finally {
     cluster.kill("n0", "SIGCONT");
   }
   await page.getByText("All is well").waitFor();
+});
+
+test("an old survey is shown with its own time, and not as current", async () => {
+  const json = await (await get("v1/status")).json();
+  assert.ok(Math.abs(Date.now() - json.surveyed_at_ms) < PATIENCE_MS);
+  const page = await open(async (page) => {
+    await page.clock.setFixedTime(new Date(2030, 0, 1, 12, 0, 40));
+    await page.route("**/v1/status", (route) => route.fulfill({ json, headers: { Age: "30" } }));
+  });
+  await page.getByText("out of date: it is from 12:00:10").waitFor();
+  assert.equal(await page.title(), "No current status · Tidepool");
+});
+
+test("a survey that waits for other nodes is not blamed on this one", async () => {
+  const page = await open((page) => page.route("**/v1/status", () => {}));
+  await page.getByText("This node is up, but its survey is waiting for others").waitFor();
+  assert.equal(await page.locator(".bad:visible").count(), 0);
+});
+
+test("the answer to a slow look-up is shown, unless another volume was asked for since", async () => {
+  const held = [];
+  const page = await open((page) => page.route("**/v1/explain?*", (route) => held.push(route)));
+  await lookUp(page, "absent");
+  await lookUp(page, VOLUME);
+  await page.waitForTimeout(3_000); // Longer than the page waits between two looks.
+  await held[1].continue();
+  await page.getByText(`${VOLUME}: can commit`).waitFor();
+  await Promise.all([page.waitForResponse("**/*=absent"), held[0].continue()]);
+  await page.waitForResponse("**/v1/status");
+  assert.equal(await page.getByText(`${VOLUME}: can commit`).count(), 1);
 });
 
 test("a proxy's error page is not shown as a browser's error", async () => {
@@ -188,7 +223,7 @@ test("a death is seen, repaired and logged", async () => {
   await page.locator("#fleet .mark.down").waitFor();
   await page.getByText(`No answer from 1 of 9 nodes: ${victim}`).waitFor();
   await page.getByText(/^([\d,]+) of \1 cells have all 7 members/).waitFor();
-  assert.match(cluster.log("n0"), new RegExp(`Down, and being replaced: ${victim} `));
+  assert.match(cluster.log("n0"), new RegExp(`Down, and given up: ${victim} `));
   cluster.urls.delete(victim);
   const logs = () => [...cluster.urls.keys()].map((node) => cluster.log(node)).join("");
   for (const deadline = Date.now() + PATIENCE_MS; !logs().includes("Repair has ended"); await page.waitForTimeout(200)) {
@@ -207,6 +242,6 @@ test("the page works without a quorum, and says so when its own node dies", asyn
   await page.getByText(`${VOLUME}: cannot commit`).waitFor();
   await keep(page, "no-quorum");
   cluster.kill("n0");
-  await page.getByText("it cannot be reached. What is shown is out of date").waitFor();
+  await page.getByText("it cannot be reached. Any other node serves this page too. What is shown is out of date").waitFor();
   assert.equal(await page.title(), "No current status · Tidepool");
 });

@@ -1,101 +1,123 @@
 // Asks this node for its view of the cluster, and of the volume that was looked up.
+import { get, TokenNeeded, useToken } from "./api.js";
 import { byId, draw, el } from "./dom.js";
 import { showFigures } from "./figures.js";
 import { showFleet } from "./fleet.js";
+import { poller } from "./poll.js";
 import { explanation } from "./volume.js";
-
-const REFRESH_MS = 2_000;
-
-/** Only the title of a hidden tab is seen. */
-const HIDDEN_REFRESH_MS = 30_000;
 
 /** A survey waits 2 s for silent nodes. One that takes much longer may never end. */
 const OVERDUE_MS = 6_000;
 
-/** Longer than a survey in which every step times out. */
-const PATIENCE_MS = 20_000;
+const PROBE_PATIENCE_MS = 2_000;
 
-/** Fails only with words that are meant for the reader. */
-async function get(path) {
-  const token = sessionStorage.getItem("token");
-  const headers = token === null ? {} : { Authorization: `Bearer ${token}` };
-  const response = await fetch(path, { headers, signal: AbortSignal.timeout(PATIENCE_MS) }).catch((failure) => {
-    throw new Error(failure.name === "TimeoutError" ? "it has not answered for 20 seconds" : "it cannot be reached");
-  });
-  byId("sign-in").hidden = response.status !== 401 && response.status !== 403;
-  const body = await response.json().catch(() => null);
-  if (response.ok && body !== null) return body;
-  throw new Error(body?.message ?? `its answer, with HTTP status ${response.status}, cannot be read`);
-}
+/** Two surveys that wait for silent nodes, and the pauses around them. A hidden tab asks less often. */
+const currentForMs = () => (document.hidden ? 120_000 : 15_000);
 
-function showOutage(cause) {
-  const stale = byId("report").hidden ? "" : " What is shown is out of date. Any other node serves this page too.";
-  draw("outage", `This node gives no status: ${cause}.${stale}`, (text) => [text]);
+/** When the survey on show began, by this browser's clock. */
+let surveyedAt = null;
+
+const clockTime = (ms) => new Date(ms).toLocaleTimeString("en-GB");
+const isTooOld = () => Date.now() - surveyedAt > currentForMs();
+
+function withdraw(tone, cause) {
+  const shown = surveyedAt === null ? "" : ` What is shown is out of date: it is from ${clockTime(surveyedAt)}.`;
+  draw("outage", cause + shown, (text) => [text]);
+  byId("outage").className = `notice ${tone}`;
+  byId("outage").hidden = false;
   draw("headline", "No current status", (text) => [text]);
   document.title = "No current status · Tidepool";
-  byId("verdict").className = "bad";
-  byId("outage").hidden = false;
+  byId("verdict").className = tone;
   document.body.classList.add("stale");
 }
 
-async function refresh() {
-  const overdue = setTimeout(() => byId("outage").hidden && showOutage("its answer is overdue"), OVERDUE_MS);
-  const report = await get("v1/status").catch((failure) => showOutage(failure.message));
-  clearTimeout(overdue);
-  if (report === undefined) return;
-  showFigures(report);
-  showFleet(report.nodes);
-  byId("vantage").textContent = `As seen from ${report.seen_from} at ${new Date().toLocaleTimeString("en-GB")}`;
+/** A survey also fails or drags when other nodes die, so this node is blamed only if its own probe fails. */
+const ownFault = () => get("healthz", PROBE_PATIENCE_MS).then(() => null, (failure) => failure.message);
+
+function showOutage(fault, otherwise) {
+  if (fault === null) withdraw("warn", otherwise);
+  else withdraw("bad", `This node gives no status: ${fault}. Any other node serves this page too.`);
+}
+
+async function askStatus() {
+  const answer = get("v1/status").catch((failure) => failure);
+  const after = (ms) => new Promise((resolve) => setTimeout(resolve, ms, null));
+  if ((await Promise.race([answer, after(OVERDUE_MS)])) === null) {
+    const fault = await Promise.race([ownFault(), answer.then(() => undefined)]);
+    if (fault !== undefined) showOutage(fault, "This node is up, but its survey is waiting for others.");
+  }
+  const result = await answer;
+  return result instanceof Error && !(result instanceof TokenNeeded) ? { failure: result.message, fault: await ownFault() } : result;
+}
+
+function showStatus(answer) {
+  byId("sign-in").hidden = !(answer instanceof TokenNeeded);
+  if (answer instanceof TokenNeeded) {
+    byId("vantage").textContent = "";
+    if (answer.message === "") byId("outage").hidden = true;
+    else withdraw("warn", `The token is not accepted: ${answer.message}.`);
+    return false;
+  }
+  if (answer.body === undefined) {
+    showOutage(answer.fault, `This node is up, but the survey failed: ${answer.failure}.`);
+    return true;
+  }
+  surveyedAt = Date.now() - answer.ageMs;
+  showFigures(answer.body);
+  showFleet(answer.body.nodes);
+  byId("vantage").textContent = `As seen from ${answer.body.seen_from} at ${clockTime(surveyedAt)}`;
   byId("report").hidden = false;
   byId("outage").hidden = true;
   document.body.classList.remove("stale");
+  checkAge();
+  return true;
 }
+
+/** This also catches a tab that was frozen, and a laptop that slept. */
+function checkAge() {
+  if (surveyedAt !== null && byId("outage").hidden && isTooOld()) withdraw("warn", "Waiting for a new survey.");
+}
+
+const pollStatus = poller(askStatus, showStatus);
 
 let volume = null;
-let latestLookUp = 0;
 
-async function lookUp() {
-  if (volume === null || document.hidden) return;
-  const own = ++latestLookUp;
-  const found = await get(`v1/explain?volume=${encodeURIComponent(volume)}`).catch((failure) => failure.message);
-  if (own !== latestLookUp) return;
-  draw("explanation", found, typeof found === "string" ? (cause) => [el("div.notice.warn", `The look-up failed: ${cause}.`)] : explanation);
-}
+const pollVolume = poller(() => get(`v1/explain?volume=${encodeURIComponent(volume)}`), (answer) => {
+  if (answer instanceof Error) draw("explanation", answer.message, (cause) => [el("div.notice.warn", `The look-up failed: ${cause}.`)]);
+  else draw("explanation", answer.body, explanation);
+  return !(answer instanceof TokenNeeded);
+});
 
 byId("look-up").onsubmit = (event) => {
   event.preventDefault();
   volume = byId("volume").value;
   draw("explanation", null, () => [el("p", "Asking its members…")]);
-  lookUp();
+  pollVolume();
 };
+
+function start() {
+  pollStatus();
+  if (volume !== null) pollVolume();
+}
 
 byId("sign-in").onsubmit = (event) => {
   event.preventDefault();
-  sessionStorage.setItem("token", encodeURI(byId("token").value.trim()));
+  useToken(byId("token").value.trim());
   byId("token").value = "";
-  refresh();
+  start();
 };
 
 // A link may bring the token in its fragment, which no request carries. It is taken out of the address bar at once.
-function takeLinkedToken() {
+function followLink() {
   const token = new URLSearchParams(location.hash.slice(1)).get("token");
-  if (token === null) return;
-  sessionStorage.setItem("token", encodeURI(token));
-  history.replaceState(null, "", location.pathname);
-}
-
-addEventListener("hashchange", takeLinkedToken);
-takeLinkedToken();
-
-async function repeat(task) {
-  for (;;) {
-    await task();
-    await new Promise((resolve) => {
-      setTimeout(resolve, document.hidden ? HIDDEN_REFRESH_MS : REFRESH_MS);
-      document.addEventListener("visibilitychange", resolve, { signal: AbortSignal.timeout(HIDDEN_REFRESH_MS) });
-    });
+  if (token !== null) {
+    useToken(token);
+    history.replaceState(null, "", location.pathname);
   }
+  start();
 }
 
-repeat(refresh);
-repeat(lookUp);
+addEventListener("hashchange", followLink);
+document.addEventListener("visibilitychange", checkAge);
+setInterval(checkAge, 1_000);
+followLink();

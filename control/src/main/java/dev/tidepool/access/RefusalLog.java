@@ -8,7 +8,10 @@ import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Counts refused callers. It has no timer: old minutes are dropped when it is used. */
+/**
+ * Counts refused requests. Only some are lockouts: a client whose credential, key or token is no good can do nothing,
+ * whereas one forbidden request, or a stale token in a browser, costs no failover. It has no timer.
+ */
 public final class RefusalLog {
     public static final int RECENT_MINUTES = 5;
 
@@ -16,37 +19,65 @@ public final class RefusalLog {
 
     private final Scheduler scheduler;
     private final Map<Denial, Long> sinceStart = new EnumMap<>(Denial.class);
+    private final Map<Denial, Long> lockoutsSinceStart = new EnumMap<>(Denial.class);
     private final TreeMap<Long, Long> byMinute = new TreeMap<>();
     private Supplier<String> last = () -> "";
+    private @Nullable Supplier<String> lastOther;
+    private long lastOtherMinute;
 
     RefusalLog(Scheduler scheduler) {
         this.scheduler = scheduler;
     }
 
-    /** {@code who} is asked only if somebody wants to know. */
+    /** Of a storage server, a host or a holder of the cluster file. {@code who} is asked only if somebody wants to know. */
     public void add(Denial why, long requests, Supplier<String> who) {
-        sinceStart.merge(why, requests, Long::sum);
-        // A member's doubt is part of catching up, and no sign that anybody is shut out.
-        if (why != Denial.UNPROVEN) {
-            dropOld();
-            byMinute.merge(minute(), requests, Long::sum);
-            last = () -> who.get() + ", as " + why.because();
+        if (!why.isOfCredential()) {
+            addHarmless(why, requests, who);
+            return;
         }
+        sinceStart.merge(why, requests, Long::sum);
+        lockoutsSinceStart.merge(why, requests, Long::sum);
+        dropOld();
+        byMinute.merge(minute(), requests, Long::sum);
+        last = describe(who, why);
+    }
+
+    /** Of a caller on whom no failover depends. */
+    public void addHarmless(Denial why, long requests, Supplier<String> who) {
+        sinceStart.merge(why, requests, Long::sum);
+        // A member's doubt is part of catching up.
+        if (why != Denial.UNPROVEN) {
+            lastOther = describe(who, why);
+            lastOtherMinute = minute();
+        }
+    }
+
+    public Map<Denial, Long> lockoutsSinceStart() {
+        return new EnumMap<>(lockoutsSinceStart);
     }
 
     public Map<Denial, Long> sinceStart() {
         return new EnumMap<>(sinceStart);
     }
 
-    /** Null if there were none. */
+    /** The recent lockouts, or null if there were none. */
     public @Nullable Long recent() {
         dropOld();
         return byMinute.values().stream().reduce(Long::sum).orElse(null);
     }
 
-    /** Whose credential or token was last refused and why, if that was recent. */
+    /** Whose credential or token was last locked out and why, if that was recent. */
     public @Nullable String example() {
         return recent() == null ? null : last.get();
+    }
+
+    /** The same for the refusals that are no lockout. */
+    public @Nullable String otherExample() {
+        return lastOther == null || minute() - lastOtherMinute >= RECENT_MINUTES ? null : lastOther.get();
+    }
+
+    private static Supplier<String> describe(Supplier<String> who, Denial why) {
+        return () -> who.get() + ", as " + why.because();
     }
 
     private void dropOld() {

@@ -19,7 +19,17 @@ final class Advisor {
     private final List<NodeStatus> nodes;
     private final List<Advice> advice = new ArrayList<>();
 
-    private Advisor(List<NodeStatus> nodes) {
+    /** No advice may promise that repair does something while it cannot. */
+    private final String repairTakesOver;
+
+    private Advisor(List<NodeStatus> nodes, RepairState repair) {
+        repairTakesOver = switch (repair) {
+            case STOPPED -> "Repair will replace its seats once it is started.";
+            case NEEDS_A_QUORUM -> "Repair can replace its seats only in cells that have a quorum.";
+            case NEEDS_MORE_NODES -> "Repair has too few nodes to replace its seats.";
+            case NOTHING_TO_MEND -> "Repair has replaced its seats.";
+            case HOLDING_BACK, UNDER_WAY, WAITING -> "Repair is replacing its seats.";
+        };
         this.nodes = nodes;
     }
 
@@ -31,7 +41,7 @@ final class Advisor {
             UpgradeStatus upgrade,
             List<String> obstacles,
             RefusedCallers refused) {
-        var advisor = new Advisor(nodes);
+        var advisor = new Advisor(nodes, repair.state());
         advisor.network(obstacles);
         advisor.cells(stuck, unproven);
         advisor.faults();
@@ -117,8 +127,12 @@ final class Advisor {
         if (!repair.heldRacks().isEmpty() && repair.state() != RepairState.NEEDS_A_QUORUM) {
             Long seconds = repair.holdEndsInS();
             advice.add(Advice.warning(
-                    "Repair waits " + (seconds == null ? "" : "up to " + Words.duration(seconds) + " more ")
-                            + "for the silent nodes in " + Words.some(repair.heldRacks()) + ".",
+                    (repair.stopped()
+                                    ? "There are"
+                                    : "Repair waits "
+                                            + (seconds == null ? "" : "up to " + Words.duration(seconds) + " more ")
+                                            + "for the")
+                            + " silent nodes in " + Words.some(repair.heldRacks()) + ".",
                     "Check their power and switches, and stop nothing else meanwhile."
                             + (repair.state() == RepairState.HOLDING_BACK
                                     ? " If they will not return, `tidepool hold 0` has them replaced now; set it back afterwards."
@@ -149,12 +163,12 @@ final class Advisor {
         warn(
                 unsaid.and(node -> node.disk() == Finding.COPY),
                 "Running on a copied folder that no witness confirms",
-                "The seats in it do not vote, and repair replaces them. Do not restore data folders: an empty one is as good.");
+                "It does not vote. " + repairTakesOver + " Do not restore data folders: an empty one is as good.");
         warn(
                 node -> node.disk() == Finding.OLD,
                 "Started on an old disk",
-                "It was restored from a snapshot, or it lost writes that it had synced. Its seats are void, and repair replaces them. "
-                        + "If nobody restored it, check the disk's write cache. This notice ends at the node's next start.");
+                "It was restored from a snapshot, or it lost writes that it had synced. " + repairTakesOver
+                        + " If nobody restored it, check the disk's write cache. This notice ends at the node's next start.");
     }
 
     private void nodes(boolean cellsWait) {
@@ -173,7 +187,8 @@ final class Advisor {
                 "Down",
                 cellsWait
                         ? "Start the node again on its own disk. Cells cannot commit, so remove and wipe nothing."
-                        : "Repair gives the seats to other nodes. Start the node again. If it is gone for good, `tidepool remove --lost` it once every cell is whole.");
+                        : repairTakesOver
+                                + " Start the node again. If it is gone for good, `tidepool remove --lost` it once every cell is whole.");
         warn(
                 Condition.CUT_OFF,
                 "Out of touch with most nodes",

@@ -20,13 +20,10 @@ import java.util.Set;
 
 /** Judges one node's cells in one {@link Scenario}, a cell at a time. */
 final class Assessment {
-    /** More lost cells than this on one node are no mere leftovers. */
-    static final int MOST_CONFIRMED = 32;
-
     final Impact impact = new Impact();
 
-    /** These are not counted until the catalog has been asked about them. */
-    final List<CellState> seeminglyLost = new ArrayList<>();
+    /** The cells that are left to a {@link LossCheck}. */
+    final List<Long> seeminglyLost = new ArrayList<>();
 
     private final int self;
     private final RosterView roster;
@@ -47,20 +44,33 @@ final class Assessment {
 
     void judge(CellState state) {
         List<Seat> seats = state.membership().seats();
-        CellHealth now = healthOf(seats);
+        CellHealth now = healthOf(seats, List.of());
         if (now.counter() < 0 || seats.get(now.counter()).node() != self) {
             return;
         }
-        if (now.prognosis() == Prognosis.NEEDS_RECOVERY && !state.isSystem() && seeminglyLost.size() < MOST_CONFIRMED) {
-            seeminglyLost.add(state);
+        if (now.prognosis() == Prognosis.NEEDS_RECOVERY) {
+            seeminglyLost.add(state.cell());
         } else {
             count(state);
         }
     }
 
+    boolean answers(int node) {
+        return !absent.contains(node);
+    }
+
+    /** {@code seated} are the members that have just shown their seats. */
+    boolean isLost(CellState state, List<Integer> seated) {
+        return healthOf(state.membership().seats(), seated).prognosis() == Prognosis.NEEDS_RECOVERY;
+    }
+
     void count(CellState state) {
+        count(state, List.of());
+    }
+
+    void count(CellState state, List<Integer> seated) {
         List<Seat> seats = state.membership().seats();
-        CellHealth now = healthOf(seats);
+        CellHealth now = healthOf(seats, seated);
         var members = new ArrayList<>(now.members());
         for (int i = 0; i < seats.size(); i++) {
             if (members.get(i) != Presence.LOST && stops(seats.get(i).node())) {
@@ -116,18 +126,23 @@ final class Assessment {
         }
     }
 
-    private CellHealth healthOf(List<Seat> seats) {
-        return new CellHealth(seats.stream().map(this::presence).toList());
+    private CellHealth healthOf(List<Seat> seats, List<Integer> seated) {
+        return new CellHealth(seats.stream()
+                .map(seat -> presence(seat, seated.contains(seat.node())))
+                .toList());
     }
 
-    private Presence presence(Seat seat) {
+    private Presence presence(Seat seat, boolean shown) {
         if (roster.role(seat.node()) == NodeRole.REMOVED) {
             return Presence.LOST;
         }
         if (absent.contains(seat.node())) {
             return Presence.ABSENT;
         }
-        return Presence.of(seat, roster.incarnation(seat.node()), earlierByNode.getOrDefault(seat.node(), Map.of()));
+        Map<Integer, Standing> earlier = earlierByNode.getOrDefault(seat.node(), Map.of());
+        // A seat that was shown may be newer than this node's roster. But a scenario can suppose the node to be lost.
+        boolean held = shown && !earlier.containsValue(Standing.VOID);
+        return Presence.of(seat, held ? seat.incarnation() : roster.incarnation(seat.node()), earlier);
     }
 
     private boolean stops(int node) {

@@ -10,10 +10,12 @@ public enum Fact {
     FULL(21),
     /** The {@link dev.tidepool.witness.DiskCheck.Finding} of this start, unless the disk is trusted. */
     DISK(10),
-    /** How many requests it has lately refused for their credential, key or token. */
+    /** How many requests it has lately refused to clients for their credential, key or token. */
     REFUSED(60),
     /** Whose was the last of those, and why. */
     LAST_REFUSED(61),
+    /** The same for the last refusal that locks no client out. */
+    LAST_TURNED_AWAY(62),
     /** The address of a process that was lately refused this node's name. */
     TWIN(11),
     /** The seconds until repair gives up the last of the nodes that it waits for. */
@@ -32,6 +34,8 @@ public enum Fact {
     ASKED(78),
     /** How many of those it has answered. */
     ANSWERED(79),
+    /** Not of a node: it carries {@link Sighting#ageMs}, for which a sighting's encoding has no other room. */
+    SURVEY_AGE_MS(80),
     /** The size of the void data that starts have kept, if any. */
     SET_ASIDE_BYTES(30);
 

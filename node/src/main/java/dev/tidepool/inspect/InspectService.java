@@ -5,6 +5,7 @@ import dev.tidepool.consensus.Standing;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.inspect.InspectMethods.Vouch;
 import dev.tidepool.member.Replica;
+import dev.tidepool.recovery.SeatSearch;
 import dev.tidepool.repair.Parts;
 import dev.tidepool.repair.Repair;
 import dev.tidepool.roster.NodeVersion;
@@ -50,6 +51,7 @@ public final class InspectService {
     private final ArrayDeque<Consumer<Sighting>> surveyWaiters = new ArrayDeque<>();
     private final Map<Fact, Supplier<@Nullable Object>> reporters = new EnumMap<>(Fact.class);
     private @Nullable Sighting kept;
+    private long keptAtNs;
     private Runnable onVouch = () -> {};
 
     public InspectService(Parts parts, Repair repair, Volumes volumes, DiskCheck diskCheck) {
@@ -57,8 +59,7 @@ public final class InspectService {
         this.parts = parts;
         this.repair = repair;
         scheduler = parts.rpc().scheduler();
-        scanner = new Scanner(
-                parts.replicas(), parts.roster().view(), parts.catalog().client(), scheduler);
+        scanner = new Scanner(parts.replicas(), parts.roster().view(), this::lossCheck, scheduler);
         watch = new CatalogWatch(parts, repair);
         waits = new WaitLog(scheduler);
         inspector = new Inspector(parts.rpc(), parts.roster().view(), volumes);
@@ -158,8 +159,10 @@ public final class InspectService {
 
     /** The cluster as this node sees it. All who ask at about the same time share one survey. */
     public void survey(Consumer<Sighting> done) {
-        if (kept != null) {
-            done.accept(kept);
+        // By the clock and not by the timer below, which after a pause may run later than this.
+        long keptNs = scheduler.nowNs() - keptAtNs;
+        if (kept != null && keptNs < SURVEY_KEPT_NS) {
+            done.accept(kept.olderBy(keptNs / Scheduler.MS));
             return;
         }
         if (surveyWaiters.size() == MAX_SURVEY_WAITERS) {
@@ -169,6 +172,7 @@ public final class InspectService {
         if (surveyWaiters.size() == 1) {
             inspector.survey(List.of(), sighting -> {
                 kept = sighting;
+                keptAtNs = scheduler.nowNs();
                 scheduler.after(SURVEY_KEPT_NS, () -> kept = null);
                 while (!surveyWaiters.isEmpty()) {
                     surveyWaiters.remove().accept(sighting);
@@ -184,6 +188,11 @@ public final class InspectService {
             responder.answer(all);
         };
         watch.whenCurrent(() -> scanner.assess(scenario, addUnseated, responder::busy));
+    }
+
+    private LossCheck lossCheck(Assessment assessment) {
+        var seats = new SeatSearch(parts.rpc(), parts.roster().view(), parts.health());
+        return new LossCheck(parts.replicas(), parts.catalog().client(), seats, assessment);
     }
 
     private Holding holding(long cell) {

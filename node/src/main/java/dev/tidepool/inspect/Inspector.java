@@ -30,6 +30,9 @@ public final class Inspector {
 
     private static final long SURVEY_PATIENCE_NS = SCAN_PATIENCE_NS + 5 * PATIENCE_NS;
 
+    /** A party that is always short of CPU still gets a survey, with its true age. */
+    private static final int MOST_SURVEYS = 3;
+
     private final Rpc rpc;
     private final RosterView roster;
     private final FanOut<Nothing, Vitals> vitalsOfEach;
@@ -70,15 +73,28 @@ public final class Inspector {
 
     /** Asks who is there, and then has those count their cells as if the scopes were stopped as well. */
     public void survey(List<Scope> stopping, Consumer<Sighting> done) {
-        survey(stopping, Set.of(), done);
+        survey(stopping, Set.of(), MOST_SURVEYS, done);
     }
 
     /** Has the others count their cells as if these nodes were removed. */
     public void costOfRemoving(Set<Integer> lost, Consumer<RemovalCost> done) {
-        survey(List.of(), lost, sighting -> done.accept(RemovalCost.of(lost, roster, sighting)));
+        survey(List.of(), lost, MOST_SURVEYS, sighting -> done.accept(RemovalCost.of(lost, roster, sighting)));
     }
 
-    private void survey(List<Scope> stopping, Set<Integer> lost, Consumer<Sighting> done) {
+    /** A survey that its asker slept through mixes two moments, and takes every node that it waited for as silent. */
+    private void survey(List<Scope> stopping, Set<Integer> lost, int triesLeft, Consumer<Sighting> done) {
+        long beganNs = rpc.scheduler().nowNs();
+        var pauses = new PauseDetector(rpc.scheduler());
+        surveyOnce(stopping, lost, sighting -> {
+            if (pauses.stop() && triesLeft > 1) {
+                survey(stopping, lost, triesLeft - 1, done);
+            } else {
+                done.accept(sighting.olderBy((rpc.scheduler().nowNs() - beganNs) / Scheduler.MS));
+            }
+        });
+    }
+
+    private void surveyOnce(List<Scope> stopping, Set<Integer> lost, Consumer<Sighting> done) {
         List<Integer> nodes = roster.nodeIds();
         vitalsOfEach.ask(nodes, Nothing.NOTHING, vitals -> {
             var absent = new ArrayList<Integer>();
@@ -160,7 +176,8 @@ public final class Inspector {
                             List.copyOf(impacts.keySet()),
                             listed -> askOpinion(
                                     vitals,
-                                    opinion -> done.accept(new Sighting(vitals, opinion, total, uncounted, listed))));
+                                    opinion ->
+                                            done.accept(new Sighting(vitals, opinion, total, uncounted, listed, 0))));
                 });
     }
 

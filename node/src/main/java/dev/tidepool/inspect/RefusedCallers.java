@@ -6,11 +6,12 @@ import java.util.List;
 import java.util.Objects;
 
 /**
- * The requests that nodes have lately refused for their credential, key or token.
+ * The requests that nodes have lately refused to storage servers and hosts for their credential, key or token.
  *
  * @param examples whose they were and why, as the last of each node that has any
+ * @param others examples of the refusals that cost no failover, and so are not counted
  */
-public record RefusedCallers(int minutes, long requests, List<String> examples) {
+public record RefusedCallers(int minutes, long requests, List<String> examples, List<String> others) {
     private static final int MAX_EXAMPLES = 5;
 
     static RefusedCallers of(Sighting sighting) {
@@ -19,13 +20,18 @@ public record RefusedCallers(int minutes, long requests, List<String> examples) 
                 sighting.vitals().stream()
                         .mapToLong(vitals -> vitals.facts().number(Fact.REFUSED, 0))
                         .sum(),
-                sighting.vitals().stream()
-                        .map(vitals -> vitals.facts().text(Fact.LAST_REFUSED))
-                        .filter(Objects::nonNull)
-                        .distinct()
-                        .sorted()
-                        .limit(MAX_EXAMPLES)
-                        .toList());
+                examples(sighting, Fact.LAST_REFUSED),
+                examples(sighting, Fact.LAST_TURNED_AWAY));
+    }
+
+    private static List<String> examples(Sighting sighting, Fact fact) {
+        return sighting.vitals().stream()
+                .map(vitals -> vitals.facts().text(fact))
+                .filter(Objects::nonNull)
+                .distinct()
+                .sorted()
+                .limit(MAX_EXAMPLES)
+                .toList();
     }
 
     Advice advice() {

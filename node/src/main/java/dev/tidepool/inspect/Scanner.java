@@ -1,17 +1,12 @@
 package dev.tidepool.inspect;
 
-import dev.tidepool.catalog.CatalogClient;
-import dev.tidepool.catalog.Entries;
 import dev.tidepool.cell.CellState;
-import dev.tidepool.cell.Location;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Vote;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.member.Replica;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.roster.RosterView;
-import dev.tidepool.rpc.BoundedWork;
-import dev.tidepool.rpc.Priority;
 import dev.tidepool.store.Trust;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -21,6 +16,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +37,7 @@ final class Scanner implements Replicas.Listener {
     private final Replicas replicas;
     private final Trust trust;
     private final RosterView roster;
-    private final CatalogClient catalog;
+    private final Function<Assessment, LossCheck> lossChecks;
     private final Scheduler scheduler;
     private final Map<Scenario, ArrayDeque<Consumer<Impact>>> scans = new HashMap<>();
     private final ArrayDeque<Consumer<List<OldSeats>>> oldSeatWaiters = new ArrayDeque<>();
@@ -55,8 +51,8 @@ final class Scanner implements Replicas.Listener {
 
     private record Finished(Scenario scenario, long changes, Impact impact) {}
 
-    Scanner(Replicas replicas, RosterView roster, CatalogClient catalog, Scheduler scheduler) {
-        this.catalog = catalog;
+    Scanner(Replicas replicas, RosterView roster, Function<Assessment, LossCheck> lossChecks, Scheduler scheduler) {
+        this.lossChecks = lossChecks;
         this.self = replicas.node();
         this.replicas = replicas;
         this.trust = replicas.trust();
@@ -95,7 +91,7 @@ final class Scanner implements Replicas.Listener {
             pass(
                     0,
                     (state, seat) -> assessment.judge(asVotedFor(replicas, state)),
-                    () -> confirmLosses(assessment, () -> {
+                    () -> lossChecks.apply(assessment).run(() -> {
                         scans.remove(scenario);
                         // What a stop would do depends on where the copies are, too, and a loss on the catalog.
                         if (scenario.stopping().isEmpty() && assessment.seeminglyLost.isEmpty()) {
@@ -104,29 +100,6 @@ final class Scanner implements Replicas.Listener {
                         waiters.forEach(waiter -> waiter.accept(assessment.impact));
                     }));
         }
-    }
-
-    /** This node may have missed the deletion of a volume, or its own replacement in the cell. */
-    private void confirmLosses(Assessment assessment, Runnable done) {
-        BoundedWork.over(
-                assessment.seeminglyLost,
-                Assessment.MOST_CONFIRMED,
-                (state, next) ->
-                        catalog.lookUp(List.of(state.name()), true, Priority.BACKGROUND, Scheduler.SECOND, reply -> {
-                            Entries entries = reply.answer();
-                            if (entries == null
-                                    || !isLeftOver(state, entries.first().location())) {
-                                assessment.count(state);
-                            }
-                            next.run();
-                        }),
-                done);
-    }
-
-    private boolean isLeftOver(CellState state, @Nullable Location listed) {
-        return listed == null
-                || listed.cell() != state.cell()
-                || (listed.generation() > state.generation() && !listed.nodes().contains(self));
     }
 
     /** A granted promote may stay a vote for hours. Seats are left as decided, so that one member counts the cell. */

@@ -23,13 +23,15 @@ import org.jspecify.annotations.Nullable;
  * The state of the cluster, by name. Its JSON is what {@code status --json} prints and the status page draws.
  *
  * @param seenFrom the node that made the survey, or null if the command made it itself
- * @param healthy whether every node is fit, every cell whole, and no caller refused. There may be advice even so
+ * @param surveyedAtMs when the survey began, since 1970. Nothing in the report is older
+ * @param healthy whether every node is fit, every cell whole, and no client locked out. There may be advice even so
  * @param headline the most pressing finding, in a few words
  * @param nodes in the order of zone, rack and name
  * @param cannotSee the limits of this report, in sentences
  */
 public record StatusReport(
         @Nullable String seenFrom,
+        long surveyedAtMs,
         boolean healthy,
         String headline,
         List<Advice> advice,
@@ -169,12 +171,14 @@ public record StatusReport(
             List<Long> boundsUs,
             List<Long> counts) {}
 
-    public static StatusReport of(@Nullable String seenFrom, Roll roll, Sighting sighting) {
-        return of(seenFrom, roll, sighting, List.of());
-    }
-
-    /** The obstacles are what the surveyor's own socket knows of why nodes do not answer, in sentences. */
-    public static StatusReport of(@Nullable String seenFrom, Roll roll, Sighting sighting, List<String> obstacles) {
+    /**
+     * Puts a survey into words.
+     *
+     * @param obstacles what the surveyor's own socket knows of why nodes do not answer, in sentences
+     * @param nowMs the time of day at which the sighting was handed over
+     */
+    public static StatusReport of(
+            @Nullable String seenFrom, Roll roll, Sighting sighting, List<String> obstacles, long nowMs) {
         List<NodeStatus> nodes = nodes(roll, sighting);
         Impact impact = sighting.impact();
         List<Long> canLose = Count.BY_SLACK.stream().map(impact::get).toList();
@@ -208,6 +212,7 @@ public record StatusReport(
                         .allMatch(node -> node.condition() == Condition.UP || node.condition() == Condition.DRAINING);
         return new StatusReport(
                 seenFrom,
+                nowMs - sighting.ageMs(),
                 healthy && refused.requests() == 0,
                 healthy && refused.requests() > 0
                         ? "Every cell is whole, but callers are refused"
@@ -329,7 +334,7 @@ public record StatusReport(
                 .filter(node -> !node.draining())
                 .filter(node -> node.condition() == Condition.UP || node.condition() == Condition.REBOOTED)
                 .count();
-        long queued = Math.min(cellsShort, census.waiting());
+        long queued = roll.repairStopped() ? 0 : Math.min(cellsShort, census.waiting());
         RepairState state;
         if (roll.repairStopped()) {
             state = RepairState.STOPPED;
@@ -345,7 +350,9 @@ public record StatusReport(
             state = queued > 0 ? RepairState.UNDER_WAY : RepairState.WAITING;
         }
         // The median, since a node that has just started began its own wait late.
-        Long holdEnds = heldRacks.isEmpty() || holdsLeft.isEmpty() ? null : holdsLeft.get(holdsLeft.size() / 2);
+        Long holdEnds = roll.repairStopped() || heldRacks.isEmpty() || holdsLeft.isEmpty()
+                ? null
+                : holdsLeft.get(holdsLeft.size() / 2);
         return new RepairProgress(
                 state,
                 roll.repairStopped(),

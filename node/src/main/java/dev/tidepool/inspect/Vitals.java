@@ -48,6 +48,10 @@ public record Vitals(
         return Finding.of(worst);
     }
 
+    Vitals with(Fact fact, Object value) {
+        return new Vitals(node, incarnation, diskFault, cutOff, oldSeats, census, recentWaits, facts.with(fact, value));
+    }
+
     static Vitals read(WireReader in) {
         return new Vitals(
                 in.int32(),

@@ -48,6 +48,12 @@ public final class SearchService {
 
     public void serve(Dispatcher dispatcher) {
         dispatcher.serve(Candidates.METHOD, this::onSearch);
+        dispatcher.serve(ServerStanding.METHOD, (query, responder) -> {
+            // A node that has been away may have missed a bar, or its end.
+            if (roster.gossip().caughtUp()) {
+                responder.answer(ServerStanding.of(query.server(), roster.view()));
+            }
+        });
     }
 
     /** A server may search only for itself, once at a time. "Busy" shows the asker that this node is alive, and so worth waiting for. */

@@ -123,6 +123,7 @@ public final class Node {
         inspection = new InspectService(parts, repair, volumes, diskCheck);
         inspection.report(Fact.REFUSED, access.refusals()::recent);
         inspection.report(Fact.LAST_REFUSED, access.refusals()::example);
+        inspection.report(Fact.LAST_TURNED_AWAY, access.refusals()::otherExample);
         inspection.report(Fact.SHORTAGE, limits()::shortage);
         inspection.report(Fact.FULL, () -> limits().refusesGrowth() ? 1 : null);
         inspection.report(Fact.QUARANTINED_EXAMPLE, replicas.quarantine()::example);

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 
 /**
  * Looks for one seat of each of some cells, on the nodes that should have one. It asks a single member first, then all
@@ -51,7 +52,17 @@ public final class SeatSearch {
     }
 
     public void search(List<Page.Volume> cells, Consumer<List<Unseated>> done) {
-        askNext(cells.stream().map(Trail::new).toList(), done);
+        IntPredicate worthAsking = node -> health.state(node) != NodeState.DOWN;
+        askNext(cells.stream().map(cell -> new Trail(cell, worthAsking, false)).toList(), done);
+    }
+
+    /** Does not stop at the first seat. {@code done} runs later, with all that was found of each cell, by its id. */
+    public void gather(List<Page.Volume> cells, IntPredicate worthAsking, Consumer<Map<Long, Wreck>> done) {
+        List<Trail> trails =
+                cells.stream().map(cell -> new Trail(cell, worthAsking, true)).toList();
+        var wrecks = new TreeMap<Long, Wreck>();
+        trails.forEach(trail -> wrecks.put(trail.wreck.cell(), trail.wreck));
+        rpc.scheduler().soon(() -> askNext(trails, unseated -> done.accept(wrecks)));
     }
 
     private void askNext(List<Trail> open, Consumer<List<Unseated>> done) {
@@ -98,25 +109,29 @@ public final class SeatSearch {
     private final class Trail {
         final Wreck wreck;
         final List<Integer> answered = new ArrayList<>();
+        private final IntPredicate worthAsking;
+        private final boolean exhaustive;
         private boolean begun;
 
-        Trail(Page.Volume cell) {
+        Trail(Page.Volume cell, IntPredicate worthAsking, boolean exhaustive) {
+            this.worthAsking = worthAsking;
+            this.exhaustive = exhaustive;
             wreck = new Wreck(cell.name(), cell.location());
         }
 
         /** A held node may only be starting, so it is asked too, but not first. */
         List<Integer> next() {
-            int most = begun ? Seat.PER_CELL : 1;
+            int most = begun || exhaustive ? Seat.PER_CELL : 1;
             begun = true;
             return unheard().stream()
-                    .filter(node -> health.state(node) != NodeState.DOWN && !unanswering.contains(node))
+                    .filter(node -> worthAsking.test(node) && !unanswering.contains(node))
                     .sorted(Comparator.comparing(node -> health.state(node) != NodeState.UP))
                     .limit(most)
                     .toList();
         }
 
         boolean isOpen() {
-            return wreck.survivors() == 0 && !wreck.deleted();
+            return exhaustive || (wreck.survivors() == 0 && !wreck.deleted());
         }
 
         Unseated unseated() {

@@ -12,6 +12,7 @@ import dev.tidepool.creation.Heritage;
 import dev.tidepool.member.Replica;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** All that the nodes have of one cell. */
@@ -58,12 +59,19 @@ public final class Wreck {
     }
 
     /** The members that still hold their seats. One whose disk is not proven counts, since it may yet be. */
+    public List<Integer> seated() {
+        return IntStream.range(0, holders.size())
+                .filter(i -> new Replica(grants.get(i), newest).seat(holders.get(i)) != null)
+                .mapToObj(holders::get)
+                .toList();
+    }
+
     public int survivors() {
-        int survivors = 0;
-        for (int i = 0; i < holders.size(); i++) {
-            survivors += new Replica(grants.get(i), newest).seat(holders.get(i)) == null ? 0 : 1;
-        }
-        return survivors;
+        return seated().size();
+    }
+
+    public @Nullable CellState newest() {
+        return newest;
     }
 
     public boolean isLost() {

@@ -133,6 +133,21 @@ class AdviceTest {
     }
 
     @Test
+    void aStoppedRepairIsNeverSaidToBeAtWork() {
+        pool = new Pool(3, 16, 4, 1, 20);
+        pool.change(new RosterChange().stopRepair(true));
+        pool.idsIn(1).forEach(pool::kill);
+        pool.kill(pool.idsIn(2).get(0));
+        pool.clock.runFor(60 * SECOND);
+
+        assertThat(status().repair().queued()).isZero();
+        assertThat(titles()).anyMatch(title -> title.startsWith("There are silent nodes in"));
+        assertThat(status().advice())
+                .anyMatch(advice -> advice.text().contains("once it is started"))
+                .noneMatch(advice -> (advice.title() + advice.text()).matches(".*Repair (waits|is replacing).*"));
+    }
+
+    @Test
     void aDeadRackHasATimeForItsHoldAndThenARepairThatCannotFinish() {
         pool = new Pool(3, 9, 3, 1, 5);
         pool.change(new RosterChange().holdRepair(600));

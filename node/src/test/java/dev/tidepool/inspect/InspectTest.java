@@ -233,7 +233,7 @@ class InspectTest {
     static StatusReport status(Pool pool, int node) {
         Sighting sighting = pool.await(
                 done -> inspector(pool, node).surveyFrom(node, seen -> done.accept(Objects.requireNonNull(seen))));
-        return StatusReport.of(null, roll(pool, node), sighting);
+        return StatusReport.of(null, roll(pool, node), sighting, List.of(), 0);
     }
 
     static Explanation explain(Pool pool, int node, String volume) {

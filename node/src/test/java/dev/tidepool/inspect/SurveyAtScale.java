@@ -21,7 +21,7 @@ final class SurveyAtScale {
         Node node = pool.at(pool.id(0)).node();
         long startNs = pool.clock.nowNs();
         Sighting sighting = pool.await(done -> node.inspection().inspector().survey(List.of(), done));
-        StatusReport report = StatusReport.of(null, Roll.of(node.roster().view()), sighting);
+        StatusReport report = StatusReport.of(null, Roll.of(node.roster().view()), sighting, List.of(), 0);
         System.out.printf(
                 "%s: %d simulated ms, %d answers, %d bytes, %s of %d cells%n",
                 label,

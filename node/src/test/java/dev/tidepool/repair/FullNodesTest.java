@@ -207,7 +207,7 @@ class FullNodesTest {
         fill(pool, List.of(pool.id(2)), FULL);
         Sighting seen = pool.await(pool.at(pool.id(0)).node().inspection()::survey);
         StatusReport report = StatusReport.of(
-                null, Roll.of(pool.at(pool.id(0)).node().roster().view()), seen);
+                null, Roll.of(pool.at(pool.id(0)).node().roster().view()), seen, List.of(), 0);
         assertThat(report.healthy()).isFalse();
         assertThat(report.nodes())
                 .filteredOn(node -> node.shortage() != null)

@@ -166,7 +166,7 @@ class UpgradeTest {
     private StatusReport status() {
         Sighting sighting =
                 pool.await(done -> node(first).inspection().inspector().survey(List.of(), done));
-        return StatusReport.of(null, Roll.of(view(first)), sighting);
+        return StatusReport.of(null, Roll.of(view(first)), sighting, List.of(), 0);
     }
 
     private int storedLevel(int id) {

@@ -19,10 +19,15 @@ public record ServerChange(Status status, String message, List<VolumePage.Volume
         IN_USE,
         NO_SUCH_SERVER,
         /** It may have been done, wholly or in part. */
-        UNKNOWN
+        UNKNOWN,
+        /** The caller has a credential, or a cluster file whose key the nodes refuse. Nothing was done. */
+        FORBIDDEN
     }
 
     public ServerChange explainedBy(Denial why) {
+        if (equals(UNANSWERED)) {
+            return of(Status.FORBIDDEN, why.sentence());
+        }
         return status == Status.UNKNOWN ? of(status, why.sentence()) : this;
     }
 

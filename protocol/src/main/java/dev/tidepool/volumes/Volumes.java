@@ -112,8 +112,9 @@ public final class Volumes {
         return outcome -> {
             long waitNs = rpc.scheduler().nowNs() - startNs;
             done.accept(outcome);
-            boolean gone = outcome instanceof Outcome.NotApplied refused && refused.reason() == Outcome.Reason.GONE;
-            failovers.ended(waitNs, gone || outcome instanceof Outcome.Answered);
+            boolean refused = outcome.reason() == Outcome.Reason.GONE || outcome.reason() == Outcome.Reason.FORBIDDEN;
+            failovers.ended(
+                    waitNs, outcome instanceof Outcome.NotApplied ? refused : outcome instanceof Outcome.Answered);
         };
     }
 

@@ -50,9 +50,9 @@ public final class EventLog {
 
     private enum News {
         UP("Up again"),
-        DOWN("Down, and being replaced"),
+        DOWN("Down, and given up"),
         BAD_DISK("Disk failed or crawling"),
-        OUTDATED("Too old a release for this cluster, and being replaced"),
+        OUTDATED("Too old a release for this cluster, and given up"),
         HELD("Silent, and held: repair waits");
 
         private final String text;

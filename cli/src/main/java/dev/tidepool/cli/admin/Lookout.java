@@ -44,7 +44,12 @@ public final class Lookout implements AutoCloseable {
     /** As seen from this process. */
     public StatusReport status() {
         Sighting sighting = survey(List.of());
-        return StatusReport.of(null, operator.fromRoster(Roll::of), sighting, operator.connection.obstacles());
+        return StatusReport.of(
+                null,
+                operator.fromRoster(Roll::of),
+                sighting,
+                operator.connection.obstacles(),
+                System.currentTimeMillis());
     }
 
     /** What each node that answers says of itself, by its id. No cell is counted. */
@@ -58,7 +63,7 @@ public final class Lookout implements AutoCloseable {
                         (inspector, done) -> inspector.surveyFrom(id, seen -> done.accept(Optional.ofNullable(seen))))
                 .join()
                 .orElseThrow(() -> new CommandFailure(Exit.NOT_APPLIED, node + " does not answer"));
-        return StatusReport.of(node, operator.fromRoster(Roll::of), sighting);
+        return StatusReport.of(node, operator.fromRoster(Roll::of), sighting, List.of(), System.currentTimeMillis());
     }
 
     public Forecast whatIf(List<Scope> stopping) {

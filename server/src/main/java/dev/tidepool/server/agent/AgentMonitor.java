@@ -1,11 +1,9 @@
 package dev.tidepool.server.agent;
 
 import dev.tidepool.client.TidepoolClient;
-import dev.tidepool.driver.Outcome;
 import dev.tidepool.env.Claims;
 import dev.tidepool.roster.NodeDirectory;
 import dev.tidepool.server.gateway.access.Caller;
-import dev.tidepool.server.gateway.api.VolumeApi;
 import dev.tidepool.server.gateway.http.Code;
 import dev.tidepool.server.gateway.http.Exchange;
 import dev.tidepool.server.gateway.http.GrpcHealth;
@@ -15,7 +13,6 @@ import dev.tidepool.server.monitor.Exposition;
 import io.prometheus.metrics.model.snapshots.Labels;
 import java.time.Instant;
 import java.util.LinkedHashMap;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -102,17 +99,12 @@ final class AgentMonitor {
         exchange.<State>askLater(backend.loop(), done -> readiness.check(found -> done.accept(judge(found))), answer);
     }
 
-    private State judge(Optional<Outcome.Reason> obstacle) {
+    private State judge(Optional<Readiness.Obstacle> obstacle) {
         String lost = socket.problem();
         if (lost != null) {
             return state("socket_lost", lost);
         }
-        return obstacle.map(why -> state(why.name().toLowerCase(Locale.ROOT), describe(why)))
-                .orElseGet(() -> state(null, ""));
-    }
-
-    private static String describe(Outcome.Reason why) {
-        return why == Outcome.Reason.NO_MAJORITY ? "too few nodes answer this server" : VolumeApi.messageFor(why);
+        return obstacle.map(why -> state(why.reason(), why.message())).orElseGet(() -> state(null, ""));
     }
 
     private State state(@Nullable String reason, String message) {

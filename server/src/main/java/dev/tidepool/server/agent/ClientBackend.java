@@ -56,6 +56,11 @@ final class ClientBackend implements Backend {
     }
 
     @Override
+    public boolean isGateway() {
+        return false;
+    }
+
+    @Override
     public ClusterClock clock() {
         return clock;
     }

@@ -8,16 +8,23 @@ import dev.tidepool.driver.ProtocolMode;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.inventory.ServerStanding;
+import dev.tidepool.roster.NodeDirectory;
+import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
+import dev.tidepool.server.gateway.api.VolumeApi;
 import dev.tidepool.volumes.Volumes;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Finds out whether the server could fail over, by reading one of its volumes when somebody asks. That takes the same
- * credential, paths and quorum as a promote, and costs the nodes nothing while nobody asks. Only on the client's loop.
+ * Finds out whether the server could fail over, when somebody asks. It reads one of the server's volumes, which takes
+ * the same credential, paths and quorum as a promote, and then asks whether the server is barred. Only on the client's loop.
  */
 final class Readiness {
     private static final long PATIENCE_NS = Scheduler.SECOND;
@@ -38,21 +45,31 @@ final class Readiness {
     /** Its own, so that no promote ever waits behind one of these reads. */
     private final Volumes probes;
 
-    private final List<Consumer<Optional<Outcome.Reason>>> waiting = new ArrayList<>();
-    private Optional<Outcome.Reason> obstacle = Optional.empty();
+    private final NodeDirectory directory;
+    private final List<Consumer<Optional<Obstacle>>> waiting = new ArrayList<>();
+    private Optional<Obstacle> obstacle = Optional.empty();
     private boolean fresh;
     private int turn;
+
+    /** What would stop a promote. The reason is for programs. */
+    record Obstacle(String reason, String message) {
+        static Obstacle of(Outcome.Reason why) {
+            return new Obstacle(
+                    why.name().toLowerCase(Locale.ROOT),
+                    why == Outcome.Reason.NO_MAJORITY ? "too few nodes answer this server" : VolumeApi.messageFor(why));
+        }
+    }
 
     Readiness(String server, TidepoolClient.Internals client) {
         this.server = server;
         rpc = client.rpc();
         held = client.volumes();
-        probes = new Volumes(
-                rpc, Contacts.of(client.loop().directory(), null), ProtocolMode.LIGHT_PROMISES, CELLS_TRIED);
+        directory = client.loop().directory();
+        probes = new Volumes(rpc, Contacts.of(directory, null), ProtocolMode.LIGHT_PROMISES, CELLS_TRIED);
     }
 
     /** {@code done} hears what would stop a promote, if anything. */
-    void check(Consumer<Optional<Outcome.Reason>> done) {
+    void check(Consumer<Optional<Obstacle>> done) {
         if (fresh) {
             done.accept(obstacle);
         } else if (waiting.size() < MAX_WAITING && waiting.add(done) && waiting.size() == 1) {
@@ -69,14 +86,45 @@ final class Readiness {
             name = route.name();
             probes.adopt(name, route.location());
         }
-        probes.submit(name, Request.of(Transaction.READ, PATIENCE_NS), outcome -> {
+        String asked = name;
+        probes.submit(asked, Request.of(Transaction.READ, PATIENCE_NS), outcome -> {
             Optional<Outcome.Reason> found = obstacleIn(outcome);
             if (found.equals(Optional.of(Outcome.Reason.NO_MAJORITY)) && triesLeft > 1) {
                 read(triesLeft - 1);
+            } else if (found.isPresent()) {
+                report(found.map(Obstacle::of));
             } else {
-                report(found);
+                askStanding(probes.route(asked));
             }
         });
+    }
+
+    /** It asks the members that have just answered, if it can. Silence leaves the server ready, as the read was answered. */
+    private void askStanding(@Nullable Route read) {
+        var nodes = new ArrayList<>(read != null ? read.location().nodes() : directory.nodeIds());
+        Collections.shuffle(nodes);
+        if (nodes.isEmpty()) {
+            report(Optional.empty());
+            return;
+        }
+        rpc.ask(
+                nodes,
+                ServerStanding.METHOD,
+                Priority.CLIENT,
+                new ServerStanding.Query(server),
+                PATIENCE_NS,
+                standing -> report(Optional.ofNullable(standing).flatMap(this::obstacleIn)));
+    }
+
+    private Optional<Obstacle> obstacleIn(ServerStanding standing) {
+        return switch (standing) {
+            case ADMITTED -> Optional.empty();
+            case BARRED ->
+                Optional.of(
+                        new Obstacle("barred", server + " is barred, and is granted nothing until `tidepool unbar`"));
+            case UNKNOWN ->
+                Optional.of(new Obstacle("no_such_server", "the cluster has no storage server named " + server));
+        };
     }
 
     /** Nodes that turn a read away for their load still serve promotes. */
@@ -85,7 +133,7 @@ final class Readiness {
                 .filter(why -> why != Outcome.Reason.GONE && why != Outcome.Reason.OVERLOADED);
     }
 
-    private void report(Optional<Outcome.Reason> found) {
+    private void report(Optional<Obstacle> found) {
         obstacle = found;
         fresh = true;
         rpc.scheduler().after(SHARED_NS, () -> fresh = false);

@@ -45,6 +45,11 @@ final class NodeBackend implements Backend {
     }
 
     @Override
+    public boolean isGateway() {
+        return true;
+    }
+
+    @Override
     public ClusterClock clock() {
         return clock;
     }

@@ -128,10 +128,18 @@ final class Metrics {
 
     private void credentials(Reading reading) {
         var denials = new HashMap<Labels, Long>();
+        var lockouts = new HashMap<Labels, Long>();
         for (Denial why : Denial.values()) {
+            if (why.isOfCredential()) {
+                lockouts.put(Labels.of("reason", label(why)), reading.lockouts().getOrDefault(why, 0L));
+            }
             denials.put(Labels.of("reason", label(why)), reading.denials().getOrDefault(why, 0L));
         }
         out.counter("access_denied", "Requests that were refused for their credential, key or token.", denials);
+        out.counter(
+                "lockouts",
+                "Those of storage servers and hosts that can do nothing until they get a new one.",
+                lockouts);
         out.gauge(
                 "credential_soonest_expiry_seconds",
                 "When the first of the credentials lately used here expires, since 1970; 0 if none was used.",

@@ -17,6 +17,8 @@ import dev.tidepool.server.gateway.http.RequestMetrics;
 import dev.tidepool.server.gateway.http.Routes;
 import dev.tidepool.topology.Names;
 import dev.tidepool.topology.NodeInfo;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.time.Duration;
 import java.util.List;
@@ -28,6 +30,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -60,11 +63,14 @@ public final class MonitorApi {
             new LinkedBlockingQueue<>(),
             new DefaultThreadFactory("monitor", true));
 
-    private @Nullable CompletableFuture<byte[]> status;
+    private @Nullable CompletableFuture<Status> status;
     private long statusAskedNs;
     private int open;
 
-    private record Seen(String by, Roll roll, Sighting sighting, List<String> obstacles) {}
+    private record Seen(String by, Roll roll, Sighting sighting, List<String> obstacles, long atMs) {}
+
+    @SuppressWarnings("ArrayRecordComponent") // It is never compared or changed.
+    private record Status(byte[] json, long surveyedAtMs) {}
 
     private record Target(List<String> targets, Map<String, String> labels) {
         static Target of(NodeInfo node, String address) {
@@ -87,7 +93,7 @@ public final class MonitorApi {
         routes.get("/readyz", Caller.Role.NONE, exchange -> probe(exchange, () -> Reading.whyNotReady(process)));
         routes.post(GrpcHealth.PATH, Caller.Role.NONE, this::checkHealth);
         routes.get("/metrics", Caller.Role.MONITOR, exchange -> metrics(exchange, routes.metrics()));
-        routes.get("/v1/status", Caller.Role.MONITOR, exchange -> reply(exchange, Json.TYPE, status()));
+        routes.get("/v1/status", Caller.Role.MONITOR, this::status);
         routes.get("/v1/targets", Caller.Role.MONITOR, this::targets);
         routes.get("/v1/explain", Caller.Role.MONITOR, this::explain);
         StatusPage.addTo(routes);
@@ -154,7 +160,17 @@ public final class MonitorApi {
                 Json::write);
     }
 
-    private CompletableFuture<byte[]> status() {
+    /** The header gives the survey's age, as a browser's clock may differ from this machine's. */
+    private void status(Exchange exchange) {
+        whenDone(exchange, sharedStatus(), shared -> {
+            FullHttpResponse response = Exchange.response(Code.OK, Json.TYPE, shared.json, 0);
+            long ageMs = Math.max(0, System.currentTimeMillis() - shared.surveyedAtMs);
+            response.headers().set(HttpHeaderNames.AGE, TimeUnit.MILLISECONDS.toSeconds(ageMs));
+            exchange.send(response);
+        });
+    }
+
+    private CompletableFuture<Status> sharedStatus() {
         if (status == null || (status.isDone() && System.nanoTime() - statusAskedNs > STATUS_SHARED.toNanos())) {
             statusAskedNs = System.nanoTime();
             Node node = process.node();
@@ -165,9 +181,15 @@ public final class MonitorApi {
                                     node.roster().self().name(),
                                     Roll.of(node.roster().view()),
                                     sighting,
-                                    process.transport().obstacles()))));
+                                    process.transport().obstacles(),
+                                    System.currentTimeMillis()))));
             status = seen.thenApplyAsync(
-                    all -> Json.write(StatusReport.of(all.by(), all.roll(), all.sighting(), all.obstacles())), writer);
+                    all -> {
+                        StatusReport report =
+                                StatusReport.of(all.by(), all.roll(), all.sighting(), all.obstacles(), all.atMs());
+                        return new Status(Json.write(report), report.surveyedAtMs());
+                    },
+                    writer);
         }
         return status;
     }
@@ -200,7 +222,11 @@ public final class MonitorApi {
     private static <T> void whenDone(Exchange exchange, CompletableFuture<T> result, Consumer<T> answer) {
         result.whenComplete((value, failure) -> exchange.resume(() -> {
             if (failure != null) {
-                throw new Problem(Code.UNAVAILABLE, "this node could not answer: " + failure);
+                throw new Problem(
+                        Code.UNAVAILABLE,
+                        failure instanceof TimeoutException || failure.getCause() instanceof TimeoutException
+                                ? "this node, or those that it asked, did not answer in time"
+                                : "this node could not answer: " + failure);
             }
             answer.accept(value);
         }));

@@ -13,6 +13,7 @@ import dev.tidepool.roster.Roster;
 import dev.tidepool.rpc.Denial;
 import dev.tidepool.rpc.RequestCount;
 import dev.tidepool.server.NodeProcess;
+import dev.tidepool.server.gateway.http.TokenDoorman;
 import dev.tidepool.store.LogStore;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.volumes.Waits;
@@ -40,6 +41,7 @@ record Reading(
         long logBytes,
         boolean full,
         Map<Denial, Long> denials,
+        Map<Denial, Long> lockouts,
         @Nullable Long soonestExpiry,
         List<Long> usedPercents) {
 
@@ -65,6 +67,7 @@ record Reading(
                         store.logBytes(),
                         node.limits().refusesGrowth(),
                         node.access().refusals().sinceStart(),
+                        node.access().refusals().lockoutsSinceStart(),
                         node.access().soonestExpiry(),
                         Resource.ALL.stream().map(node.limits()::usedPercent).toList())));
     }
@@ -77,6 +80,9 @@ record Reading(
         }
         if (!roster.ready()) {
             return "this node has no roster yet: the cluster is not founded, or no other node answers";
+        }
+        if (!roster.gossip().caughtUp()) {
+            return TokenDoorman.NOT_CAUGHT_UP;
         }
         return roster.view().role(roster.self().id()) == NodeRole.REMOVED
                 ? "this node has been removed"

@@ -15,7 +15,8 @@ final class StatusPage {
             "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'";
 
     private static final String FOLDER = "/status-page/";
-    private static final List<String> SCRIPTS = List.of("main.js", "dom.js", "figures.js", "fleet.js", "volume.js");
+    private static final List<String> SCRIPTS =
+            List.of("main.js", "api.js", "poll.js", "dom.js", "figures.js", "fleet.js", "volume.js");
 
     private StatusPage() {}
 

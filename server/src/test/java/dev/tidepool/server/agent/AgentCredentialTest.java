@@ -3,9 +3,11 @@ package dev.tidepool.server.agent;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.access.Revocations;
+import dev.tidepool.client.TidepoolClient;
 import dev.tidepool.creation.NewVolume;
 import dev.tidepool.env.Claims;
 import dev.tidepool.env.Role;
+import dev.tidepool.inventory.ServerChange;
 import dev.tidepool.server.NodeProcess;
 import dev.tidepool.transport.AccessFile;
 import dev.tidepool.transport.ClusterFile;
@@ -91,6 +93,29 @@ class AgentCredentialTest extends AgentRig {
                 assertThat(put("v")).contains(" 401 ", refused.getKey());
             }
             assertThat(keptFile()).doesNotExist();
+        }
+    }
+
+    @Test
+    void aBarredOrRemovedServerIsNotReady() throws Exception {
+        give(issue(Role.SERVER, "west", YEAR));
+        try (var agent = startWithCredential()) {
+            await(() -> get("/readyz").contains(" 200 "));
+            operator.inventory().bar("west").join();
+            await(() -> get("/readyz").contains(" 503 "));
+            assertThat(get("/readyz")).contains("\"barred\"", "tidepool unbar");
+            operator.inventory().unbar("west").join();
+            await(() -> get("/readyz").contains(" 200 "));
+            operator.inventory().removeServer("west").join();
+            await(() -> get("/readyz").contains("no_such_server"));
+        }
+    }
+
+    @Test
+    void aServerIsForbiddenToBarAnother() throws IOException {
+        give(issue(Role.SERVER, "west", YEAR));
+        try (var client = TidepoolClient.builder().rehearse(false).open(folder.resolve("given"))) {
+            assertThat(client.inventory().bar("east").join().status()).isEqualTo(ServerChange.Status.FORBIDDEN);
         }
     }
 

@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.server.gateway.access.Authority;
+import dev.tidepool.server.gateway.access.Caller;
+import dev.tidepool.server.gateway.access.Tokens;
 import dev.tidepool.v1.VolumeRequest;
 import dev.tidepool.v1.WatchRequest;
 import io.grpc.InsecureChannelCredentials;
 import java.io.IOException;
 import java.net.URI;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
@@ -45,6 +48,25 @@ class MonitoringTest extends ServedCluster {
                         "{code=\"no_such_route\",operation=\"other\"",
                         "tidepool_api_request_seconds_count{operation=\"promote\"} 1")
                 .doesNotContain("made/up");
+    }
+
+    @Test
+    void anExpiredTokenIsALockoutOnlyIfItIsAServers() throws IOException {
+        var tokens = new Tokens(cluster.cluster.clusterId(), cluster.cluster::keys);
+        for (Caller.Role role : List.of(Caller.Role.MONITOR, Caller.Role.OPERATOR, Caller.Role.SERVER)) {
+            String expired = tokens.mint(new Caller(role, "east"), Instant.EPOCH);
+            assertThat(Http.to(first.url()).token(expired).get("/v1/whoami").status())
+                    .isEqualTo(401);
+            String whose = "the token of " + role.label() + " east";
+            while (!first.get("/v1/status").json().toString().contains(whose)) {
+                LockSupport.parkNanos(100 * Scheduler.MS);
+            }
+            int lockouts = role == Caller.Role.SERVER ? 1 : 0;
+            assertThat(first.get("/v1/status").json().at("/refused/requests").asInt())
+                    .isEqualTo(lockouts);
+            assertThat(metrics()).contains("tidepool_lockouts_total{reason=\"expired\"} " + lockouts);
+        }
+        assertThat(metrics()).contains("tidepool_access_denied_total{reason=\"expired\"} 3");
     }
 
     @Test

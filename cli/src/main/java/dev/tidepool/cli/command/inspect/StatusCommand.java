@@ -12,6 +12,8 @@ import dev.tidepool.topology.Words;
 import dev.tidepool.witness.DiskCheck.Finding;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -58,6 +60,12 @@ public final class StatusCommand implements Callable<Integer> {
             repair(text, report.repair());
             failovers(text, report.failovers());
             upgrade(text, report.upgrade());
+            text.line(
+                    "Surveyed at " + Instant.ofEpochMilli(report.surveyedAtMs()).truncatedTo(ChronoUnit.SECONDS) + ".");
+            if (!report.refused().others().isEmpty()) {
+                text.line("Lately turned away, at no cost to failovers: "
+                        + String.join("; ", report.refused().others()) + ".");
+            }
             report.advice().forEach(advice -> advise(text, advice));
             console.result(text.cannotSee(report.cannotSee()).toString(), report);
             return report.healthy() ? Exit.OK : Exit.UNHEALTHY;

@@ -48,6 +48,7 @@ public abstract class ServerCommand implements Callable<Integer> {
             return switch (change.status()) {
                 case OK -> Exit.OK;
                 case IN_USE, NO_SUCH_SERVER -> Exit.REFUSED;
+                case FORBIDDEN -> Exit.NOT_APPLIED;
                 case UNKNOWN -> Exit.UNKNOWN;
             };
         }

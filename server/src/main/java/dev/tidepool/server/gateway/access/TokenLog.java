@@ -7,9 +7,10 @@ import dev.tidepool.rpc.Denial;
 import dev.tidepool.transport.KeyRing;
 import java.time.Instant;
 import java.util.ArrayDeque;
-import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Remembers each holder's latest token, so that its key is not retired under it, and passes refusals on to the node. */
@@ -20,11 +21,13 @@ public final class TokenLog implements Tokens.Observer {
     private final Scheduler loop;
     private final RefusalLog refusals;
     private final Map<Caller, Use> latest = new LinkedHashMap<>(16, 0.75f, true);
-    private final Map<Denial, Refused> unreported = new EnumMap<>(Denial.class);
+    private final Map<Cause, Refused> unreported = new HashMap<>();
 
     private record Use(int keyId, Instant expiry, long atNs) {}
 
-    private record Refused(long requests, @Nullable Caller last) {}
+    private record Cause(Caller.Role role, Denial why) {}
+
+    private record Refused(long requests, @Nullable String lastName) {}
 
     /** Built on the node's loop. Refusals are handed over once a second, so that a flood of them queues nothing there. */
     public TokenLog(Scheduler loop, RefusalLog refusals) {
@@ -42,8 +45,9 @@ public final class TokenLog implements Tokens.Observer {
     }
 
     @Override
-    public synchronized void refused(@Nullable Caller caller, Denial why) {
-        unreported.merge(why, new Refused(1, caller), (old, one) -> new Refused(old.requests + 1, one.last));
+    public synchronized void refused(Caller.Role role, @Nullable String name, Denial why) {
+        unreported.merge(
+                new Cause(role, why), new Refused(1, name), (old, one) -> new Refused(old.requests + 1, one.lastName));
     }
 
     public synchronized TokenUse underOtherKeys(KeyRing ring, Instant now) {
@@ -57,9 +61,16 @@ public final class TokenLog implements Tokens.Observer {
     }
 
     private synchronized void report() {
-        unreported.forEach((why, refused) -> {
-            Caller last = refused.last;
-            refusals.add(why, refused.requests, () -> last == null ? "a token" : "the token of " + describe(last));
+        unreported.forEach((cause, refused) -> {
+            String name = refused.lastName;
+            Supplier<String> who = () -> name == null
+                    ? "some " + cause.role.label() + "'s token"
+                    : "the token of " + describe(new Caller(cause.role, name));
+            if (cause.role == Caller.Role.SERVER) {
+                refusals.add(cause.why, refused.requests, who);
+            } else {
+                refusals.addHarmless(cause.why, refused.requests, who);
+            }
         });
         unreported.clear();
         loop.after(Scheduler.SECOND, this::report);

@@ -34,8 +34,8 @@ public final class Tokens {
     public interface Observer {
         default void accepted(Caller caller, int keyId, Instant expiry) {}
 
-        /** The caller is null unless the signature was good. */
-        default void refused(@Nullable Caller caller, Denial why) {}
+        /** The name is null unless the signature was good, and the role then only what the token claims. */
+        default void refused(Caller.Role role, @Nullable String name, Denial why) {}
     }
 
     /** Says why a generation of a server's tokens is not good, or gives null. */
@@ -83,25 +83,25 @@ public final class Tokens {
         if (!parts.matches()) {
             throw new IllegalArgumentException("this is not a token; `tidepool token` makes one");
         }
+        Caller.Role role = Caller.Role.valueOf(parts.group(2).toUpperCase(Locale.ROOT));
         int keyId = Integer.parseInt(parts.group(5));
         Bytes key = keys.get().keys().get(keyId);
         byte[] signature = parts.group(7).getBytes(StandardCharsets.UTF_8);
         if (key == null || !MessageDigest.isEqual(sign(key, parts.group(1)), signature)) {
-            observer.refused(null, Denial.UNKNOWN_KEY);
+            observer.refused(role, null, Denial.UNKNOWN_KEY);
             throw new IllegalArgumentException("the token is not of this cluster, or its key has been retired");
         }
-        var caller = new Caller(
-                Caller.Role.valueOf(parts.group(2).toUpperCase(Locale.ROOT)),
-                new String(Base64.getUrlDecoder().decode(parts.group(3)), StandardCharsets.UTF_8));
+        var caller =
+                new Caller(role, new String(Base64.getUrlDecoder().decode(parts.group(3)), StandardCharsets.UTF_8));
         Instant expiry = Instant.ofEpochSecond(Long.parseLong(parts.group(4)));
         if (!now.isBefore(expiry)) {
-            observer.refused(caller, Denial.EXPIRED);
+            observer.refused(role, caller.name(), Denial.EXPIRED);
             throw new IllegalArgumentException("the token expired at " + expiry);
         }
         long generation = parts.group(6) == null ? 0 : Long.parseLong(parts.group(6));
         Denial objection = caller.role() == Caller.Role.SERVER ? servers.objectionTo(caller.name(), generation) : null;
         if (objection == Denial.REVOKED) {
-            observer.refused(caller, objection);
+            observer.refused(role, caller.name(), objection);
             throw new IllegalArgumentException("the token has been revoked; `tidepool token` makes a new one");
         }
         if (objection != null) {

@@ -131,6 +131,20 @@ record Answer(Code code, Reply reply) {
         return code == Code.UNAVAILABLE ? notApplied(reason) : unknown(reason);
     }
 
+    /** The caller's token was good, so a key that other nodes refuse is this node's trouble, and no 401. */
+    Answer atGateway() {
+        if (!reply.getReason().equals("key_unknown")) {
+            return this;
+        }
+        return new Answer(
+                code == Code.UNAUTHENTICATED ? Code.UNAVAILABLE : Code.TIMED_OUT,
+                reply.toBuilder()
+                        .setMessage(
+                                "the other nodes refuse this node's key, so its cluster file is out of date; try another node")
+                        .setRetryAfterMs(Exchange.retryHintMs())
+                        .build());
+    }
+
     private static Answer unknown(Outcome.Reason reason) {
         return new Answer(Code.UNKNOWN, because(Code.UNKNOWN, reason).build());
     }

@@ -8,5 +8,8 @@ import dev.tidepool.transport.EventLoop;
 public interface Backend extends KeyedRequests.Means {
     EventLoop loop();
 
+    /** Whether callers bring tokens of their own, and do not act under the key that this party holds. */
+    boolean isGateway();
+
     Inventory newInventory();
 }

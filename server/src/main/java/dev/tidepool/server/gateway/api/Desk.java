@@ -37,7 +37,10 @@ final class Desk {
     /** For work that starts now. Any of its steps may fail for a refused credential, and take that for silence. */
     Consumer<Answer> explaining(Consumer<Answer> done) {
         long startNs = nowNs();
-        return answer -> done.accept(answer.explainedBy(backend.rpc().refusals().since(startNs)));
+        return answer -> {
+            Answer explained = answer.explainedBy(backend.rpc().refusals().since(startNs));
+            done.accept(backend.isGateway() ? explained.atGateway() : explained);
+        };
     }
 
     void create(NewVolume volume, Request.@Nullable Key key, Consumer<Answer> done) {

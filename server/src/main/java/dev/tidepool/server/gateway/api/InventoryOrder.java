@@ -116,6 +116,7 @@ sealed interface InventoryOrder extends Order {
                                         .build());
                     case IN_USE -> Answer.plain(Code.REFUSED, "in_use", ended.message());
                     case NO_SUCH_SERVER -> Answer.plain(Code.REFUSED, "no_such_server", ended.message());
+                    case FORBIDDEN -> Answer.plain(Code.FORBIDDEN, "forbidden", ended.message());
                     case UNKNOWN -> Answer.plain(Code.TIMED_OUT, "no_majority", ended.message());
                 };
                 Reply.Builder reply = answer.reply().toBuilder();

@@ -8,6 +8,9 @@ import java.time.InstantSource;
 
 /** Finds out who is calling, from a request's token. Loopback is no exception: other users and web pages reach it too. */
 public final class TokenDoorman implements Doorman {
+    public static final String NOT_CAUGHT_UP =
+            "this node has heard from no other since its start, so it cannot tell which servers' tokens are revoked; try another node";
+
     private static final String BEARER = "Bearer ";
 
     private final Tokens tokens;
@@ -29,7 +32,7 @@ public final class TokenDoorman implements Doorman {
         try {
             return tokens.verify(authorization.substring(BEARER.length()).strip(), clock.instant(), servers);
         } catch (Tokens.UndecidedException e) {
-            throw new Problem(Code.UNAVAILABLE, "this node has yet to hear from another which tokens are revoked");
+            throw new Problem(Code.UNAVAILABLE, NOT_CAUGHT_UP);
         } catch (IllegalArgumentException e) {
             throw new Problem(Code.UNAUTHENTICATED, String.valueOf(e.getMessage()));
         }

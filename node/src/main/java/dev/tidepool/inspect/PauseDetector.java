@@ -1,0 +1,36 @@
+package dev.tidepool.inspect;
+
+import dev.tidepool.env.Scheduler;
+
+/** Notices whether this party stood still during some work, as a stopped process or a frozen machine does. */
+final class PauseDetector {
+    private static final long TICK_NS = 250 * Scheduler.MS;
+
+    /** After a longer pause, a request's patience can end before its reply is read. */
+    private static final long LONGEST_GAP_NS = Inspector.PATIENCE_NS * 3 / 4;
+
+    private final Scheduler scheduler;
+    private Scheduler.Timer timer = () -> {};
+    private long tickedNs;
+    private boolean paused;
+
+    PauseDetector(Scheduler scheduler) {
+        this.scheduler = scheduler;
+        tickedNs = scheduler.nowNs();
+        tick();
+    }
+
+    /** Returns whether there was a pause. */
+    boolean stop() {
+        tick();
+        timer.cancel();
+        return paused;
+    }
+
+    private void tick() {
+        paused |= scheduler.nowNs() - tickedNs > LONGEST_GAP_NS;
+        tickedNs = scheduler.nowNs();
+        timer.cancel();
+        timer = scheduler.after(TICK_NS, this::tick);
+    }
+}

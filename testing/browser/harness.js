@@ -1,6 +1,8 @@
 // A local cluster and a browser, for tests.
-import { execFileSync } from "node:child_process";
+import { execFileSync, spawn } from "node:child_process";
+import { once } from "node:events";
 import { mkdtempSync, readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { createServer } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { fileURLToPath } from "node:url";
@@ -10,11 +12,24 @@ const LAUNCHER = fileURLToPath(new URL("../../tidepool", import.meta.url));
 
 export function openBrowser() {
   const executablePath = process.env.CHROMIUM ?? execFileSync("sh", ["-c", "command -v chromium"], { encoding: "utf8" }).trim();
-  return chromium.launch({ executablePath, args: ["--disable-gpu", "--disable-quic"] });
+  return chromium.launch({ executablePath, args: ["--disable-gpu", "--disable-quic", "--disable-background-networking"] });
+}
+
+export async function freeAddress() {
+  const server = createServer().listen(0, "127.0.0.1");
+  await once(server, "listening");
+  const { port } = server.address();
+  await once(server.close(), "close");
+  return `127.0.0.1:${port}`;
+}
+
+export async function stop(child) {
+  if (child.kill()) await once(child, "exit");
 }
 
 export class Cluster {
   #folder = mkdtempSync(join(tmpdir(), "tidepool-browser-test-"));
+  #env = { ...process.env, TIDEPOOL_CLUSTER: this.path("cluster") };
 
   /** Nodes are rows of name, zone, rack and machine; servers of name, zone and rack. */
   start(nodes, servers) {
@@ -22,7 +37,7 @@ export class Cluster {
       writeFileSync(join(this.#folder, name), [header, ...rows.map((row) => row.join(","))].join("\n"));
       return join(this.#folder, name);
     };
-    this.run("up", "--replicas=1000", "--topology", csv("nodes.csv", "node,zone,rack,machine", nodes),
+    this.run("up", "--replicas=1000", "--no-rehearsal", "--topology", csv("nodes.csv", "node,zone,rack,machine", nodes),
       "--servers", csv("servers.csv", "server,zone,rack", servers));
     const status = JSON.parse(this.run("status", "--json"));
     this.token = this.run("token", "monitor", "browser").trim();
@@ -30,8 +45,15 @@ export class Cluster {
   }
 
   run(...args) {
-    const env = { ...process.env, TIDEPOOL_CLUSTER: join(this.#folder, "cluster") };
-    return execFileSync(LAUNCHER, args, { env, encoding: "utf8" });
+    return execFileSync(LAUNCHER, args, { env: this.#env, encoding: "utf8" });
+  }
+
+  spawn(...args) {
+    return spawn(LAUNCHER, args, { env: this.#env, stdio: ["ignore", "ignore", "inherit"] });
+  }
+
+  path(name) {
+    return join(this.#folder, name);
   }
 
   log(node) {

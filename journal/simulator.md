@@ -132,3 +132,16 @@ No seed has shown a wrong answer or a lost write.
 The sealed transport, the gateway and real files are outside it. Tasks take no virtual time, so it says nothing about
 speed or overload. All parties share one clock rate. Names that are deleted and created again are checked for one live
 cell and rising epochs, but take no client traffic. At fleet level, progress is required only after the faults end.
+
+## Large states
+
+0.4.0 quarantined every member of a large volume whose nodes had lost their network and then their power, because one reply encoded an outline as a state.
+The simulator missed it. Only a tenth of its runs could make a state large, and few of those had an unwitnessed seat as well.
+Now 70 small puts come first in a third of the runs, and the loss of the network before the power is a disaster of its own. Both rows are `fleet` seeds on `5428508`:
+
+| simulator | answers from an outline | result |
+| --- | --- | --- |
+| as released | 23 in 200 seeds | clean |
+| with both changes | 529 in about 130 seeds | 10 seeds fail with "an outline was about to be sent or stored as a state", the first of them seed 28 |
+
+`SimulatorTest` now fails if its sweep no longer gets an outline from an unwitnessed seat.

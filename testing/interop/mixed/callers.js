@@ -1,5 +1,6 @@
 // One try of a request through each interface. All give { outcome, reason, record, value, twinValue }.
 import { spawn } from 'node:child_process';
+import { randomUUID } from 'node:crypto';
 import { request as httpRequest } from 'node:http';
 import { json } from 'node:stream/consumers';
 import { createInterface } from 'node:readline';
@@ -8,6 +9,8 @@ import protoLoader from '@grpc/proto-loader';
 import { root } from './cluster.js';
 
 const BROKEN = { outcome: 'unknown', reason: 'no reply' };
+
+export const newRequestKey = () => `${(Date.now() / 1000).toFixed(3)}-${randomUUID()}`;
 
 const normal = ({ outcome, reason, record, values }) => ({
   outcome: outcome.toLowerCase(),
@@ -40,13 +43,15 @@ export function httpCaller(address, authorization) {
   };
 }
 
-/** An agent that runs until this process ends. It retries by itself, so it takes no request key. */
+/** An agent that runs until this process ends. It retries by itself, so a request is sent once. */
 export function agentCaller(checkout, server, credential, folder) {
   const args = ['agent', '--server', server, '--data', folder, '--cluster', credential, '--no-rehearsal'];
   endWithThis(spawn(`${checkout}/tidepool`, args, { stdio: ['ignore', 'ignore', 'inherit'] }), `the agent of ${server}`);
   return (request) => {
     const { op, ...fields } = onTheWire(request, String);
-    const options = { socketPath: `${folder}/agent.sock`, path: `/v1/${op}`, method: 'POST', headers: { 'content-type': 'application/json' } };
+    // A promote alone needs no key, and takes the one-round path without it.
+    const headers = { 'content-type': 'application/json', ...(op !== 'promote' && { 'idempotency-key': newRequestKey() }) };
+    const options = { socketPath: `${folder}/agent.sock`, path: `/v1/${op}`, method: 'POST', headers };
     return new Promise((resolve, reject) => httpRequest(options, resolve).on('error', reject).end(JSON.stringify(fields)))
       .then(json)
       .then(normal, () => BROKEN);

@@ -3,7 +3,7 @@
 import { createHash, randomUUID } from 'node:crypto';
 import { copyFileSync, writeFileSync } from 'node:fs';
 import { setTimeout as sleep } from 'node:timers/promises';
-import { grpcCaller, httpCaller, javaCaller } from './callers.js';
+import { grpcCaller, httpCaller, javaCaller, newRequestKey } from './callers.js';
 import { tidepool } from './cluster.js';
 import { answered, findings } from './judge.js';
 
@@ -73,7 +73,7 @@ function nextReuse(random) {
 
 /** Each try goes to any node over either interface. Some answered writes are sent once more, a little later. */
 async function throughGateways(request, random) {
-  const requestKey = WRITES.includes(request.op) && `${(Date.now() / 1000).toFixed(3)}-${randomUUID()}`;
+  const requestKey = WRITES.includes(request.op) && newRequestKey();
   const giveUpUs = nowUs() + GIVE_UP_US;
   let reply;
   let inDoubt = false;

@@ -2,6 +2,7 @@
 import assert from 'node:assert/strict';
 import { readFileSync, readdirSync, rmSync, writeFileSync } from 'node:fs';
 import { setTimeout as sleep } from 'node:timers/promises';
+import { prepareBarring } from './barring.js';
 import { agentCaller, javaCaller } from './callers.js';
 import { answered } from './judge.js';
 import { root, tidepool, tidepoolOf, up as upWith } from './cluster.js';
@@ -22,6 +23,7 @@ export async function start(work, old, manner) {
   const nodes = readFileSync(nodesFile, 'utf8').trim().split('\n').slice(1).map((line) => line.split(',')[0]);
   await writeIdleVolumes(work, old);
   const agents = await startAgents(work, old);
+  const barring = await prepareBarring(work, old, cluster.api);
   let risenUs;
 
   async function restart(node, checkout, random) {
@@ -49,6 +51,7 @@ export async function start(work, old, manner) {
         await drainAndBack(old, nodes.at(-1));
         await assertOld(nodes.slice(index + 1));
         await assertEitherReadsStatusFrom([nodes[0], nodes.at(-1)]);
+        await barring.beforeTheRise(nodes.length - index - 1);
       }
     }
     await sleep(RISE_MS);
@@ -120,6 +123,7 @@ export async function start(work, old, manner) {
       await (manner === 'rolling' ? oneAtATime(random) : allAtOnce());
       await until('the level has risen', async () => (await status()).upgrade.advice.length === 0);
       risenUs = performance.now() * 1000;
+      await barring.afterTheRise();
       await tooLateToGoBack(random.of(nodes));
       assertAllRun(root, cluster);
       await drainAndBack(root, random.of(nodes));

@@ -4,6 +4,9 @@ import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidepool.catalog.ShardMap;
+import dev.tidepool.cell.Action;
+import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.health.Diagnosis;
 import dev.tidepool.health.NodeState;
 import dev.tidepool.inspect.Facts;
@@ -13,6 +16,8 @@ import dev.tidepool.inspect.StatusReport;
 import dev.tidepool.inspect.StatusReport.Condition;
 import dev.tidepool.inspect.UpgradeStatus;
 import dev.tidepool.inspect.Vitals;
+import dev.tidepool.inventory.Inventory;
+import dev.tidepool.inventory.ServerChange;
 import dev.tidepool.node.Node;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.roster.NodeRole;
@@ -131,6 +136,21 @@ class UpgradeTest {
         pool.change(new RosterChange().raiseProtocol(Protocol.LATEST + 1));
         pool.clock.runFor(5 * SECOND);
         assertThat(node(first).refusal().cause()).contains("protocol level " + (Protocol.LATEST + 1));
+    }
+
+    @Test
+    void aBarHandsVolumesOverAtOnceButSucceedsOnlyWhenNoNodeCanGoBack() {
+        RosterView roster = view(first);
+        var inventory = new Inventory(pool.client, new ShardMap(roster, null), roster::nodes, ids, node -> {});
+        ServerChange early = pool.await(done -> inventory.bar("s1", done));
+        assertThat(early.status()).isEqualTo(ServerChange.Status.UNKNOWN);
+        assertThat(early.message()).contains("tidepool upgrade finish");
+        assertThat(pool.answer(0, new Action.Promote("s1", 1)).result().record())
+                .isEqualTo(new VolumeRecord(2, "s0", null));
+
+        release();
+        ServerChange late = pool.await(done -> inventory.bar("s1", done));
+        assertThat(late.status()).isEqualTo(ServerChange.Status.OK);
     }
 
     private void release() {

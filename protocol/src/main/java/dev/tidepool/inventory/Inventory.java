@@ -3,7 +3,6 @@ package dev.tidepool.inventory;
 import dev.tidepool.catalog.Contacts;
 import dev.tidepool.driver.ProtocolMode;
 import dev.tidepool.env.Scheduler;
-import dev.tidepool.roster.NodeVersion;
 import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterEditor;
@@ -69,31 +68,27 @@ public final class Inventory {
      * status is unknown, the server is granted nothing from then on.
      */
     public void bar(String server, Consumer<ServerChange> done) {
-        ifKnown(
-                server,
-                done,
-                () -> change(new RosterChange().barServer(server, true), done, unreached -> {
-                    Set<Integer> unaware = new TreeSet<>(unreached);
-                    roster().nodeIds().stream().filter(this::ignoresBars).forEach(unaware::add);
-                    evict(server, Names.standInFor(server), unaware, report -> barred(server, report, done));
-                }));
+        ifKnown(server, done, () -> {
+            // Below this level any node may run 0.4.0, or go back to it, and would then vote for the server.
+            boolean enforced = roster().protocol() >= Protocol.V3;
+            change(
+                    new RosterChange().barServer(server, true),
+                    done,
+                    unreached -> evict(
+                            server,
+                            Names.standInFor(server),
+                            unreached,
+                            report -> barred(server, enforced, report, done)));
+        });
     }
 
-    private boolean ignoresBars(int node) {
-        NodeVersion version = roster().version(node);
-        return version == null ? roster().protocol() < Protocol.V3 : version.protocol() < Protocol.V3;
-    }
-
-    private void barred(String server, Eviction.Report report, Consumer<ServerChange> done) {
+    private void barred(String server, boolean enforced, Eviction.Report report, Consumer<ServerChange> done) {
         String message = server + " is barred; volumes handed to their other copy: " + report.handedOver();
-        if (!report.settled()) {
-            String cause = roster().nodeIds().stream().anyMatch(this::ignoresBars)
-                    ? "; some cells did not answer, or have too many nodes of 0.4.0"
-                    : "; some cells did not answer";
-            done.accept(new ServerChange(
-                    ServerChange.Status.UNKNOWN,
-                    message + cause + ", and it may still promote there, so bar it again",
-                    report.unanswered()));
+        if (!enforced || !report.settled()) {
+            String doubt = enforced
+                    ? "; some cells did not answer, and it may still promote there, so bar it again"
+                    : "; nodes of 0.4.0 could still give it a copy, so bar it again after `tidepool upgrade finish`";
+            done.accept(new ServerChange(ServerChange.Status.UNKNOWN, message + doubt, report.unanswered()));
             return;
         }
         String standIn = Names.standInFor(server);

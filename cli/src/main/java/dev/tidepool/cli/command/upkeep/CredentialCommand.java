@@ -9,6 +9,7 @@ import dev.tidepool.cli.console.Console;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.csv.BadInputException;
 import dev.tidepool.env.Role;
+import dev.tidepool.roster.Protocol;
 import dev.tidepool.server.credential.HolderLog;
 import dev.tidepool.topology.Names;
 import dev.tidepool.topology.Words;
@@ -101,18 +102,28 @@ public final class CredentialCommand implements Callable<Integer> {
         try (var operator = new Operator(file)) {
             var issuer = new Issuer(operator);
             names.forEach(name -> checkRole(role, name, issuer));
-            if (verb == Verb.ISSUE) {
-                issue(role, all ? issuer.servers() : names, life, issuer, file);
-            } else {
-                List<String> unreached = issuer.revoke(names);
-                if (!unreached.isEmpty()) {
-                    console.note("these nodes did not answer, and learn of it when they next hear from another: "
-                            + Words.some(unreached));
-                }
-                console.result("revoked " + String.join(", ", names), Map.of("revoked", names, "unreached", unreached));
+            if (verb == Verb.REVOKE) {
+                return revoke(issuer, role == Role.SERVER && operator.protocol() < Protocol.V3);
             }
+            issue(role, all ? issuer.servers() : names, life, issuer, file);
         }
         return Exit.OK;
+    }
+
+    private int revoke(Issuer issuer, boolean tokensMayWork) {
+        List<String> unreached = issuer.revoke(names);
+        if (!unreached.isEmpty()) {
+            console.note("these nodes did not answer, and learn of it when they next hear from another: "
+                    + Words.some(unreached));
+        }
+        console.result(
+                "revoked " + String.join(", ", names)
+                        + (tokensMayWork
+                                ? "; nodes of 0.4.0 refuse the credentials, but still take the tokens."
+                                        + " Finish the upgrade, or retire the tokens' key"
+                                : ""),
+                Map.of("revoked", names, "unreached", unreached, "tokens_may_work", tokensMayWork));
+        return tokensMayWork ? Exit.UNKNOWN : Exit.OK;
     }
 
     private Duration life() {

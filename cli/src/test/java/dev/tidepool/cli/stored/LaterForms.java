@@ -57,15 +57,11 @@ final class LaterForms {
 
     static void write(Path folder, ClusterFile file, Shelf shelf, Operator operator, TidepoolClient client)
             throws IOException, InterruptedException {
-        var maker = new VolumeMaker(operator);
-        maker.create(new NewVolume("large", "s1", "s2"));
+        new VolumeMaker(operator).create(new NewVolume("large", "s1", "s2"));
         for (int i = 0; i < PUTS; i++) {
             assertThat(client.blocking().put("large", "s1", 1, Bytes.utf8("k" + i), Bytes.utf8("v" + i)))
                     .isInstanceOf(Reply.Ok.class);
         }
-        long overheard = Objects.requireNonNull(
-                        maker.create(new NewVolume("overheard", "s1", "s2")).route())
-                .cell();
 
         var fenced = new CompletableFuture<CatalogReply<Entries>>();
         NodeProcess asker = shelf.processes.get(0);
@@ -87,7 +83,14 @@ final class LaterForms {
             CredentialFile.of(file, issuer.issue(Role.SERVER, server, LIFE)).write(credentialOf(server, folder));
         }
         WriteSample.command(folder, "credential", "revoke", "server", REVOKED);
+    }
 
+    /** After all that reads every volume, since a read settles it. */
+    static void leaveHearsay(Shelf shelf, Operator operator) throws InterruptedException {
+        long overheard = Objects.requireNonNull(new VolumeMaker(operator)
+                        .create(new NewVolume("overheard", "s1", "s2"))
+                        .route())
+                .cell();
         Instant deadline = Instant.now().plusSeconds(60);
         for (NodeProcess process : shelf.processes) {
             while (process.loop().call(() -> process.store().size(Table.WITNESSED)) == 0) {

@@ -5,8 +5,11 @@ import dev.tidepool.cli.admin.Topology;
 import dev.tidepool.cli.local.Loopback;
 import dev.tidepool.csv.Node;
 import dev.tidepool.server.NodeProcess;
+import dev.tidepool.server.disk.DiskStore;
 import dev.tidepool.transport.AddressBook;
+import dev.tidepool.transport.ClusterFile;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,13 +24,23 @@ final class Shelf implements AutoCloseable {
 
     final List<NodeProcess> processes = new ArrayList<>();
 
+    private final List<NodeProcess.Config> configs;
     private final List<Throwable> bugs = new CopyOnWriteArrayList<>();
 
     /** Marks go into the folder's sibling, so that they are no part of a sample. */
     Shelf(Path folder, List<Node> nodes) throws IOException {
-        for (Node node : nodes) {
-            processes.add(NodeProcess.start(configOf(folder, node), bugs::add));
+        configs = nodes.stream().map(node -> configOf(folder, node)).toList();
+        for (NodeProcess.Config config : configs) {
+            processes.add(NodeProcess.start(config, bugs::add));
         }
+    }
+
+    void reboot(int index, ClusterFile file) throws IOException {
+        NodeProcess.Config config = configs.get(index);
+        processes.get(index).close();
+        Files.delete(DiskStore.markPath(
+                config.markDir(), file.clusterId(), config.self().id()));
+        processes.set(index, NodeProcess.start(config, bugs::add));
     }
 
     static NodeProcess.Config configOf(Path folder, Node node) {

@@ -2,7 +2,6 @@ package dev.tidepool.cli.stored;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.tidepool.catalog.Shards;
 import dev.tidepool.cell.Seat;
@@ -24,6 +23,7 @@ import dev.tidepool.recovery.Image;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.server.NodeProcess;
 import dev.tidepool.server.disk.FolderOrigin;
+import dev.tidepool.server.gateway.access.Tokens;
 import dev.tidepool.store.DiskVerdict;
 import dev.tidepool.store.LogStore;
 import dev.tidepool.store.Table;
@@ -37,8 +37,12 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributeView;
+import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -113,14 +117,25 @@ class StoredDataTest {
             if (Files.exists(first)) {
                 Object inode = Files.getAttribute(data.resolve(LogStore.IDENTITY_FILE), "unix:ino");
                 Files.writeString(first, Files.readString(first).replaceFirst(" [0-9]+ ", " " + inode + " "));
-            } else {
+            } else if (Files.exists(second)) {
                 // What 0.4.0 writes where Java reads no birth time.
-                assumeTrue(sample.endsWith("release-0.4.0.zip"), "FolderOriginTest has the present note");
                 assertThat(second).content().matches("[0-9]+ \\S+\n");
                 Files.writeString(second, Files.getAttribute(second, "unix:ino") + " -\n");
+            } else {
+                // An archive keeps no birth time, so the notes of 0.5.0 are made again: a day older than they are.
+                Files.delete(data.resolve("store.made"));
+                Files.delete(data.resolve("store.link"));
+                backdate(Files.createFile(data.resolve("store.made")));
+                backdate(Files.createSymbolicLink(data.resolve("store.link"), Path.of(LogStore.IDENTITY_FILE)));
             }
             assertThat(origin.isCopy()).isFalse();
         }
+    }
+
+    private static void backdate(Path note) throws IOException {
+        var changed = (FileTime) Files.getAttribute(note, "unix:ctime", LinkOption.NOFOLLOW_LINKS);
+        Files.getFileAttributeView(note, BasicFileAttributeView.class, LinkOption.NOFOLLOW_LINKS)
+                .setTimes(FileTime.from(changed.toInstant().minus(Duration.ofDays(1))), null, null);
     }
 
     @Test
@@ -153,6 +168,10 @@ class StoredDataTest {
                         .isEqualTo(Creation.Status.CREATED);
                 assertThat(ok(client.blocking().read("deleted")).record().epoch())
                         .isEqualTo(4);
+                if (FormsOf05.areIn(folder)) {
+                    file.write(folder.resolve(Shelf.CLUSTER));
+                    FormsOf05.checkAnswers(folder, client);
+                }
             }
             if (LaterForms.areIn(folder)) {
                 LaterForms.checkAnswers(folder, file, shelf);
@@ -161,7 +180,7 @@ class StoredDataTest {
     }
 
     @Test
-    void theBackupIsReadWhole() {
+    void theBackupAndTheOtherFilesAreReadWhole() throws IOException, Tokens.UndecidedException {
         var images = new TreeMap<String, Image>();
         BackupFile.Cover cover =
                 BackupFile.read(folder.resolve(Shelf.BACKUP), image -> images.put(image.name(), image));
@@ -171,6 +190,9 @@ class StoredDataTest {
         Image image = Objects.requireNonNull(images.get("failed-over"));
         assertThat(image.record()).isEqualTo(new VolumeRecord(2, "s2", null));
         assertThat(image.keys().get(Bytes.utf8("k"))).isEqualTo(Bytes.utf8("v"));
+        if (FormsOf05.areIn(folder)) {
+            FormsOf05.checkFiles(folder);
+        }
     }
 
     @Test
@@ -228,6 +250,10 @@ class StoredDataTest {
         if (LaterForms.areIn(folder)) {
             expected.addAll(LaterForms.VOLUMES);
             LaterForms.checkTables(process);
+        }
+        if (FormsOf05.areIn(folder)) {
+            expected.add(FormsOf05.VOLUME);
+            FormsOf05.checkTables(process);
         }
         assertThat(names).isEqualTo(expected);
         var votes = new ArrayList<@Nullable Vote>();

@@ -29,7 +29,7 @@ import dev.tidepool.transport.ClusterFile;
 import dev.tidepool.wire.Bytes;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.nio.charset.StandardCharsets;
+import java.io.StringWriter;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
@@ -78,7 +78,10 @@ final class WriteSample {
             operator.change(new RosterChange().stopRepair(true).holdRepair(900));
             fill(operator, client);
             command(folder, "backup", folder.resolve(Shelf.BACKUP).toString());
+            shelf.reboot(nodes.size() - 1, file);
             LaterForms.write(folder, file, shelf, operator, client);
+            FormsOf05.write(folder, file, operator);
+            LaterForms.leaveHearsay(shelf, operator);
             leaveVoteOpen(
                     shelf,
                     Objects.requireNonNull(new VolumeMaker(operator)
@@ -90,11 +93,19 @@ final class WriteSample {
         }
     }
 
-    static void command(Path folder, String... words) {
+    static String command(Path folder, String... words) {
+        return command(Exit.OK, folder, words);
+    }
+
+    static String command(int exitCode, Path folder, String... words) {
         var line = new ArrayList<>(List.of(words));
         line.add("--cluster=" + folder.resolve(Shelf.CLUSTER));
-        var out = new PrintWriter(System.err, true, StandardCharsets.UTF_8);
-        assertThat(Tidepool.run(out, out, line.toArray(String[]::new))).isEqualTo(Exit.OK);
+        var said = new StringWriter();
+        var out = new PrintWriter(said, true);
+        assertThat(Tidepool.run(out, out, line.toArray(String[]::new)))
+                .as(said::toString)
+                .isEqualTo(exitCode);
+        return said.toString();
     }
 
     static void copy(Path from, Path to) throws IOException {

@@ -113,7 +113,7 @@ public final class ClientBuilder {
     }
 
     /**
-     * Supplies what the client knows from the start: a new route for each volume that it holds, and null for any other.
+     * Supplies what the client knows from the start: a route for each volume that it holds, and null for any other.
      * It is called on the loop when a volume is first used, and never after {@link TidepoolClient#forget}.
      */
     public ClientBuilder preloaded(Function<String, @Nullable Route> preloaded) {

@@ -33,7 +33,7 @@ public final class TidepoolClient implements Operations<CompletableFuture<Reply>
     /** A bulk creation reports after each this many volumes, and at its end. */
     private static final int PROGRESS_STEP = 1_000;
 
-    private final ClientLoop home;
+    final ClientLoop home;
     private final boolean ownsHome;
     private final @Nullable KeyWatcher keys;
     private final @Nullable LocationsSaver saver;
@@ -43,8 +43,8 @@ public final class TidepoolClient implements Operations<CompletableFuture<Reply>
     private final Party party;
     private final Stoppable scheduler;
     private final Pending pending;
-    private final Rpc rpc;
-    private final Volumes volumes;
+    final Rpc rpc;
+    final Volumes volumes;
     private final InventoryClient inventory;
     private @Nullable Creations creations;
     private @Nullable Watcher watcher;
@@ -105,7 +105,7 @@ public final class TidepoolClient implements Operations<CompletableFuture<Reply>
     }
 
     /** Runs a request with its own timeout, priority or key, and calls back once. */
-    public void submit(String volume, Request request, Consumer<Reply> callback) {
+    void submit(String volume, Request request, Consumer<Reply> callback) {
         run(volume, request, reply -> callBack(() -> callback.accept(reply)));
     }
 
@@ -183,13 +183,6 @@ public final class TidepoolClient implements Operations<CompletableFuture<Reply>
     /** Drops every cached and preloaded location. Volumes stay held. */
     public void forget() {
         home.run(volumes::forget);
-    }
-
-    /** What a client is made of, for Tidepool's own agent. It may change in any release. Use it only on the loop. */
-    public record Internals(ClientLoop loop, Rpc rpc, Volumes volumes) {}
-
-    public Internals internals() {
-        return new Internals(home, rpc, volumes);
     }
 
     /** Operations still under way end as {@link Reply.Unknown}. */

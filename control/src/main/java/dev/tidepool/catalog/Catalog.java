@@ -1,6 +1,7 @@
 package dev.tidepool.catalog;
 
 import dev.tidepool.cell.Amendment;
+import dev.tidepool.cell.CatalogEntry;
 import dev.tidepool.cell.Location;
 import dev.tidepool.driver.Driver;
 import dev.tidepool.member.Replicas;
@@ -8,30 +9,34 @@ import dev.tidepool.roster.Roster;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.topology.Names;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 
 /** A node's part in the catalog: it serves the shards that it is a member of, and publishes the moves that it makes. */
 public final class Catalog {
     private final CatalogClient client;
     private final Publisher publisher;
+    private final ShardService service;
 
-    /** While {@code discoveryFrozen} is true, look-ups give the locations of the moment when it became so. */
-    public Catalog(
-            Roster roster,
-            Replicas replicas,
-            Driver driver,
-            Rpc rpc,
-            Dispatcher dispatcher,
-            BooleanSupplier discoveryFrozen) {
+    /** What a look-up shows of a shard's entry. */
+    public interface View {
+        CatalogEntry applyTo(int shard, String name, CatalogEntry entry);
+    }
+
+    public Catalog(Roster roster, Replicas replicas, Driver driver, Rpc rpc, Dispatcher dispatcher) {
         var map = new ShardMap(roster.view(), roster.self().site());
         var shards = new LocalShards(replicas, roster, map, driver, rpc.scheduler());
         var pending = new PendingMoves(rpc.scheduler(), shards, map, dispatcher.waves());
-        var freezer = new Freezer(discoveryFrozen, replicas, rpc.scheduler());
+
         client = new CatalogClient(rpc, map);
         publisher = new Publisher(rpc, roster.view(), dispatcher.waves());
-        new ShardService(shards, map, pending, freezer, rpc.random()).serve(dispatcher);
+        service = new ShardService(shards, map, pending, rpc.random());
+        service.serve(dispatcher);
         dispatcher.serve(CatalogMethods.REFRESH, new RefreshService(client)::onRefresh);
+    }
+
+    public void wrapLookUps(UnaryOperator<View> wrapper) {
+        service.view = wrapper.apply(service.view);
     }
 
     public CatalogClient client() {

@@ -29,14 +29,15 @@ final class ShardService {
     private final LocalShards shards;
     private final ShardMap map;
     private final PendingMoves pending;
-    private final Freezer freezer;
-    private final RandomGenerator random;
 
-    ShardService(LocalShards shards, ShardMap map, PendingMoves pending, Freezer freezer, RandomGenerator random) {
+    private final RandomGenerator random;
+    Catalog.View view;
+
+    ShardService(LocalShards shards, ShardMap map, PendingMoves pending, RandomGenerator random) {
         this.shards = shards;
         this.map = map;
         this.pending = pending;
-        this.freezer = freezer;
+        this.view = pending::applyTo;
         this.random = random;
     }
 
@@ -69,10 +70,7 @@ final class ShardService {
     private List<CatalogEntry> discovered(Shard shard, List<String> names, List<CatalogEntry> entries) {
         var shown = new ArrayList<CatalogEntry>(names.size());
         for (int i = 0; i < names.size(); i++) {
-            shown.add(
-                    freezer.isFrozen()
-                            ? freezer.applyTo(shard.number(), names.get(i), entries.get(i))
-                            : pending.applyTo(shard.number(), names.get(i), entries.get(i)));
+            shown.add(view.applyTo(shard.number(), names.get(i), entries.get(i)));
         }
         return shown;
     }

@@ -8,7 +8,6 @@ import dev.tidepool.cell.Location;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.member.Replica;
 import dev.tidepool.member.Replicas;
-import dev.tidepool.node.Node;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.store.Store;
@@ -49,12 +48,12 @@ public final class NameIndex implements Replicas.Listener {
 
     private record Unconfirmed(long cell, int tries) {}
 
-    public NameIndex(Node node, Store store) {
+    public NameIndex(Store store, Replicas replicas, RosterView roster, CatalogClient catalog, Scheduler scheduler) {
         this.store = store;
-        replicas = node.replicas();
-        roster = node.roster().view();
-        catalog = node.catalog().client();
-        scheduler = node.rpc().scheduler();
+        this.replicas = replicas;
+        this.roster = roster;
+        this.catalog = catalog;
+        this.scheduler = scheduler;
         replicas.listen(this);
         scan(0);
     }

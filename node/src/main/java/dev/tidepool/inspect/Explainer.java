@@ -18,7 +18,7 @@ import dev.tidepool.inspect.Explanation.Finding;
 import dev.tidepool.inspect.Explanation.Member;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterView;
-import dev.tidepool.rpc.Nothing;
+import dev.tidepool.rpc.FanOut;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.topology.NodeInfo;
@@ -45,15 +45,13 @@ final class Explainer {
     private final RosterView roster;
     private final Volumes volumes;
     private final CatalogClient catalog;
-    private final FanOut<InspectMethods.CellId, Holding> holdings;
-    private final FanOut<Nothing, Vitals> vitals;
+    private final Rpc rpc;
 
-    Explainer(Rpc rpc, RosterView roster, Volumes volumes, FanOut<Nothing, Vitals> vitals) {
-        this.vitals = vitals;
+    Explainer(Rpc rpc, RosterView roster, Volumes volumes) {
+        this.rpc = rpc;
         this.roster = roster;
         this.volumes = volumes;
         this.catalog = volumes.catalog();
-        holdings = new FanOut<>(rpc, InspectMethods.HOLDING, Priority.CLIENT, Inspector.PATIENCE_NS);
     }
 
     /** A fresh answer takes a quorum of the shard. On the far side of a cut, any member's word has to do. */
@@ -113,10 +111,18 @@ final class Explainer {
         }
 
         void ask(Location location) {
-            holdings.ask(location.nodes(), new InspectMethods.CellId(location.cell()), held -> {
-                held.values().forEach(holding -> learn(holding.replica().state()));
-                goOn(location, held);
-            });
+            var cell = new InspectMethods.CellId(location.cell());
+            FanOut.ask(
+                    rpc,
+                    location.nodes(),
+                    InspectMethods.HOLDING,
+                    Priority.CLIENT,
+                    cell,
+                    Inspector.PATIENCE_NS,
+                    held -> {
+                        held.values().forEach(holding -> learn(holding.replica().state()));
+                        goOn(location, held);
+                    });
         }
 
         private void learn(@Nullable CellState state) {
@@ -187,7 +193,7 @@ final class Explainer {
     /** A seat's standing does not tell a node that is still asking from one that has its answer. */
     private void adviseOnDisks(Explanation seen, Consumer<Explanation> done) {
         List<String> names = unproven(seen.members());
-        vitals.ask(names.stream().map(NodeInfo::idOf).toList(), Nothing.NOTHING, byNode -> {
+        Inspector.vitals(rpc, names.stream().map(NodeInfo::idOf).toList(), byNode -> {
             var findings = new HashMap<String, DiskCheck.Finding>();
             for (String name : names) {
                 Vitals own = byNode.get(NodeInfo.idOf(name));

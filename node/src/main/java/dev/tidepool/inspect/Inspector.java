@@ -5,6 +5,7 @@ import dev.tidepool.consensus.Standing;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.inspect.InspectMethods.Vouch;
 import dev.tidepool.roster.RosterView;
+import dev.tidepool.rpc.FanOut;
 import dev.tidepool.rpc.Nothing;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
@@ -35,7 +36,7 @@ public final class Inspector {
 
     private final Rpc rpc;
     private final RosterView roster;
-    private final FanOut<Nothing, Vitals> vitalsOfEach;
+
     private final Explainer explainer;
 
     /** What became of a vouch. The order is sent. */
@@ -67,8 +68,8 @@ public final class Inspector {
     public Inspector(Rpc rpc, RosterView roster, Volumes volumes) {
         this.rpc = rpc;
         this.roster = roster;
-        vitalsOfEach = new FanOut<>(rpc, InspectMethods.VITALS, Priority.CLIENT, PATIENCE_NS);
-        explainer = new Explainer(rpc, roster, volumes, vitalsOfEach);
+
+        explainer = new Explainer(rpc, roster, volumes);
     }
 
     /** Asks who is there, and then has those count their cells as if the scopes were stopped as well. */
@@ -96,7 +97,7 @@ public final class Inspector {
 
     private void surveyOnce(List<Scope> stopping, Set<Integer> lost, Consumer<Sighting> done) {
         List<Integer> nodes = roster.nodeIds();
-        vitalsOfEach.ask(nodes, Nothing.NOTHING, vitals -> {
+        vitals(rpc, nodes, vitals -> {
             var absent = new ArrayList<Integer>();
             var present = new ArrayList<Integer>();
             var earlier = new ArrayList<Scenario.Earlier>();
@@ -118,7 +119,11 @@ public final class Inspector {
 
     /** What each node that answers says of itself, by its id. */
     public void vitals(Consumer<Map<Integer, Vitals>> done) {
-        vitalsOfEach.ask(roster.nodeIds(), Nothing.NOTHING, done);
+        vitals(rpc, roster.nodeIds(), done);
+    }
+
+    static void vitals(Rpc rpc, List<Integer> nodes, Consumer<Map<Integer, Vitals>> done) {
+        FanOut.ask(rpc, nodes, InspectMethods.VITALS, Priority.CLIENT, Nothing.NOTHING, PATIENCE_NS, done);
     }
 
     /** Has a node survey the cluster, which shows that node's side of a cut. Null if it does not answer. */
@@ -165,8 +170,7 @@ public final class Inspector {
     }
 
     private void count(List<Integer> present, Scenario scenario, List<Vitals> vitals, Consumer<Sighting> done) {
-        new FanOut<>(rpc, InspectMethods.SCAN, Priority.BACKGROUND, SCAN_PATIENCE_NS)
-                .ask(present, scenario, impacts -> {
+        FanOut.ask(rpc, present, InspectMethods.SCAN, Priority.BACKGROUND, scenario, SCAN_PATIENCE_NS, impacts -> {
                     var total = new Impact();
                     impacts.values().forEach(total::add);
                     List<Integer> uncounted = present.stream()
@@ -182,11 +186,14 @@ public final class Inspector {
     }
 
     private void countListed(List<Integer> nodes, Consumer<@Nullable Long> done) {
-        new FanOut<>(rpc, InspectMethods.SHARD_SIZES, Priority.BACKGROUND, PATIENCE_NS)
-                .ask(
-                        nodes,
-                        Nothing.NOTHING,
-                        sizes -> done.accept(ShardSizes.total(sizes.values(), Shards.count(roster))));
+        FanOut.ask(
+                rpc,
+                nodes,
+                InspectMethods.SHARD_SIZES,
+                Priority.BACKGROUND,
+                Nothing.NOTHING,
+                PATIENCE_NS,
+                sizes -> done.accept(ShardSizes.total(sizes.values(), Shards.count(roster))));
     }
 
     /** A node that is cut off holds every other, which tells nothing. */

@@ -5,13 +5,18 @@ import dev.tidepool.access.SlotFinisher;
 import dev.tidepool.antientropy.SyncRequest;
 import dev.tidepool.catalog.Catalog;
 import dev.tidepool.catalog.ShardMap;
+import dev.tidepool.cell.Location;
+import dev.tidepool.clock.ClusterClock;
 import dev.tidepool.driver.Driver;
+import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.ProtocolMode;
+import dev.tidepool.driver.Request;
 import dev.tidepool.env.FaultHandler;
 import dev.tidepool.env.Network;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.health.Health;
 import dev.tidepool.health.HealthSettings;
+import dev.tidepool.index.NameIndex;
 import dev.tidepool.inspect.Fact;
 import dev.tidepool.inspect.InspectService;
 import dev.tidepool.inspect.KeyUse;
@@ -44,10 +49,11 @@ import dev.tidepool.watch.WatchService;
 import dev.tidepool.witness.DiskCheck;
 import dev.tidepool.witness.DiskTrust;
 import java.util.List;
-import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** One Tidepool node, with no I/O of its own. All of it runs on its scheduler's thread. */
 public final class Node {
@@ -63,19 +69,22 @@ public final class Node {
     private final InspectService inspection;
     private final Dispatcher dispatcher;
     private final Access access;
+    private final Store store;
+    private final ClusterClock clock;
+    private @Nullable NameIndex names;
 
     /**
      * What a node is told at start.
      *
      * @param seeds nodes to ask for the roster
-     * @param discoveryFrozen never true outside a test cluster; see {@link Catalog}
+     * @param wallClockUs this machine's own time, in microseconds since 1970
      * @param folderCopied whether the files were copied or restored since the node last ran in them
      */
     public record Config(
             NodeInfo self,
             List<Integer> seeds,
             HealthSettings health,
-            BooleanSupplier discoveryFrozen,
+            LongSupplier wallClockUs,
             RepairSettings repair,
             boolean folderCopied) {}
 
@@ -91,6 +100,7 @@ public final class Node {
             Store store,
             RandomGenerator random,
             FaultHandler faults) {
+        this.store = store;
         rpc = new Rpc(network, scheduler, random);
         dispatcher = new Dispatcher(network, scheduler, random);
         var trust = new DiskTrust(store, config.folderCopied(), config.self().address(), random);
@@ -117,7 +127,7 @@ public final class Node {
         acceptor.serve(
                 dispatcher,
                 new Permissions(replicas, access, access::nowSeconds, new SlotFinisher(replicas, driver(), rpc)));
-        catalog = new Catalog(roster, replicas, volumes.driver(), rpc, dispatcher, config.discoveryFrozen());
+        catalog = new Catalog(roster, replicas, volumes.driver(), rpc, dispatcher);
         var parts = new Parts(store, replicas, rpc, dispatcher, volumes.driver(), roster, health, catalog);
         repair = new Repair(parts, config.repair());
         inspection = new InspectService(parts, repair, volumes, diskCheck);
@@ -147,6 +157,11 @@ public final class Node {
                 .follow(
                         server -> view.barred(server) || view.removed(server),
                         server -> roster.ready() && view.server(server) == null);
+        dispatcher.serve(
+                TimeOfDay.METHOD,
+                (nothing, responder) ->
+                        responder.answer(new TimeOfDay(config.wallClockUs().getAsLong())));
+        clock = new ClusterClock(rpc, view::nodeIds, config.wallClockUs());
         roster.start();
         health.start();
         diskCheck.start();
@@ -198,7 +213,21 @@ public final class Node {
         return health;
     }
 
-    /** Runs requests by volume name, for thin clients. */
+    /** Starts to learn its own cells' names. Only a node that serves thin clients gains from that. */
+    public NameIndex indexNames() {
+        names = new NameIndex(store, replicas, roster.view(), catalog.client(), rpc.scheduler());
+        return names;
+    }
+
+    /** Runs a thin client's request. With {@link #indexNames}, one for a cell of this node needs no catalog. */
+    public void submit(String volume, Request request, Consumer<Outcome> done) {
+        Location own = names != null && volumes.route(volume) == null ? names.find(volume) : null;
+        if (own != null) {
+            volumes.adopt(volume, own);
+        }
+        volumes.submit(volume, request, done);
+    }
+
     public Volumes volumes() {
         return volumes;
     }
@@ -224,10 +253,8 @@ public final class Node {
         return dispatcher.counts();
     }
 
-    /** Answers {@link TimeOfDay} from this clock, in microseconds since 1970. */
-    public void tellTime(LongSupplier clockUs) {
-        dispatcher.serve(
-                TimeOfDay.METHOD, (nothing, responder) -> responder.answer(new TimeOfDay(clockUs.getAsLong())));
+    public ClusterClock clock() {
+        return clock;
     }
 
     public Rpc rpc() {

@@ -1,11 +1,11 @@
 package dev.tidepool.upgrade;
 
 import dev.tidepool.env.Scheduler;
-import dev.tidepool.inspect.FanOut;
 import dev.tidepool.roster.NodeVersion;
 import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.Roster;
 import dev.tidepool.roster.RosterView;
+import dev.tidepool.rpc.FanOut;
 import dev.tidepool.rpc.Nothing;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
@@ -43,14 +43,13 @@ final class UnfinishedUpgrade {
         } else if (view.upgradeHeld()) {
             refuseAs("an operator holds it");
         } else {
-            new FanOut<Nothing, VersionReply>(rpc, (node, nothing, done) -> ask(node, done))
-                    .ask(view.nodeIds(), Nothing.NOTHING, replies -> {
-                        // Not all, or one dead machine would keep a cluster's old data from being repaired.
-                        if (!refused && 2 * replies.size() > view.nodeIds().size()) {
-                            roster.raiseProtocol(Protocol.OLDEST);
-                        }
-                        rpc.scheduler().after(PATIENCE_NS, this::settle);
-                    });
+            FanOut.ask(rpc, view.nodeIds(), this::ask, replies -> {
+                // Not all, or one dead machine would keep a cluster's old data from being repaired.
+                if (!refused && 2 * replies.size() > view.nodeIds().size()) {
+                    roster.raiseProtocol(Protocol.OLDEST);
+                }
+                rpc.scheduler().after(PATIENCE_NS, this::settle);
+            });
         }
     }
 

@@ -1,13 +1,13 @@
 package dev.tidepool.upgrade;
 
 import dev.tidepool.env.Scheduler;
-import dev.tidepool.inspect.FanOut;
 import dev.tidepool.roster.NodeVersion;
 import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.Roster;
 import dev.tidepool.roster.RosterListener;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Dispatcher;
+import dev.tidepool.rpc.FanOut;
 import dev.tidepool.rpc.Nothing;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
@@ -70,14 +70,13 @@ public final class Upgrader {
     }
 
     private void askEveryNode() {
-        new FanOut<>(rpc, VersionReply.METHOD, Priority.CLIENT, PATIENCE_NS)
-                .ask(view.nodeIds(), Nothing.NOTHING, replies -> {
-                    if (isDue()
-                            && replies.keySet().containsAll(view.nodeIds())
-                            && replies.values().stream()
-                                    .allMatch(reply -> reply.version().hasLatest() && !reply.held())) {
-                        roster.raiseProtocol(Protocol.LATEST);
-                    }
-                });
+        FanOut.ask(rpc, view.nodeIds(), VersionReply.METHOD, Priority.CLIENT, Nothing.NOTHING, PATIENCE_NS, replies -> {
+            if (isDue()
+                    && replies.keySet().containsAll(view.nodeIds())
+                    && replies.values().stream()
+                            .allMatch(reply -> reply.version().hasLatest() && !reply.held())) {
+                roster.raiseProtocol(Protocol.LATEST);
+            }
+        });
     }
 }

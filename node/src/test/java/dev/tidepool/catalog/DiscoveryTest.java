@@ -152,6 +152,24 @@ class DiscoveryTest {
         assertEquals(Outcome.Reason.NO_MAJORITY, outcome.reason());
     }
 
+    /** A route holds the ballot that its party keeps, in which only one value may ever be proposed. */
+    @Test
+    void partiesThatAreGivenOneRouteNeverShareIt() {
+        Route given = world.created("v");
+        Volumes lazy = world.volumes();
+        Volumes eager = world.volumes();
+        lazy.holdLazily(name -> given);
+        eager.hold(given);
+        Route exported = eager.export().get(0);
+
+        assertEquals(Verdict.OK, world.answer(lazy, "v", TAKE_OVER).result().verdict());
+        assertEquals(1, eager.route("v").record().epoch());
+        world.answer(eager, "v", Transaction.READ);
+        assertEquals(2, eager.route("v").record().epoch());
+        assertEquals(1, given.record().epoch());
+        assertEquals(1, exported.record().epoch());
+    }
+
     @Test
     void aLookUpNeedsOnlyOneMemberOfTheShard() {
         Location volume = world.created("v").location();
@@ -194,7 +212,7 @@ class DiscoveryTest {
             world.answer(volumes, "vol-" + i, Transaction.READ);
         }
         assertEquals(90, volumes.export().size());
-        assertEquals(moved, held.location());
+        assertEquals(moved, volumes.route(held.name()).location());
         assertNull(volumes.route("vol-97"));
         assertNotNull(volumes.route("vol-98"));
     }

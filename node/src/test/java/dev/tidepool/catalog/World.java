@@ -21,6 +21,7 @@ import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.faults.Freezer;
 import dev.tidepool.member.Acceptor;
 import dev.tidepool.member.Replica;
 import dev.tidepool.member.Replicas;
@@ -103,7 +104,8 @@ final class World {
         new Seating(store, replicas).serve(dispatcher);
         var roster = new Roster(node, ids.subList(0, 3), store, store, rpc, dispatcher);
         var driver = new Driver(rpc, (route, priority) -> {});
-        var catalog = new Catalog(roster, replicas, driver, rpc, dispatcher, () -> frozen);
+        var catalog = new Catalog(roster, replicas, driver, rpc, dispatcher);
+        Freezer.attach(catalog, replicas, host, () -> frozen);
         roster.start();
         members.put(node.id(), new Member(host, store, replicas, roster, catalog));
     }

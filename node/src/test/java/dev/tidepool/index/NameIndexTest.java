@@ -24,7 +24,7 @@ class NameIndexTest {
 
     private final Pool pool = new Pool(1, 7, 7, 1, VOLUMES);
     private final Node node = pool.at(pool.id(0)).node();
-    private final NameIndex index = new NameIndex(node, pool.at(pool.id(0)).store());
+    private final NameIndex index = node.indexNames();
 
     @Test
     void findsTheCellsThatItHadAndThoseThatComeButNoDeletedOne() {
@@ -60,7 +60,7 @@ class NameIndexTest {
     @Test
     void asksAgainOnceTheCatalogIsBack() {
         pool.network.isolate(id -> id == pool.id(0));
-        var late = new NameIndex(node, pool.at(pool.id(0)).store());
+        var late = node.indexNames();
         pool.clock.runFor(5 * SECOND);
         pool.network.heal();
         pool.within(30 * SECOND, () -> late.size() == VOLUMES);

@@ -239,7 +239,12 @@ public final class Pool {
     private Running run(NodeInfo info, SimHost host, SimStorage storage, boolean folderCopied) {
         Store store = storage.open(host);
         var config = new Node.Config(
-                info, seeds, new HealthSettings(HOLD_NS, 10 * SECOND), () -> false, SETTINGS, folderCopied);
+                info,
+                seeds,
+                new HealthSettings(HOLD_NS, 10 * SECOND),
+                () -> host.nowNs() / 1_000,
+                SETTINGS,
+                folderCopied);
         return new Running(
                 host,
                 store,

@@ -8,7 +8,7 @@ import dev.tidepool.consensus.Ballot;
 import dev.tidepool.env.Invariant;
 import org.jspecify.annotations.Nullable;
 
-/** What one party knows of a cell. Only that party's {@link Driver} changes it. */
+/** What one party knows of a cell. Only that party's {@link Driver} changes it, and any other gets a {@link #copy}. */
 public final class Route {
     private final String name;
     private Location location;
@@ -35,6 +35,13 @@ public final class Route {
     public Route(CellState decided, Location location) {
         this(decided);
         moveTo(location);
+    }
+
+    /** Without the kept ballot, in which two parties must never both propose. */
+    public Route copy() {
+        var copy = new Route(name, location, record);
+        copy.state = state;
+        return copy;
     }
 
     public String name() {

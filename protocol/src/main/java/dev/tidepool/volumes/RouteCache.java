@@ -31,6 +31,7 @@ final class RouteCache {
         if (route == null && !held.containsKey(name)) {
             route = source.apply(name);
             if (route != null) {
+                route = route.copy();
                 held.put(name, route);
             }
         }
@@ -89,6 +90,6 @@ final class RouteCache {
     }
 
     List<Route> heldRoutes() {
-        return held.values().stream().filter(Objects::nonNull).toList();
+        return held.values().stream().filter(Objects::nonNull).map(Route::copy).toList();
     }
 }

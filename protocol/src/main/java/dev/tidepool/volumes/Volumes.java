@@ -142,10 +142,10 @@ public final class Volumes {
         routes.hold(Names.check("volume", name));
     }
 
-    /** Holds a volume whose route is known, as from its creation or from {@link #export}. The route is taken over. */
+    /** Holds a volume whose route is known, as from its creation or from {@link #export}.  */
     public void hold(Route route) {
         hold(route.name());
-        routes.put(route);
+        routes.put(route.copy());
         resolver.meet(route.location());
     }
 
@@ -158,7 +158,7 @@ public final class Volumes {
         routes.release(name);
     }
 
-    /** The routes of held volumes, to be kept across a restart. */
+    /** Copies of the routes of held volumes, to be kept across a restart. */
     public List<Route> export() {
         return routes.heldRoutes();
     }

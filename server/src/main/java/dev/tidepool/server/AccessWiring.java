@@ -18,8 +18,9 @@ final class AccessWiring {
     private AccessWiring() {}
 
     /** Runs on the loop. */
-    static TokenLog connect(Node node, Store store, Transport transport, ClusterClock clock, Supplier<KeyRing> keys) {
+    static TokenLog connect(Node node, Store store, Transport transport, Supplier<KeyRing> keys) {
         Access access = node.access();
+        ClusterClock clock = node.clock();
         access.use(
                 new ExpiryClock(
                         transport.loop(), () -> clock.isKnown() ? clock.nowUs() : 0, NodeProcess::wallClockUs, store),

@@ -1,7 +1,7 @@
 package dev.tidepool.server;
 
-import dev.tidepool.clock.ClusterClock;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.faults.Freezer;
 import dev.tidepool.health.HealthSettings;
 import dev.tidepool.inspect.Fact;
 import dev.tidepool.inspect.KeyUse;
@@ -58,7 +58,7 @@ public final class NodeProcess implements AutoCloseable {
     private final Transport transport;
     private final Node node;
     private final KeyWatcher keys;
-    private final ClusterClock clock;
+
     private final TokenLog tokens;
     private final FolderOrigin origin;
     private @Nullable DiskStore disk;
@@ -99,8 +99,8 @@ public final class NodeProcess implements AutoCloseable {
             throw e;
         }
         keys = new KeyWatcher(config.clusterFile(), cluster, transport, LOG::info);
-        clock = loop.call(() -> new ClusterClock(node.rpc(), node.roster().view()::nodeIds, NodeProcess::wallClockUs));
-        tokens = loop.call(() -> AccessWiring.connect(node, store(), transport, clock, this::keys));
+
+        tokens = loop.call(() -> AccessWiring.connect(node, store(), transport, this::keys));
         loop.runAndWait(() -> {
             node.reportKeys(this::keyUse);
             CredentialService.serve(node, transport, () -> cluster.withKeys(keys()));
@@ -150,10 +150,6 @@ public final class NodeProcess implements AutoCloseable {
 
     public SetAside setAside() {
         return Objects.requireNonNull(disk).setAside();
-    }
-
-    public ClusterClock clock() {
-        return clock;
     }
 
     public TokenLog tokens() {
@@ -248,7 +244,7 @@ public final class NodeProcess implements AutoCloseable {
                         self,
                         cluster.seedIds(),
                         HealthSettings.DEFAULT,
-                        () -> board != null && board.discoveryFrozen(),
+                        NodeProcess::wallClockUs,
                         RepairSettings.DEFAULT,
                         copied),
                 loop,
@@ -260,7 +256,9 @@ public final class NodeProcess implements AutoCloseable {
         assembled.inspection().report(Fact.STARTED_MS, () -> startedMs);
         assembled.inspection().report(Fact.FAULTS, faultLog::countIfAny);
         assembled.roster().view().followNodes(peer -> socket.addresses().put(peer.id(), peer.address()));
-        assembled.tellTime(NodeProcess::wallClockUs);
+        if (board != null) {
+            Freezer.attach(assembled.catalog(), assembled.replicas(), loop, board::discoveryFrozen);
+        }
         // Until the log has noted that the folder is a copy, the old note must go on showing it.
         disk.store().whenDurable(origin::start);
         assembled.roster().view().followRemovals(socket.addresses()::ban);

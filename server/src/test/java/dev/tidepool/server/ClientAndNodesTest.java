@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.Verdict;
 import dev.tidepool.cell.VolumeRecord;
+import dev.tidepool.client.ClientInternals;
 import dev.tidepool.client.ClientLoop;
 import dev.tidepool.client.Operations;
 import dev.tidepool.client.Reply;
@@ -186,7 +187,7 @@ class ClientAndNodesTest {
             var inline = TidepoolClient.builder().callbacksOn(Runnable::run).openOn(loop);
             CompletableFuture<Reply> stuck = cutOff.promote("v", "east", 1);
             var onLoop = new CompletableFuture<Boolean>();
-            inline.submit("v", Request.of(Transaction.READ, 10 * Scheduler.SECOND), reply -> {
+            ClientInternals.submit(inline, "v", Request.of(Transaction.READ, 10 * Scheduler.SECOND), reply -> {
                 onLoop.complete(loop.eventLoop().isCurrent());
                 inline.blocking().read("v"); // Throws, as it would wait for its own thread.
             });

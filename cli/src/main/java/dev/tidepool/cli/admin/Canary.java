@@ -13,17 +13,14 @@ import dev.tidepool.driver.Driver;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
-import dev.tidepool.env.Scheduler;
-import dev.tidepool.rpc.Method;
-import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.transport.LinkFilter;
 import dev.tidepool.wire.Bytes;
-import dev.tidepool.wire.Writable;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,7 +35,7 @@ public final class Canary {
     private static final String A = NAME + "-a";
 
     private static final String B = NAME + "-b";
-    private static final long TIMEOUT_NS = 3 * Scheduler.SECOND;
+    private static final Duration TIMEOUT = Duration.ofSeconds(3);
     private static final Bytes KEY = Bytes.utf8("key");
 
     private static final List<Trial> TRIALS = List.of(
@@ -73,20 +70,21 @@ public final class Canary {
         var members = new ArrayList<>(others.subList(0, Seat.PER_CELL - 1));
         members.add(0, node);
         long cell = connection.call(connection.rpc.random()::nextLong);
-        List<Optional<Offer.Granted>> grants = askEach(members, Consensus.OFFER, new Offer(List.of(cell), List.of()));
+        Map<Integer, Offer.Granted> grants =
+                connection.askEach(members, Consensus.OFFER, new Offer(List.of(cell), List.of()), TIMEOUT);
         var seats = new ArrayList<Seat>();
         var seated = new ArrayList<Integer>();
-        for (int i = 0; i < members.size(); i++) {
-            Optional<Seat> seat =
-                    grants.get(i).flatMap(granted -> granted.seats().get(0));
-            seats.add(seat.orElse(new Seat(members.get(i), 0, 0)));
+        for (int member : members) {
+            Optional<Seat> seat = Optional.ofNullable(grants.get(member))
+                    .flatMap(granted -> granted.seats().get(0));
+            seats.add(seat.orElse(new Seat(member, 0, 0)));
             seat.ifPresent(granted -> seated.add(granted.node()));
         }
         if (!seated.contains(node) || seated.size() < Seat.MAJORITY) {
             return Optional.of(seated.contains(node) ? "too few others grant a seat" : "it grants no seat");
         }
         CellState first = CellState.first(cell, seats, NAME, new VolumeRecord(1, A, B));
-        askEach(seated, Consensus.INSTALL, new Install(List.of(first)));
+        connection.askEach(seated, Consensus.INSTALL, new Install(List.of(first)), TIMEOUT);
         quorum = List.copyOf(seated.subList(0, Seat.MAJORITY));
         String failure = runTrials(node, first);
         run(toAll, new Route(first), new Action.Delete());
@@ -111,9 +109,13 @@ public final class Canary {
             last = answer.state();
         }
         // The driver works out results itself, so only this shows that the node applies decisions rightly.
-        Optional<Install.Holding> held = askEach(List.of(node), Consensus.INSTALL, new Install(List.of(last)))
-                .get(0)
-                .map(report -> report.holdings().get(0));
+        Optional<Install.Holding> held =
+                connection
+                        .askEach(List.of(node), Consensus.INSTALL, new Install(List.of(last)), TIMEOUT)
+                        .values()
+                        .stream()
+                        .findFirst()
+                        .map(report -> report.holdings().get(0));
         return held.equals(Optional.of(Install.Holding.SEATED))
                 ? null
                 : "it does not hold the state that was decided ("
@@ -121,20 +123,6 @@ public final class Canary {
     }
 
     private Outcome run(Driver driver, Route route, Action action) {
-        return connection.await(done -> driver.submit(route, Request.of(action, TIMEOUT_NS), done));
-    }
-
-    private <Q extends Writable, R extends Writable> List<Optional<R>> askEach(
-            List<Integer> nodes, Method<Q, R> method, Q request) {
-        List<CompletableFuture<Optional<R>>> answers = nodes.stream()
-                .map(node -> connection.<Optional<R>>start(done -> connection.rpc.ask(
-                        List.of(node),
-                        method,
-                        Priority.CLIENT,
-                        request,
-                        TIMEOUT_NS,
-                        answer -> done.accept(Optional.ofNullable(answer)))))
-                .toList();
-        return answers.stream().map(CompletableFuture::join).toList();
+        return connection.await(done -> driver.submit(route, Request.of(action, TIMEOUT.toNanos()), done));
     }
 }

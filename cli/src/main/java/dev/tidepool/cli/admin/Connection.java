@@ -4,6 +4,9 @@ import dev.tidepool.cli.console.CommandFailure;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.gossip.Pull;
 import dev.tidepool.roster.RosterEditor;
+import dev.tidepool.rpc.FanOut;
+import dev.tidepool.rpc.Method;
+import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.transport.AddressBook;
@@ -14,18 +17,18 @@ import dev.tidepool.transport.LinkFilter;
 import dev.tidepool.transport.Obstacles;
 import dev.tidepool.transport.Party;
 import dev.tidepool.transport.Transport;
+import dev.tidepool.wire.Writable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /** A command's event loop and socket, and the ways to wait for them from another thread. */
 final class Connection implements AutoCloseable {
@@ -73,10 +76,16 @@ final class Connection implements AutoCloseable {
         addresses.put(node.id(), node.address());
     }
 
+    /** Returns their ids. */
+    List<Integer> meetAll(List<NodeInfo> nodes) {
+        nodes.forEach(this::meet);
+        return nodes.stream().map(NodeInfo::id).toList();
+    }
+
     /** Asks each node until the result is good enough. {@code what} says what the others fail to do. */
     void awaitEach(
             List<NodeInfo> nodes,
-            BiConsumer<Integer, Consumer<Pull.Result>> question,
+            FanOut.Asker<Pull.Result> question,
             Predicate<Pull.Result> enough,
             String what,
             Duration timeout,
@@ -85,10 +94,9 @@ final class Connection implements AutoCloseable {
         long deadlineNs = System.nanoTime() + timeout.toNanos();
         List<NodeInfo> left = nodes;
         while (true) {
-            List<Pull.Result> results = askEach(left, question);
-            left = IntStream.range(0, left.size())
-                    .filter(i -> !enough.test(results.get(i)))
-                    .mapToObj(left::get)
+            Map<Integer, Pull.Result> results = askEach(meetAll(left), question);
+            left = left.stream()
+                    .filter(node -> !enough.test(results.get(node.id())))
                     .toList();
             reached.accept(nodes.size() - left.size());
             if (left.isEmpty()) {
@@ -104,12 +112,14 @@ final class Connection implements AutoCloseable {
         }
     }
 
-    <T> List<T> askEach(List<NodeInfo> nodes, BiConsumer<Integer, Consumer<T>> question) {
-        nodes.forEach(this::meet);
-        List<CompletableFuture<T>> answers = nodes.stream()
-                .map(node -> this.<T>start(done -> question.accept(node.id(), done)))
-                .toList();
-        return answers.stream().map(CompletableFuture::join).toList();
+    /** The answers by node. Silent nodes are left out. */
+    <Q extends Writable, R extends Writable> Map<Integer, R> askEach(
+            List<Integer> nodes, Method<Q, R> method, Q request, Duration patience) {
+        return await(done -> FanOut.ask(rpc, nodes, method, Priority.CLIENT, request, patience.toNanos(), done));
+    }
+
+    <T> Map<Integer, T> askEach(List<Integer> nodes, FanOut.Asker<T> asker) {
+        return await(done -> FanOut.ask(rpc, nodes, asker, done));
     }
 
     <T> T await(Consumer<Consumer<T>> work) {

@@ -8,7 +8,6 @@ import dev.tidepool.csv.Server;
 import dev.tidepool.gossip.Pull;
 import dev.tidepool.roster.Protocol;
 import dev.tidepool.rpc.Nothing;
-import dev.tidepool.rpc.Priority;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.topology.Site;
 import dev.tidepool.upgrade.VersionReply;
@@ -70,18 +69,10 @@ public final class Founding {
 
     /** A node that does not say counts as old. If it is not, the level soon rises by itself. */
     private int commonProtocol(List<NodeInfo> nodes) {
-        List<Integer> levels = connection.askEach(
-                nodes,
-                (node, done) -> connection.rpc.ask(
-                        List.of(node),
-                        VersionReply.METHOD,
-                        Priority.CLIENT,
-                        Nothing.NOTHING,
-                        VERSION_PATIENCE.toNanos(),
-                        reply -> done.accept(
-                                reply == null
-                                        ? Protocol.OLDEST
-                                        : reply.version().protocol())));
-        return levels.stream().reduce(Protocol.LATEST, Math::min);
+        Map<Integer, VersionReply> replies =
+                connection.askEach(connection.meetAll(nodes), VersionReply.METHOD, Nothing.NOTHING, VERSION_PATIENCE);
+        return replies.values().stream()
+                .map(reply -> reply.version().protocol())
+                .reduce(replies.size() < nodes.size() ? Protocol.OLDEST : Protocol.LATEST, Math::min);
     }
 }

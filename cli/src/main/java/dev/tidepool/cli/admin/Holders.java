@@ -21,7 +21,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,12 +54,12 @@ public record Holders(List<Holder> all, List<String> unheard, List<String> silen
 
     public static Holders seenBy(List<NodeInfo> nodes, Operator operator) {
         var latest = new HashMap<Use, Sighting>();
-        Rpc rpc = operator.connection.rpc;
-        List<Boolean> answered =
-                operator.connection.askEach(nodes, (node, done) -> fetch(rpc, node, Use.FIRST, latest, done));
-        List<String> silent = IntStream.range(0, nodes.size())
-                .filter(i -> !answered.get(i))
-                .mapToObj(i -> nodes.get(i).name())
+        Connection connection = operator.connection;
+        Map<Integer, HolderPage> lastPages = connection.askEach(
+                connection.meetAll(nodes), (node, done) -> fetch(connection.rpc, node, Use.FIRST, latest, done));
+        List<String> silent = nodes.stream()
+                .filter(node -> !lastPages.containsKey(node.id()))
+                .map(NodeInfo::name)
                 .toList();
         return operator.fromRoster(view -> {
             Set<Long> speaking = latest.values().stream()
@@ -82,10 +81,11 @@ public record Holders(List<Holder> all, List<String> unheard, List<String> silen
         });
     }
 
-    private static void fetch(Rpc rpc, int node, Use after, Map<Use, Sighting> latest, Consumer<Boolean> done) {
+    private static void fetch(
+            Rpc rpc, int node, Use after, Map<Use, Sighting> latest, Consumer<@Nullable HolderPage> done) {
         rpc.ask(List.of(node), HolderPage.METHOD, Priority.CLIENT, after, Operator.SURVEY_PATIENCE.toNanos(), page -> {
             if (page == null || page.sightings().isEmpty()) {
-                done.accept(page != null);
+                done.accept(page);
                 return;
             }
             List<Sighting> more = page.sightings();

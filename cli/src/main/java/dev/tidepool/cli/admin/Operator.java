@@ -16,7 +16,6 @@ import dev.tidepool.roster.RosterEditor;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.Nothing;
-import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.transport.ClusterFile;
@@ -140,7 +139,7 @@ public final class Operator implements AutoCloseable {
 
     /** Why the nodes, which are silent here, may not be taken for lost. */
     public Optional<String> objectionToLosing(List<NodeInfo> silent, List<NodeInfo> staying) {
-        staying.forEach(connection::meet);
+        connection.meetAll(staying);
         return connection.await(done -> new LossCheck(connection.rpc, staying).examine(silent, done));
     }
 
@@ -162,20 +161,11 @@ public final class Operator implements AutoCloseable {
     /** Each node's answer by its name, in the order given. Silent nodes are left out. */
     public <R extends Writable> Map<String, R> askAll(
             List<NodeInfo> nodes, Method<Nothing, R> method, Duration patience) {
-        List<Optional<R>> answers = connection.askEach(
-                nodes,
-                (node, done) -> connection.rpc.ask(
-                        List.of(node),
-                        method,
-                        Priority.CLIENT,
-                        Nothing.NOTHING,
-                        patience.toNanos(),
-                        answer -> done.accept(Optional.ofNullable(answer))));
+        Map<Integer, R> answers = connection.askEach(connection.meetAll(nodes), method, Nothing.NOTHING, patience);
         var byNode = new LinkedHashMap<String, R>();
-        for (int i = 0; i < nodes.size(); i++) {
-            String name = nodes.get(i).name();
-            answers.get(i).ifPresent(answer -> byNode.put(name, answer));
-        }
+        nodes.stream()
+                .filter(node -> answers.containsKey(node.id()))
+                .forEach(node -> byNode.put(node.name(), answers.get(node.id())));
         return byNode;
     }
 

@@ -10,6 +10,7 @@ import dev.tidepool.cli.admin.BackupFile;
 import dev.tidepool.cli.admin.Operator;
 import dev.tidepool.cli.admin.Topology;
 import dev.tidepool.cli.admin.VolumeMaker;
+import dev.tidepool.client.ClientInternals;
 import dev.tidepool.client.Reply;
 import dev.tidepool.client.TidepoolClient;
 import dev.tidepool.consensus.Vote;
@@ -160,7 +161,7 @@ class StoredDataTest {
                         .containsExactly(Bytes.utf8("v"));
                 assertThat(ok(client.blocking().read("pending")).record()).isEqualTo(new VolumeRecord(2, "s2", null));
                 var repeat = new CompletableFuture<Reply>();
-                client.submit("plain", WriteSample.KEYED, repeat::complete);
+                ClientInternals.submit(client, "plain", WriteSample.KEYED, repeat::complete);
                 ok(repeat.join());
                 assertThat(new VolumeMaker(operator)
                                 .create(new NewVolume("deleted", "s1", "s2"))

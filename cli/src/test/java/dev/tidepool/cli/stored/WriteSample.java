@@ -9,6 +9,7 @@ import dev.tidepool.cli.admin.Operator;
 import dev.tidepool.cli.admin.Topology;
 import dev.tidepool.cli.admin.VolumeMaker;
 import dev.tidepool.cli.console.Exit;
+import dev.tidepool.client.ClientInternals;
 import dev.tidepool.client.Reply;
 import dev.tidepool.client.TidepoolClient;
 import dev.tidepool.consensus.Accept;
@@ -123,7 +124,7 @@ final class WriteSample {
             new VolumeMaker(operator).create(new NewVolume(name, "s1", "s2"));
         }
         var keyed = new CompletableFuture<Reply>();
-        client.submit("plain", KEYED, keyed::complete);
+        ClientInternals.submit(client, "plain", KEYED, keyed::complete);
         assertThat(List.of(
                         keyed.join(),
                         client.blocking().promote("failed-over", "s2", 1),

@@ -5,6 +5,7 @@ import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.Verdict;
 import dev.tidepool.cli.console.CommandFailure;
 import dev.tidepool.cli.console.Exit;
+import dev.tidepool.client.ClientInternals;
 import dev.tidepool.client.Reply;
 import dev.tidepool.client.TidepoolClient;
 import dev.tidepool.creation.Creation;
@@ -202,8 +203,8 @@ final class Player {
                         servers.privilegedClientOf(server).create(wanted).thenAccept(creation -> end(creation, clock));
             } else {
                 var request = Request.of(actionOf(asked, epoch), Math.min(leftNs, Replay.TIMEOUT.toNanos()));
-                (privileged ? servers.privilegedClientOf(server) : client)
-                        .submit(asked.volume(), request, reply -> end(reply, clock));
+                TidepoolClient asker = privileged ? servers.privilegedClientOf(server) : client;
+                ClientInternals.submit(asker, asked.volume(), request, reply -> end(reply, clock));
             }
         }
 

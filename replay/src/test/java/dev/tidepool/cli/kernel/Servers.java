@@ -3,6 +3,7 @@ package dev.tidepool.cli.kernel;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.VolumeRecord;
+import dev.tidepool.client.ClientInternals;
 import dev.tidepool.client.ClientLoop;
 import dev.tidepool.client.Reply;
 import dev.tidepool.client.TidepoolClient;
@@ -129,7 +130,7 @@ final class Servers {
             case CREATE, DELETE -> throw new IllegalArgumentException("these volumes last");
         };
         var replied = new CompletableFuture<Reply>();
-        clientOf(server).submit(volume, Request.of(action, PATIENCE.toNanos()), replied::complete);
+        ClientInternals.submit(clientOf(server), volume, Request.of(action, PATIENCE.toNanos()), replied::complete);
         return replied.thenApply(reply -> reply instanceof Reply.Answered answer
                 ? new Ending(
                         outcomeOf(reply),

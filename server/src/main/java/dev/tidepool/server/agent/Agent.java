@@ -1,6 +1,7 @@
 package dev.tidepool.server.agent;
 
 import dev.tidepool.client.ClientBuilder;
+import dev.tidepool.client.ClientInternals;
 import dev.tidepool.client.ClientLoop;
 import dev.tidepool.client.TidepoolClient;
 import dev.tidepool.server.disk.PrivateFolder;
@@ -50,7 +51,7 @@ public final class Agent implements AutoCloseable {
     private Agent(AgentSocket socket, TidepoolClient client) {
         this.socket = socket;
         this.client = client;
-        home = client.internals().loop();
+        home = ClientInternals.of(client).loop();
     }
 
     /**
@@ -88,7 +89,9 @@ public final class Agent implements AutoCloseable {
     /** Has the JVM load and compile a promote's code, while the agent serves. It blocks. */
     public void warmUp() {
         try {
-            WarmUp.run(socket.path(), home.eventLoop().call(client.internals().volumes()::export));
+            WarmUp.run(
+                    socket.path(),
+                    home.eventLoop().call(ClientInternals.of(client).volumes()::export));
         } catch (IOException e) {
             LOG.warn("The warm-up failed, so the first promote will be slower: {}", e.toString());
         }
@@ -119,7 +122,8 @@ public final class Agent implements AutoCloseable {
         var routes = new Routes();
         ClientBackend backend = home.eventLoop().call(() -> new ClientBackend(config.server(), client));
         AgentMonitor monitor = home.eventLoop()
-                .call(() -> new AgentMonitor(config.server(), socket, backend, client.internals(), routes.metrics()));
+                .call(() -> new AgentMonitor(
+                        config.server(), socket, backend, ClientInternals.of(client), routes.metrics()));
         new VolumeApi(backend, Quota.forOne()).addTo(routes);
         socket.serve(headers -> caller, monitor.addTo(routes));
         LOG.info("The agent of {} serves HTTP and gRPC at {}", config.server(), socket.path());

@@ -1,5 +1,6 @@
 package dev.tidepool.server.agent;
 
+import dev.tidepool.client.ClientInternals;
 import dev.tidepool.client.TidepoolClient;
 import dev.tidepool.env.Claims;
 import dev.tidepool.roster.NodeDirectory;
@@ -58,11 +59,7 @@ final class AgentMonitor {
 
     /** It is built on the loop. */
     AgentMonitor(
-            String server,
-            AgentSocket socket,
-            ClientBackend backend,
-            TidepoolClient.Internals client,
-            RequestMetrics requests) {
+            String server, AgentSocket socket, ClientBackend backend, ClientInternals client, RequestMetrics requests) {
         this.server = server;
         this.socket = socket;
         this.backend = backend;

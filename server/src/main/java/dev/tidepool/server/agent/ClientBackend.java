@@ -1,6 +1,7 @@
 package dev.tidepool.server.agent;
 
 import dev.tidepool.cell.VolumeRecord;
+import dev.tidepool.client.ClientInternals;
 import dev.tidepool.client.TidepoolClient;
 import dev.tidepool.clock.ClusterClock;
 import dev.tidepool.creation.Creation;
@@ -31,14 +32,14 @@ final class ClientBackend implements Backend {
 
     private final String server;
     private final TidepoolClient client;
-    private final TidepoolClient.Internals internals;
+    private final ClientInternals internals;
     private final ClusterClock clock;
     private final Set<String> held = new HashSet<>();
 
     ClientBackend(String server, TidepoolClient client) {
         this.server = server;
         this.client = client;
-        internals = client.internals();
+        internals = ClientInternals.of(client);
         var directory = internals.loop().directory();
         var seeds = internals.loop().cluster().seedIds();
         clock = new ClusterClock(

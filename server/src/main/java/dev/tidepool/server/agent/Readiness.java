@@ -2,7 +2,7 @@ package dev.tidepool.server.agent;
 
 import dev.tidepool.catalog.Contacts;
 import dev.tidepool.cell.Transaction;
-import dev.tidepool.client.TidepoolClient;
+import dev.tidepool.client.ClientInternals;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.ProtocolMode;
 import dev.tidepool.driver.Request;
@@ -60,7 +60,7 @@ final class Readiness {
         }
     }
 
-    Readiness(String server, TidepoolClient.Internals client) {
+    Readiness(String server, ClientInternals client) {
         this.server = server;
         rpc = client.rpc();
         held = client.volumes();

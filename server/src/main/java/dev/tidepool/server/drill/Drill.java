@@ -93,7 +93,8 @@ final class Drill {
 
     private void start(NodeInfo info) {
         Store store = Nowhere.store(info.id(), sandbox, random.split());
-        var config = new Node.Config(info, ids, HealthSettings.DEFAULT, () -> false, RepairSettings.DEFAULT, false);
+        var config = new Node.Config(
+                info, ids, HealthSettings.DEFAULT, () -> sandbox.nowNs() / 1_000, RepairSettings.DEFAULT, false);
         var node = new Node(config, sandbox, sandbox.connect(info.id()), store, random.split());
         node.access().use(() -> NOW_SECONDS, new RingSigner(() -> keys));
         EventLog.follow(node, store, NOPLogger.NOP_LOGGER);

@@ -1,7 +1,6 @@
 package dev.tidepool.server.gateway;
 
 import dev.tidepool.catalog.ShardMap;
-import dev.tidepool.cell.Location;
 import dev.tidepool.clock.ClusterClock;
 import dev.tidepool.creation.Creation;
 import dev.tidepool.creation.Creator;
@@ -26,7 +25,7 @@ final class NodeBackend implements Backend {
     private final EventLoop loop;
     private final Node node;
     private final List<Integer> seeds;
-    private final ClusterClock clock;
+
     private final Creator creator;
     final NameIndex ownCells;
 
@@ -34,8 +33,8 @@ final class NodeBackend implements Backend {
         loop = process.loop();
         node = process.node();
         seeds = process.cluster().seedIds();
-        clock = process.clock();
-        ownCells = new NameIndex(node, process.store());
+
+        ownCells = node.indexNames();
         creator = new Creator(node.rpc(), node.roster().view());
     }
 
@@ -51,7 +50,7 @@ final class NodeBackend implements Backend {
 
     @Override
     public ClusterClock clock() {
-        return clock;
+        return node.clock();
     }
 
     @Override
@@ -66,11 +65,7 @@ final class NodeBackend implements Backend {
 
     @Override
     public void submit(String volume, Request request, Consumer<Outcome> done) {
-        Location own = node.volumes().route(volume) == null ? ownCells.find(volume) : null;
-        if (own != null) {
-            node.volumes().adopt(volume, own);
-        }
-        node.volumes().submit(volume, request, done);
+        node.submit(volume, request, done);
     }
 
     @Override

@@ -6,6 +6,7 @@ import dev.tidepool.cli.command.ClusterOption;
 import dev.tidepool.cli.console.BadInput;
 import dev.tidepool.cli.console.Console;
 import dev.tidepool.client.ClientBuilder;
+import dev.tidepool.client.ClientInternals;
 import dev.tidepool.client.Reply;
 import dev.tidepool.client.TidepoolClient;
 import dev.tidepool.transport.AccessFile;
@@ -49,7 +50,7 @@ abstract class VolumeCommand implements Callable<Integer> {
             int exitCode = answer.print(console);
             if (answer.lacksMajority()) {
                 var causes = new CompletableFuture<List<String>>();
-                client.internals().loop().seekObstacles(causes::complete);
+                ClientInternals.of(client).loop().seekObstacles(causes::complete);
                 causes.join().forEach(console::note);
             }
             return exitCode;

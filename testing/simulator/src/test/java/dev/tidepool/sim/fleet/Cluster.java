@@ -6,6 +6,7 @@ import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.ProtocolMode;
 import dev.tidepool.driver.Request;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.faults.Freezer;
 import dev.tidepool.health.HealthSettings;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.node.Node;
@@ -96,9 +97,11 @@ final class Cluster {
     }
 
     private Trust boot(Member member, Wires.Port port, Store store) {
-        var config = new Node.Config(member.info, seeds, health, () -> discoveryFrozen, repair, false);
         Scheduler scheduler = member.core == null ? port.loop : port.runOn(member.core);
+        var config = new Node.Config(member.info, seeds, health, () -> scheduler.nowNs() / 1_000, repair, false);
         member.node = new Node(config, scheduler, port, store, world.random.split());
+        member.node.indexNames();
+        Freezer.attach(member.node.catalog(), member.node.replicas(), scheduler, () -> discoveryFrozen);
         var addressBook = new HashSet<>(seeds);
         member.node.roster().view().followNodes(node -> addressBook.add(node.id()));
         port.knowOnly(addressBook::contains);
@@ -149,7 +152,7 @@ final class Cluster {
     void submitThroughNode(CellState volume, Request request, Consumer<Outcome> done) {
         Node node = node(world.pick(machines).id);
         if (node != null) {
-            node.rpc().scheduler().after(0, () -> node.volumes().submit(volume.name(), request, done));
+            node.rpc().scheduler().after(0, () -> node.submit(volume.name(), request, done));
         }
     }
 }

@@ -1,5 +1,7 @@
-package dev.tidepool.catalog;
+package dev.tidepool.faults;
 
+import dev.tidepool.catalog.Catalog;
+import dev.tidepool.catalog.Shards;
 import dev.tidepool.cell.CatalogEntry;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Keys;
@@ -12,15 +14,15 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 
-/** For test clusters: while discovery is frozen, keeps each shard as it was, to answer with its old locations. */
-final class Freezer {
+/** While discovery is frozen, keeps each shard as it was, to answer with its old locations. */
+public final class Freezer {
     private static final long THAW_CHECK_NS = 50 * Scheduler.MS;
 
     private final BooleanSupplier frozen;
     private final Scheduler scheduler;
     private final Map<Integer, Keys> kept = new HashMap<>();
 
-    Freezer(BooleanSupplier frozen, Replicas replicas, Scheduler scheduler) {
+    private Freezer(BooleanSupplier frozen, Replicas replicas, Scheduler scheduler) {
         this.frozen = frozen;
         this.scheduler = scheduler;
         replicas.listen((before, after) -> {
@@ -34,6 +36,13 @@ final class Freezer {
                 kept.merge(shard, old.keys(), Freezer::withNewCells);
             }
         });
+    }
+
+    /** While {@code frozen} is true, look-ups give the locations of the moment when it became so. */
+    public static void attach(Catalog catalog, Replicas replicas, Scheduler scheduler, BooleanSupplier frozen) {
+        var freezer = new Freezer(frozen, replicas, scheduler);
+        catalog.wrapLookUps(live -> (shard, name, entry) ->
+                frozen.getAsBoolean() ? freezer.applyTo(shard, name, entry) : live.applyTo(shard, name, entry));
     }
 
     /** A volume that this member hears of during the freeze stays at its first location. */
@@ -50,19 +59,15 @@ final class Freezer {
         return added.isEmpty() ? kept : kept.with(added);
     }
 
-    boolean isFrozen() {
-        return frozen.getAsBoolean();
-    }
-
     /** Only the location goes back in time. Which cell has the name stays true, as creation and deletion go on. */
-    CatalogEntry applyTo(int shard, String name, CatalogEntry entry) {
+    private CatalogEntry applyTo(int shard, String name, CatalogEntry entry) {
         CatalogEntry old =
                 CatalogEntry.decode(kept.getOrDefault(shard, Keys.NONE).get(Bytes.utf8(name)));
         return entry.location() != null && old.names(entry.cell()) ? old : entry;
     }
 
     private void forgetOnceThawed() {
-        if (isFrozen()) {
+        if (frozen.getAsBoolean()) {
             scheduler.after(THAW_CHECK_NS, this::forgetOnceThawed);
         } else {
             kept.clear();

@@ -1,5 +1,6 @@
 package dev.tidepool.client;
 
+import dev.tidepool.transport.Daemons;
 import dev.tidepool.rpc.Denial;
 import java.lang.System.Logger.Level;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -20,11 +21,7 @@ final class ClientLog {
             1,
             TimeUnit.SECONDS,
             new ArrayBlockingQueue<>(MAX_LINES),
-            task -> {
-                var thread = new Thread(task, "tidepool-client-log");
-                thread.setDaemon(true);
-                return thread;
-            },
+            Daemons.named("tidepool-client-log"),
             new ThreadPoolExecutor.DiscardPolicy());
 
     private ClientLog() {}

@@ -1,5 +1,6 @@
 package dev.tidepool.client;
 
+import dev.tidepool.transport.Daemons;
 import dev.tidepool.transport.PrivateFile;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
@@ -19,11 +20,7 @@ final class LocationsSaver {
     private final Path file;
     private final Supplier<byte[]> content;
     private final AtomicBoolean stale = new AtomicBoolean();
-    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(task -> {
-        var thread = new Thread(task, "tidepool-locations");
-        thread.setDaemon(true);
-        return thread;
-    });
+    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(Daemons.named("tidepool-locations"));
 
     @SuppressWarnings("FutureReturnValueIgnored") // The tasks report their own failures, and end with the timer.
     LocationsSaver(Path file, Duration refreshEvery, Supplier<byte[]> content) {

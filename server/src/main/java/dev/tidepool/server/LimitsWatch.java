@@ -1,5 +1,6 @@
 package dev.tidepool.server;
 
+import dev.tidepool.transport.Daemons;
 import dev.tidepool.limits.Shortage;
 import dev.tidepool.member.Limits;
 import dev.tidepool.store.LogStore;
@@ -14,11 +15,7 @@ import org.slf4j.Logger;
 
 /** Hands a node its host's gauges every second, and logs each change in what it is short of. */
 final class LimitsWatch implements AutoCloseable {
-    private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(task -> {
-        var daemon = new Thread(task, "tidepool-gauges");
-        daemon.setDaemon(true);
-        return daemon;
-    });
+    private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(Daemons.named("tidepool-gauges"));
     private final Limits limits;
     private final LogStore store;
     private final Logger log;

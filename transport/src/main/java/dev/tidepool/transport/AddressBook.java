@@ -42,11 +42,7 @@ public final class AddressBook implements AutoCloseable {
             0,
             TimeUnit.SECONDS,
             new LinkedBlockingQueue<>(),
-            task -> {
-                var thread = new Thread(task, "tidepool-resolver");
-                thread.setDaemon(true);
-                return thread;
-            },
+            Daemons.named("tidepool-resolver"),
             new ThreadPoolExecutor.DiscardPolicy());
 
     private final LongSupplier clockNs;

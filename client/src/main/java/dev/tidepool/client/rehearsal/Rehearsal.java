@@ -1,5 +1,6 @@
 package dev.tidepool.client.rehearsal;
 
+import dev.tidepool.transport.Daemons;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Location;
@@ -73,9 +74,7 @@ public final class Rehearsal {
      */
     public static CompletableFuture<Void> start(int volumes, Responders responders) {
         var ended = new CompletableFuture<Void>();
-        var thread = new Thread(() -> perform(volumes, responders, ended), "tidepool-rehearsal-script");
-        thread.setDaemon(true);
-        thread.start();
+        Daemons.start("tidepool-rehearsal-script", () -> perform(volumes, responders, ended));
         return ended.exceptionally(failure -> {
             System.getLogger(Rehearsal.class.getName())
                     .log(

@@ -1,5 +1,6 @@
 package dev.tidepool.cli.replay;
 
+import dev.tidepool.transport.Daemons;
 import dev.tidepool.cli.admin.CensusAnswers;
 import dev.tidepool.cli.admin.Operator;
 import dev.tidepool.repair.Census;
@@ -21,9 +22,7 @@ final class HealthLog {
     record Sample(long atUs, Census census, int silentNodes) {}
 
     HealthLog(Operator operator, List<NodeInfo> nodes, ReplayClock clock) {
-        thread = new Thread(() -> sampleUntilInterrupted(operator, nodes, clock), "health-log");
-        thread.setDaemon(true);
-        thread.start();
+        thread = Daemons.start("health-log", () -> sampleUntilInterrupted(operator, nodes, clock));
     }
 
     List<Sample> stop() throws InterruptedException {

@@ -1,5 +1,6 @@
 package dev.tidepool.cli.replay;
 
+import dev.tidepool.transport.Daemons;
 import dev.tidepool.csv.Node;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.transport.AddressBook;
@@ -50,9 +51,7 @@ final class RoundTrips {
         byMachine.remove(here.machine());
         var targets = new ArrayList<>(byMachine.values());
         Collections.shuffle(targets);
-        thread = new Thread(() -> pingUntilInterrupted(targets, clock), "round-trips");
-        thread.setDaemon(true);
-        thread.start();
+        thread = Daemons.start("round-trips", () -> pingUntilInterrupted(targets, clock));
     }
 
     List<Sample> stop() throws InterruptedException {

@@ -1,5 +1,6 @@
 package dev.tidepool.server.disk;
 
+import dev.tidepool.transport.Daemons;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -213,11 +214,7 @@ final class FileDisk implements Disk, AutoCloseable {
 
     /** Its queue is short: there is one sync and pre-write at a time, and one close or delete for each file. */
     private static ExecutorService thread(String name) {
-        return Executors.newSingleThreadExecutor(task -> {
-            var thread = new Thread(task, name);
-            thread.setDaemon(true);
-            return thread;
-        });
+        return Executors.newSingleThreadExecutor(Daemons.named(name));
     }
 
     private interface Work {

@@ -1,5 +1,6 @@
 package dev.tidepool.server.disk;
 
+import dev.tidepool.transport.Daemons;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import dev.tidepool.store.LogStore;
@@ -49,11 +50,7 @@ public final class FolderOrigin implements AutoCloseable {
 
     private final Path folder;
     private final String birthAttribute;
-    private final ScheduledExecutorService renewer = Executors.newSingleThreadScheduledExecutor(task -> {
-        var thread = new Thread(task, "folder-origin");
-        thread.setDaemon(true);
-        return thread;
-    });
+    private final ScheduledExecutorService renewer = Executors.newSingleThreadScheduledExecutor(Daemons.named("folder-origin"));
     private volatile boolean started;
 
     public FolderOrigin(Path folder) {

@@ -1,5 +1,6 @@
 package dev.tidepool.server.drill;
 
+import dev.tidepool.transport.Daemons;
 import dev.tidepool.client.rehearsal.Rehearsal;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.member.Acceptor;
@@ -32,9 +33,7 @@ public final class WarmUp {
 
     /** Takes half a minute or more in the background, so that the node's own work hardly notices. */
     public static void whileServing() {
-        var thread = new Thread(() -> run(Breaks.forServingNode()), "tidepool-warm-up");
-        thread.setDaemon(true);
-        thread.start();
+        Daemons.start("tidepool-warm-up", () -> run(Breaks.forServingNode()));
     }
 
     /** A failure is only logged, as cold code is as right as warm code. */

@@ -17,14 +17,14 @@ import java.util.stream.IntStream;
 public final class Fleet {
     private final List<Node> nodes;
     private final List<Server> servers;
-    private final Map<String, Integer> nodeIndexes = new HashMap<>();
+    
     private final Map<String, Integer> serverIndexes = new HashMap<>();
     private final Map<String, Selection> selections = new ConcurrentHashMap<>();
 
     public Fleet(List<Node> nodes, List<Server> servers) {
         this.nodes = List.copyOf(nodes);
         this.servers = List.copyOf(servers);
-        nodes.forEach(node -> nodeIndexes.put(node.name(), nodeIndexes.size()));
+        
         servers.forEach(server -> serverIndexes.put(server.name(), serverIndexes.size()));
     }
 
@@ -41,10 +41,7 @@ public final class Fleet {
         return servers;
     }
 
-    /** The node's index, or -1. */
-    public int nodeIndex(String name) {
-        return nodeIndexes.getOrDefault(name, -1);
-    }
+    
 
     /** The server's index, or -1. */
     public int serverIndex(String name) {

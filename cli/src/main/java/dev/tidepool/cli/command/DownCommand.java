@@ -22,13 +22,7 @@ import picocli.CommandLine.Option;
         name = "down",
         header = "Stop the nodes that `up` started on this machine.",
         description = "Their data stays, and `up` starts them again.")
-public final class DownCommand implements Callable<Integer> {
-    @Mixin
-    private final Console console = new Console();
-
-    @Mixin
-    private final ClusterOption cluster = new ClusterOption();
-
+public final class DownCommand extends ClusterCommand {
     @Option(names = "--data", paramLabel = "DIR", description = "As it was given to `up`.")
     private @Nullable Path data;
 

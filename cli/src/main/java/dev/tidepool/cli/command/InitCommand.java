@@ -27,13 +27,7 @@ import picocli.CommandLine.Parameters;
                     + "--topology FILE --machine NAME`. Once they all run, this command founds the cluster.",
             "An existing cluster file is kept, so it is safe to interrupt this and run it again."
         })
-public final class InitCommand implements Callable<Integer> {
-    @Mixin
-    private final Console console = new Console();
-
-    @Mixin
-    private final ClusterOption cluster = new ClusterOption();
-
+public final class InitCommand extends ClusterCommand {
     @Mixin
     private final FoundingOptions founding = new FoundingOptions();
 

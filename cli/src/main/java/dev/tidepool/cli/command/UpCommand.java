@@ -33,17 +33,11 @@ import picocli.CommandLine.Option;
             "Without a cluster file, founds a new cluster on this machine: by default 9 nodes in 3 racks, and storage servers s1 to s6.",
             "With one, starts whichever of its nodes are not running: those that `up` ran before, or those of --topology and --machine."
         })
-public final class UpCommand implements Callable<Integer> {
+public final class UpCommand extends ClusterCommand {
     private static final Duration START_TIMEOUT = Duration.ofMinutes(5);
     private static final int RACKS = 3;
     private static final int NODES = 9;
     private static final int SERVERS = 6;
-
-    @Mixin
-    private final Console console = new Console();
-
-    @Mixin
-    private final ClusterOption cluster = new ClusterOption();
 
     @Mixin
     private final FoundingOptions founding = new FoundingOptions();

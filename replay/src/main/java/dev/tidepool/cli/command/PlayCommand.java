@@ -27,13 +27,7 @@ import picocli.CommandLine.Parameters;
         description =
                 "Run it on every machine with the same --start. It really changes the volumes, which must exist and "
                         + "be untouched. Beside run.csv it writes run.clock and run.network.csv.")
-public final class PlayCommand implements Callable<Integer> {
-    @Mixin
-    private final Console console = new Console();
-
-    @Mixin
-    private final ClusterOption cluster = new ClusterOption();
-
+public final class PlayCommand extends ClusterCommand {
     @Parameters(paramLabel = "SHARE", description = "This machine's folder from `split`.")
     private Path folder = Path.of("");
 

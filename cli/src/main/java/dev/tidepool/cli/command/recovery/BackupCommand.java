@@ -1,5 +1,6 @@
 package dev.tidepool.cli.command.recovery;
 
+import dev.tidepool.cli.command.ClusterCommand;
 import dev.tidepool.catalog.Page;
 import dev.tidepool.cli.admin.BackupFile;
 import dev.tidepool.cli.admin.Harvester;
@@ -25,13 +26,7 @@ import picocli.CommandLine.Parameters;
         header = "Save every volume's record and keys to a file.",
         description =
                 "It runs behind client traffic. Each volume is read linearizably, at a moment of its own. If any cannot be read, the file holds the rest, the output names them, and the exit code is 5.")
-public final class BackupCommand implements Callable<Integer> {
-    @Mixin
-    private final Console console = new Console();
-
-    @Mixin
-    private final ClusterOption cluster = new ClusterOption();
-
+public final class BackupCommand extends ClusterCommand {
     @Parameters(paramLabel = "FILE", description = "The file to write. It must not exist.")
     private Path file = Path.of("");
 

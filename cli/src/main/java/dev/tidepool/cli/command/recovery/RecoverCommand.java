@@ -1,5 +1,6 @@
 package dev.tidepool.cli.command.recovery;
 
+import dev.tidepool.cli.command.ClusterCommand;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.cli.admin.BackupFile;
 import dev.tidepool.cli.admin.Harvester;
@@ -44,15 +45,9 @@ import picocli.CommandLine.Parameters;
             "",
             CopiesOptions.HELP
         })
-public final class RecoverCommand implements Callable<Integer> {
+public final class RecoverCommand extends ClusterCommand {
     /** It only picks the cells to examine, so a slow one costs nothing but a closer look. */
     private static final Duration READ_TIMEOUT = Duration.ofSeconds(3);
-
-    @Mixin
-    private final Console console = new Console();
-
-    @Mixin
-    private final ClusterOption cluster = new ClusterOption();
 
     @Mixin
     private final CopiesOptions copies = new CopiesOptions();

@@ -1,5 +1,6 @@
 package dev.tidepool.cli.command.recovery;
 
+import dev.tidepool.cli.command.ClusterCommand;
 import dev.tidepool.cli.admin.BackupFile;
 import dev.tidepool.cli.admin.NewEra;
 import dev.tidepool.cli.admin.Operator;
@@ -27,13 +28,7 @@ import picocli.CommandLine.Parameters;
             "",
             CopiesOptions.HELP
         })
-public final class RestoreCommand implements Callable<Integer> {
-    @Mixin
-    private final Console console = new Console();
-
-    @Mixin
-    private final ClusterOption cluster = new ClusterOption();
-
+public final class RestoreCommand extends ClusterCommand {
     @Mixin
     private final CopiesOptions copies = new CopiesOptions();
 

@@ -1,5 +1,6 @@
 package dev.tidepool.cli.command.upkeep;
 
+import dev.tidepool.cli.command.ClusterCommand;
 import dev.tidepool.cli.admin.Operator;
 import dev.tidepool.cli.admin.Topology;
 import dev.tidepool.cli.command.ClusterOption;
@@ -20,13 +21,7 @@ import picocli.CommandLine.Parameters;
         name = "add-servers",
         header = "Tell the cluster where storage servers are.",
         description = "A volume's cell is placed near its servers. A server that is known already is moved.")
-public final class AddServersCommand implements Callable<Integer> {
-    @Mixin
-    private final Console console = new Console();
-
-    @Mixin
-    private final ClusterOption cluster = new ClusterOption();
-
+public final class AddServersCommand extends ClusterCommand {
     @Parameters(paramLabel = "FILE", description = "A CSV file: server,zone,rack.")
     private Path file = Path.of("");
 

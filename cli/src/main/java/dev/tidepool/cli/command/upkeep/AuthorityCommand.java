@@ -1,5 +1,6 @@
 package dev.tidepool.cli.command.upkeep;
 
+import dev.tidepool.cli.command.ClusterCommand;
 import dev.tidepool.cli.admin.Operator;
 import dev.tidepool.cli.command.ClusterOption;
 import dev.tidepool.cli.console.BadInput;
@@ -24,13 +25,7 @@ import picocli.CommandLine.Parameters;
             "They become the hosts of the cluster's present nodes, and the names given here, or with none given those that it has now. The authority keeps its key, so running nodes stay trusted.",
             "Copy FILE.crt to the callers, and FILE.authority to the nodes' machines. A node reads it when it starts."
         })
-public final class AuthorityCommand implements Callable<Integer> {
-    @Mixin
-    private final Console console = new Console();
-
-    @Mixin
-    private final ClusterOption cluster = new ClusterOption();
-
+public final class AuthorityCommand extends ClusterCommand {
     @Parameters(paramLabel = "NAME", description = "A domain, an address, or a range such as 10.1.0.0/16.")
     private List<String> given = List.of();
 

@@ -1,5 +1,6 @@
 package dev.tidepool.cli.command.upkeep;
 
+import dev.tidepool.cli.command.ClusterCommand;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.cli.admin.CensusAnswers;
 import dev.tidepool.cli.admin.Operator;
@@ -26,14 +27,8 @@ import picocli.CommandLine.Parameters;
         header = "Move every replica off some nodes.",
         description =
                 "Waits until they hold none and the catalog has the new locations. They are then safe to stop. Interrupting this does not end the drain; undrain does.")
-public final class DrainCommand implements Callable<Integer> {
+public final class DrainCommand extends ClusterCommand {
     private static final long POLL_MS = 500;
-
-    @Mixin
-    private final Console console = new Console();
-
-    @Mixin
-    private final ClusterOption cluster = new ClusterOption();
 
     @Parameters(arity = "1..*", paramLabel = "NODE", description = "The nodes' names.")
     private List<String> names = new ArrayList<>();

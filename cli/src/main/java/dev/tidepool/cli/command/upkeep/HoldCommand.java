@@ -1,5 +1,6 @@
 package dev.tidepool.cli.command.upkeep;
 
+import dev.tidepool.cli.command.ClusterCommand;
 import dev.tidepool.cli.admin.Operator;
 import dev.tidepool.cli.command.ClusterOption;
 import dev.tidepool.cli.console.Console;
@@ -22,13 +23,7 @@ import picocli.CommandLine.Parameters;
         header = "Show or set how long repair waits for a silent rack or zone.",
         description =
                 "Raise it before planned work on a rack; lower it when a rack is known to be dead. It applies at once, to present outages too, and survives restarts.")
-public final class HoldCommand implements Callable<Integer> {
-    @Mixin
-    private final Console console = new Console();
-
-    @Mixin
-    private final ClusterOption cluster = new ClusterOption();
-
+public final class HoldCommand extends ClusterCommand {
     @Parameters(arity = "0..1", paramLabel = "SECONDS", description = "The new time. Less than 5 counts as 5.")
     private @Nullable Integer seconds;
 

@@ -1,5 +1,6 @@
 package dev.tidepool.cli.command.upkeep;
 
+import dev.tidepool.cli.command.ClusterCommand;
 import dev.tidepool.cli.admin.Holders;
 import dev.tidepool.cli.admin.Operator;
 import dev.tidepool.cli.command.ClusterOption;
@@ -37,14 +38,8 @@ import picocli.CommandLine.Parameters;
             "  status    says whether the next step is safe, and exits with 5 if not",
             "Retiring a key also ends the credentials and tokens that were made under it, so issue new ones after `activate`."
         })
-public final class KeysCommand implements Callable<Integer> {
+public final class KeysCommand extends ClusterCommand {
     private static final long POLL_MS = 500;
-
-    @Mixin
-    private final Console console = new Console();
-
-    @Mixin
-    private final ClusterOption cluster = new ClusterOption();
 
     @Parameters(paramLabel = "status|add|activate|retire", description = "The step.")
     private Step step = Step.STATUS;

@@ -1,5 +1,6 @@
 package dev.tidepool.cli.command.upkeep;
 
+import dev.tidepool.cli.command.ClusterCommand;
 import dev.tidepool.cli.admin.Operator;
 import dev.tidepool.cli.command.ClusterOption;
 import dev.tidepool.cli.console.CommandFailure;
@@ -26,13 +27,7 @@ import picocli.CommandLine.Parameters;
         header = "Take drained or lost nodes out of the cluster for good.",
         description =
                 "A removed node never votes again, once it has heard. Its name cannot be used again, so give its successor another.")
-public final class RemoveCommand implements Callable<Integer> {
-    @Mixin
-    private final Console console = new Console();
-
-    @Mixin
-    private final ClusterOption cluster = new ClusterOption();
-
+public final class RemoveCommand extends ClusterCommand {
     @Parameters(arity = "1..*", paramLabel = "NODE", description = "The nodes' names.")
     private List<String> names = new ArrayList<>();
 

@@ -1,5 +1,6 @@
 package dev.tidepool.cli.command.upkeep;
 
+import dev.tidepool.cli.command.ClusterCommand;
 import dev.tidepool.cli.admin.Operator;
 import dev.tidepool.cli.command.ClusterOption;
 import dev.tidepool.cli.console.Console;
@@ -16,13 +17,7 @@ import picocli.CommandLine.Parameters;
         name = "repair",
         header = "Stop or start all repair and moves.",
         description = "Volumes are served either way. The setting survives restarts.")
-public final class RepairCommand implements Callable<Integer> {
-    @Mixin
-    private final Console console = new Console();
-
-    @Mixin
-    private final ClusterOption cluster = new ClusterOption();
-
+public final class RepairCommand extends ClusterCommand {
     @Parameters(paramLabel = "stop|start", description = "What to do.")
     private Switch position = Switch.START;
 

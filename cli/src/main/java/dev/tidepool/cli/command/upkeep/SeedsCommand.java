@@ -1,5 +1,6 @@
 package dev.tidepool.cli.command.upkeep;
 
+import dev.tidepool.cli.command.ClusterCommand;
 import dev.tidepool.cli.admin.Operator;
 import dev.tidepool.cli.admin.Topology;
 import dev.tidepool.cli.command.ClusterOption;
@@ -19,13 +20,7 @@ import picocli.CommandLine.Mixin;
         header = "Write the present nodes' addresses into the cluster file.",
         description =
                 "Run it after nodes were removed or changed their addresses, and copy the file to every node and Java client. They need one seed that answers when they next start.")
-public final class SeedsCommand implements Callable<Integer> {
-    @Mixin
-    private final Console console = new Console();
-
-    @Mixin
-    private final ClusterOption cluster = new ClusterOption();
-
+public final class SeedsCommand extends ClusterCommand {
     @Override
     public Integer call() throws IOException {
         try (Operator operator = cluster.operator()) {

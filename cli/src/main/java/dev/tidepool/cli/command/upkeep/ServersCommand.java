@@ -1,5 +1,6 @@
 package dev.tidepool.cli.command.upkeep;
 
+import dev.tidepool.cli.command.ClusterCommand;
 import dev.tidepool.cli.command.ClusterOption;
 import dev.tidepool.cli.console.CommandFailure;
 import dev.tidepool.cli.console.Console;
@@ -15,13 +16,7 @@ import picocli.CommandLine.Mixin;
         name = "servers",
         header = "List the storage servers.",
         description = "With --json, each page of 1000 is one line.")
-public final class ServersCommand implements Callable<Integer> {
-    @Mixin
-    private final Console console = new Console();
-
-    @Mixin
-    private final ClusterOption cluster = new ClusterOption();
-
+public final class ServersCommand extends ClusterCommand {
     @Override
     public Integer call() throws IOException {
         try (TidepoolClient client = cluster.client()) {

@@ -1,5 +1,6 @@
 package dev.tidepool.cli.command.upkeep;
 
+import dev.tidepool.cli.command.ClusterCommand;
 import dev.tidepool.cli.admin.Operator;
 import dev.tidepool.cli.command.ClusterOption;
 import dev.tidepool.cli.console.BadInput;
@@ -32,16 +33,10 @@ import picocli.CommandLine.Parameters;
             "The token lasts until it expires, or until the key that is active now leaves the ring. "
                     + "A server's also ends with `credential revoke`, so for one of those the nodes are asked about earlier revocations."
         })
-public final class TokenCommand implements Callable<Integer> {
+public final class TokenCommand extends ClusterCommand {
     private static final List<Caller.Role> ROLES =
             List.of(Caller.Role.OPERATOR, Caller.Role.SERVER, Caller.Role.MONITOR);
     private static final int MAX_DAYS = 36_500;
-
-    @Mixin
-    private final Console console = new Console();
-
-    @Mixin
-    private final ClusterOption cluster = new ClusterOption();
 
     @Parameters(index = "0", paramLabel = "ROLE", description = "operator, server or monitor.")
     private String role = "";

@@ -1,5 +1,6 @@
 package dev.tidepool.cli.command.upkeep;
 
+import dev.tidepool.cli.command.ClusterCommand;
 import dev.tidepool.cli.admin.Operator;
 import dev.tidepool.cli.command.ClusterOption;
 import dev.tidepool.cli.console.Console;
@@ -15,13 +16,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "undrain", header = "Let drained nodes take replicas again.")
-public final class UndrainCommand implements Callable<Integer> {
-    @Mixin
-    private final Console console = new Console();
-
-    @Mixin
-    private final ClusterOption cluster = new ClusterOption();
-
+public final class UndrainCommand extends ClusterCommand {
     @Parameters(arity = "1..*", paramLabel = "NODE", description = "The nodes' names.")
     private List<String> names = new ArrayList<>();
 

@@ -1,5 +1,6 @@
 package dev.tidepool.cli.command.upkeep;
 
+import dev.tidepool.cli.command.ClusterCommand;
 import dev.tidepool.cli.admin.Lookout;
 import dev.tidepool.cli.admin.Operator;
 import dev.tidepool.cli.command.ClusterOption;
@@ -26,17 +27,11 @@ import picocli.CommandLine.Parameters;
             "`hold` keeps them off; run it with the new program, before the last node is upgraded. `finish` ends the hold and"
                     + " waits until they are on, or exits with 5 and names the nodes that they wait for."
         })
-public final class UpgradeCommand implements Callable<Integer> {
+public final class UpgradeCommand extends ClusterCommand {
     /** Several of the rounds in which nodes look whether the level can rise. */
     private static final Duration PATIENCE = Duration.ofSeconds(60);
 
     private static final long POLL_MS = 500;
-
-    @Mixin
-    private final Console console = new Console();
-
-    @Mixin
-    private final ClusterOption cluster = new ClusterOption();
 
     @Parameters(paramLabel = "hold|finish", description = "What to do.")
     private Step step = Step.HOLD;

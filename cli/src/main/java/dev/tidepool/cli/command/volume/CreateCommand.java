@@ -1,5 +1,6 @@
 package dev.tidepool.cli.command.volume;
 
+import dev.tidepool.cli.command.ClusterCommand;
 import dev.tidepool.cli.admin.BulkCreation;
 import dev.tidepool.cli.admin.Operator;
 import dev.tidepool.cli.admin.VolumeMaker;
@@ -35,13 +36,7 @@ import picocli.CommandLine.Parameters;
         },
         description =
                 "A volume that exists is left as it is. Alone it is refused; in a file it is only counted, so an interrupted run can be repeated.")
-public final class CreateCommand implements Callable<Integer> {
-    @Mixin
-    private final Console console = new Console();
-
-    @Mixin
-    private final ClusterOption cluster = new ClusterOption();
-
+public final class CreateCommand extends ClusterCommand {
     @Parameters(index = "0", arity = "0..1", paramLabel = "VOLUME", description = "The volume's name.")
     private @Nullable String volume;
 

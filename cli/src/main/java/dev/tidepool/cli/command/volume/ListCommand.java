@@ -1,5 +1,6 @@
 package dev.tidepool.cli.command.volume;
 
+import dev.tidepool.cli.command.ClusterCommand;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.cli.command.ClusterOption;
 import dev.tidepool.cli.console.BadInput;
@@ -26,13 +27,7 @@ import picocli.CommandLine.Option;
             "Each record is read while the command runs. With a condition the volumes come in the order of their names. With --json, each page is one line.",
             "Exits with 5 if a volume did not answer, or if too many nodes were silent to be sure that none is missing."
         })
-public final class ListCommand implements Callable<Integer> {
-    @Mixin
-    private final Console console = new Console();
-
-    @Mixin
-    private final ClusterOption cluster = new ClusterOption();
-
+public final class ListCommand extends ClusterCommand {
     @Option(names = "--prefix", paramLabel = "TEXT", description = "Only names that start with this.")
     private String prefix = "";
 

@@ -1,5 +1,6 @@
 package dev.tidepool.cli.command.volume;
 
+import dev.tidepool.cli.command.ClusterCommand;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.cli.command.ClusterOption;
@@ -21,13 +22,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** A command that asks one thing of one volume. */
-abstract class VolumeCommand implements Callable<Integer> {
-    @Mixin
-    private final Console console = new Console();
-
-    @Mixin
-    private final ClusterOption cluster = new ClusterOption();
-
+abstract class VolumeCommand extends ClusterCommand {
     @Parameters(index = "0", paramLabel = "VOLUME", description = "The volume's name.")
     private String volume = "";
 

@@ -1,5 +1,6 @@
 package dev.tidepool.cli.command.volume;
 
+import dev.tidepool.cli.command.ClusterCommand;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.cli.command.ClusterOption;
 import dev.tidepool.cli.console.BadInput;
@@ -25,13 +26,7 @@ import picocli.CommandLine.Parameters;
         header = "Print a volume's record, and then each new one as it is granted.",
         description =
                 "Epochs only rise, and may be skipped. It runs until it is stopped or its reader has gone, says on standard error while it cannot hear, and exits with 3 when there is no such volume.")
-public final class WatchCommand implements Callable<Integer> {
-    @Mixin
-    private final Console console = new Console();
-
-    @Mixin
-    private final ClusterOption cluster = new ClusterOption();
-
+public final class WatchCommand extends ClusterCommand {
     @Parameters(paramLabel = "VOLUME", description = "The volume's name.")
     private String volume = "";
 

@@ -11,12 +11,12 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds out whose fault a missed heartbeat is. Witnesses try the suspect, and meanwhile the observer tries a few of the
+ * Finds out whose fault a missed heartbeat is. Peers try the suspect, and meanwhile the observer tries a few of the
  * suspect's neighbours, so that the first diagnosis on a dead rack does not look like a single death.
  */
 final class Inquiry {
     /** With the observer they are seven, of which a zone of three holds at most three. */
-    static final int WITNESSES = 6;
+    static final int PEERS = 6;
 
     private static final int NEIGHBOURS = 5;
     private static final long TESTIMONY_TIMEOUT_NS = Prober.PING_TIMEOUT_NS + 200 * Scheduler.MS;
@@ -25,13 +25,13 @@ final class Inquiry {
     private final Judge judge;
     private final NodeInfo suspect;
     private final Consumer<Finding> done;
-    private final List<NodeInfo> witnesses;
+    private final List<NodeInfo> peers;
     private final List<NodeInfo> rackMates;
     private final List<NodeInfo> zoneMates;
     private final Set<NodeInfo> unheard = new HashSet<>();
     private int awaited;
     private int confirmations;
-    private int newlyMissingWitnesses;
+    private int newlyMissingPeers;
     private boolean reached;
 
     Inquiry(Prober prober, Judge judge, Ring ring, NodeInfo self, NodeInfo suspect, Consumer<Finding> done) {
@@ -45,23 +45,23 @@ final class Inquiry {
         Predicate<NodeInfo> sameRack = node -> node.site().equals(suspect.site());
         Predicate<NodeInfo> sameZone =
                 node -> node.site().zone().equals(suspect.site().zone());
-        witnesses = ring.after(start, WITNESSES, other);
+        peers = ring.after(start, PEERS, other);
         Predicate<NodeInfo> neighbour = other.and(node -> !judge.failedAlone(node.id()));
         rackMates = ring.after(start, NEIGHBOURS, sameRack.and(neighbour));
         zoneMates = ring.after(start, NEIGHBOURS, neighbour.and(sameZone).and(sameRack.negate()));
     }
 
     void start() {
-        awaited = 1 + witnesses.size();
+        awaited = 1 + peers.size();
         var question = new HealthMethods.Suspect(suspect.id());
-        for (NodeInfo witness : witnesses) {
+        for (NodeInfo peer : peers) {
             prober.rpc.ask(
-                    List.of(witness.id()),
+                    List.of(peer.id()),
                     HealthMethods.PROBE,
                     Priority.HEARTBEAT,
                     question,
                     TESTIMONY_TIMEOUT_NS,
-                    testimony -> heard(witness, testimony));
+                    testimony -> heard(peer, testimony));
         }
         rackMates.forEach(this::tryNeighbour);
         zoneMates.forEach(this::tryNeighbour);
@@ -71,9 +71,9 @@ final class Inquiry {
         });
     }
 
-    private void heard(NodeInfo witness, HealthMethods.@Nullable Testimony testimony) {
+    private void heard(NodeInfo peer, HealthMethods.@Nullable Testimony testimony) {
         if (testimony == null) {
-            newlyMissingWitnesses += judge.silent(witness.id()) ? 0 : 1;
+            newlyMissingPeers += judge.silent(peer.id()) ? 0 : 1;
         } else if (testimony.reached()) {
             reached = true;
         } else {
@@ -105,11 +105,11 @@ final class Inquiry {
         if (reached) {
             return Finding.ALIVE;
         }
-        if (confirmations == 0 || 2 * confirmations < witnesses.size()) {
+        if (confirmations == 0 || 2 * confirmations < peers.size()) {
             return Finding.OBSERVER_CUT_OFF;
         }
         boolean inCompany =
-                judge.cutOff() || newlyMissingWitnesses >= 2 || halfSilent(rackMates) || halfSilent(zoneMates);
+                judge.cutOff() || newlyMissingPeers >= 2 || halfSilent(rackMates) || halfSilent(zoneMates);
         return inCompany ? Finding.SILENT_WITH_OTHERS : Finding.SILENT;
     }
 

@@ -129,12 +129,12 @@ final class Judge {
         return failure;
     }
 
-    void missedMostWitnesses() {
+    void missedMostPeers() {
         cutOffUntilNs = scheduler.nowNs() + CUT_OFF_FOR_NS;
         review();
     }
 
-    void reachedMostWitnesses() {
+    void reachedMostPeers() {
         cutOffUntilNs = scheduler.nowNs();
         review();
     }

@@ -105,15 +105,15 @@ final class Observer {
         if (!outOfReach.remove(subject) || !judge.cutOff() || position < 0) {
             return;
         }
-        List<NodeInfo> witnesses = ring.after(
+        List<NodeInfo> peers = ring.after(
                 prober.rpc.random().nextInt(ring.size()),
-                Inquiry.WITNESSES,
+                Inquiry.PEERS,
                 node -> !node.equals(self) && !judge.writtenOff(node.id()));
         var reached = new HashSet<Integer>();
-        for (NodeInfo witness : witnesses) {
-            prober.ping(witness.id(), heartbeat -> {
-                if (heartbeat != null && reached.add(witness.id()) && reached.size() == witnesses.size() / 2 + 1) {
-                    judge.reachedMostWitnesses();
+        for (NodeInfo peer : peers) {
+            prober.ping(peer.id(), heartbeat -> {
+                if (heartbeat != null && reached.add(peer.id()) && reached.size() == peers.size() / 2 + 1) {
+                    judge.reachedMostPeers();
                 }
             });
         }
@@ -127,7 +127,7 @@ final class Observer {
             case OBSERVER_CUT_OFF -> {
                 joinedAtNs = prober.nowNs();
                 outOfReach.add(subject);
-                judge.missedMostWitnesses();
+                judge.missedMostPeers();
             }
             case SILENT -> diagnoses.give(subject, version, mayBeStarting ? Diagnosis.NOT_STARTED : Diagnosis.SILENT);
             case SILENT_WITH_OTHERS ->

@@ -14,17 +14,17 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Pings other nodes, for this node and as a witness for others, and notices when its own silence proves nothing. */
+/** Pings other nodes, for this node and as a peer for others, and notices when its own silence proves nothing. */
 final class Prober {
     static final long TICK_NS = 400 * Scheduler.MS;
 
-    /** Five sends. A node is silent for twice this, to its observer and then to the witnesses, before any diagnosis. */
+    /** Five sends. A node is silent for twice this, to its observer and then to the peers, before any diagnosis. */
     static final long PING_TIMEOUT_NS = 800 * Scheduler.MS;
 
     /** A loop that runs this late may have left replies unread. */
     private static final long STALL_NS = 250 * Scheduler.MS;
 
-    /** A zone's death brings a witness about five suspects. Beyond the bound it gives no testimony. */
+    /** A zone's death brings a peer about five suspects. Beyond the bound it gives no testimony. */
     private static final int MAX_SUSPECTS = 128;
 
     /** Three observers, each asking up to six times. */

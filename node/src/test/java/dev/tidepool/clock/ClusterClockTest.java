@@ -1,5 +1,6 @@
 package dev.tidepool.clock;
 
+import java.util.ArrayList;
 import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
@@ -69,7 +70,18 @@ class ClusterClockTest {
         assertErrorIs(0);
     }
 
-    private long timeOf(int node) {
+    @Test
+void aCallerIsNeverToldOfAPollThatFailedBeforeTheNodesCameBack() {
+network.cut(from -> from == 1, to -> true);
+scheduler.runFor(SECOND / 2 - 1);
+network.heal();
+var known = new ArrayList<Boolean>();
+clock.recheck(() -> known.add(clock.isKnown()));
+scheduler.runFor(SECOND);
+assertThat(known).containsExactly(true);
+}
+
+private long timeOf(int node) {
         return START_US + scheduler.nowNs() / 1_000 + errorUs[node];
     }
 

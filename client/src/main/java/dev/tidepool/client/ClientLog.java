@@ -1,7 +1,7 @@
 package dev.tidepool.client;
 
-import dev.tidepool.transport.Daemons;
 import dev.tidepool.rpc.Denial;
+import dev.tidepool.transport.Daemons;
 import java.lang.System.Logger.Level;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.Executor;

@@ -20,7 +20,8 @@ final class LocationsSaver {
     private final Path file;
     private final Supplier<byte[]> content;
     private final AtomicBoolean stale = new AtomicBoolean();
-    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(Daemons.named("tidepool-locations"));
+    private final ScheduledExecutorService timer =
+            Executors.newSingleThreadScheduledExecutor(Daemons.named("tidepool-locations"));
 
     @SuppressWarnings("FutureReturnValueIgnored") // The tasks report their own failures, and end with the timer.
     LocationsSaver(Path file, Duration refreshEvery, Supplier<byte[]> content) {

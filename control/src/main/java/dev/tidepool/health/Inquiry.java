@@ -108,8 +108,7 @@ final class Inquiry {
         if (confirmations == 0 || 2 * confirmations < peers.size()) {
             return Finding.OBSERVER_CUT_OFF;
         }
-        boolean inCompany =
-                judge.cutOff() || newlyMissingPeers >= 2 || halfSilent(rackMates) || halfSilent(zoneMates);
+        boolean inCompany = judge.cutOff() || newlyMissingPeers >= 2 || halfSilent(rackMates) || halfSilent(zoneMates);
         return inCompany ? Finding.SILENT_WITH_OTHERS : Finding.SILENT;
     }
 

@@ -69,12 +69,24 @@ public final class ClusterClock {
     public void recheck(Runnable then) {
         if (isKnown() && !ownClockJumped() && rpc.scheduler().nowNs() - polledNs < TICK_NS) {
             rpc.scheduler().soon(then);
-} else if (polling && !isKnown()) {
-// That poll may have given up on nodes that are back by now, so its failure is no answer for this caller.
-waiting.add(() -> { if (isKnown()) { then.run(); } else { afterPoll(then); } });
-} else { afterPoll(then); } }
+        } else if (polling && !isKnown()) {
+            // That poll may have given up on nodes that are back by now, so its failure is no answer for this caller.
+            waiting.add(() -> {
+                if (isKnown()) {
+                    then.run();
+                } else {
+                    afterPoll(then);
+                }
+            });
+        } else {
+            afterPoll(then);
+        }
+    }
 
-private void afterPoll(Runnable then) { waiting.add(then); poll(); }
+    private void afterPoll(Runnable then) {
+        waiting.add(then);
+        poll();
+    }
 
     private void tick() {
         if (!isKnown() || ownClockJumped() || rpc.scheduler().nowNs() - polledNs >= pollEveryNs) {

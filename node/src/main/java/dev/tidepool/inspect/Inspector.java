@@ -171,18 +171,16 @@ public final class Inspector {
 
     private void count(List<Integer> present, Scenario scenario, List<Vitals> vitals, Consumer<Sighting> done) {
         FanOut.ask(rpc, present, InspectMethods.SCAN, Priority.BACKGROUND, scenario, SCAN_PATIENCE_NS, impacts -> {
-                    var total = new Impact();
-                    impacts.values().forEach(total::add);
-                    List<Integer> uncounted = present.stream()
-                            .filter(node -> !impacts.containsKey(node))
-                            .toList();
-                    countListed(
-                            List.copyOf(impacts.keySet()),
-                            listed -> askOpinion(
-                                    vitals,
-                                    opinion ->
-                                            done.accept(new Sighting(vitals, opinion, total, uncounted, listed, 0))));
-                });
+            var total = new Impact();
+            impacts.values().forEach(total::add);
+            List<Integer> uncounted =
+                    present.stream().filter(node -> !impacts.containsKey(node)).toList();
+            countListed(
+                    List.copyOf(impacts.keySet()),
+                    listed -> askOpinion(
+                            vitals,
+                            opinion -> done.accept(new Sighting(vitals, opinion, total, uncounted, listed, 0))));
+        });
     }
 
     private void countListed(List<Integer> nodes, Consumer<@Nullable Long> done) {

@@ -30,11 +30,15 @@ public record RemovalCost(long volumes, long catalogShards, boolean exact) {
         long counted = Math.min(Math.max(0, cells - shards), impact.get(Count.VOLUMES));
         boolean exact =
                 sighting.uncounted().isEmpty() && (waitInVain || waiting == 0) && sighting.listedVolumes() != null;
-        return new RemovalCost(counted + (lost.size() < Seat.PER_CELL ? 0 : unseen(sighting)), shards, exact); }
+        return new RemovalCost(counted + (lost.size() < Seat.PER_CELL ? 0 : unseen(sighting)), shards, exact);
+    }
 
-/** Until the nodes have noticed the deaths, only the catalog's total shows a volume with no running member. */
-private static long unseen(Sighting sighting) {
-return sighting.uncounted().isEmpty() ? Math.max(0, sighting.volumes() - sighting.impact().get(Count.VOLUMES)) : 0; }
+    /** Until the nodes have noticed the deaths, only the catalog's total shows a volume with no running member. */
+    private static long unseen(Sighting sighting) {
+        return sighting.uncounted().isEmpty()
+                ? Math.max(0, sighting.volumes() - sighting.impact().get(Count.VOLUMES))
+                : 0;
+    }
 
     public boolean isNothing() {
         return volumes == 0 && catalogShards == 0 && exact;

@@ -1,6 +1,5 @@
 package dev.tidepool.clock;
 
-import java.util.ArrayList;
 import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
@@ -11,6 +10,7 @@ import dev.tidepool.rpc.Rpc;
 import dev.tidepool.testing.SimHost;
 import dev.tidepool.testing.SimNetwork;
 import dev.tidepool.testing.SimScheduler;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -71,17 +71,17 @@ class ClusterClockTest {
     }
 
     @Test
-void aCallerIsNeverToldOfAPollThatFailedBeforeTheNodesCameBack() {
-network.cut(from -> from == 1, to -> true);
-scheduler.runFor(SECOND / 2 - 1);
-network.heal();
-var known = new ArrayList<Boolean>();
-clock.recheck(() -> known.add(clock.isKnown()));
-scheduler.runFor(SECOND);
-assertThat(known).containsExactly(true);
-}
+    void aCallerIsNeverToldOfAPollThatFailedBeforeTheNodesCameBack() {
+        network.cut(from -> from == 1, to -> true);
+        scheduler.runFor(SECOND / 2 - 1);
+        network.heal();
+        var known = new ArrayList<Boolean>();
+        clock.recheck(() -> known.add(clock.isKnown()));
+        scheduler.runFor(SECOND);
+        assertThat(known).containsExactly(true);
+    }
 
-private long timeOf(int node) {
+    private long timeOf(int node) {
         return START_US + scheduler.nowNs() / 1_000 + errorUs[node];
     }
 

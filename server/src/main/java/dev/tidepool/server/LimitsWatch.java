@@ -1,9 +1,9 @@
 package dev.tidepool.server;
 
-import dev.tidepool.transport.Daemons;
 import dev.tidepool.limits.Shortage;
 import dev.tidepool.member.Limits;
 import dev.tidepool.store.LogStore;
+import dev.tidepool.transport.Daemons;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.concurrent.Executor;
@@ -15,7 +15,8 @@ import org.slf4j.Logger;
 
 /** Hands a node its host's gauges every second, and logs each change in what it is short of. */
 final class LimitsWatch implements AutoCloseable {
-    private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(Daemons.named("tidepool-gauges"));
+    private final ScheduledExecutorService thread =
+            Executors.newSingleThreadScheduledExecutor(Daemons.named("tidepool-gauges"));
     private final Limits limits;
     private final LogStore store;
     private final Logger log;

@@ -13,7 +13,8 @@ import java.util.function.UnaryOperator;
 public final class KeyWatcher implements AutoCloseable {
     public static final int EVERY_SECONDS = 2;
 
-    private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(Daemons.named("tidepool-keys"));
+    private final ScheduledExecutorService thread =
+            Executors.newSingleThreadScheduledExecutor(Daemons.named("tidepool-keys"));
     private final Path file;
     private final Transport transport;
     private final Consumer<String> log;

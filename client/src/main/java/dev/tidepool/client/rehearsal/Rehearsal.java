@@ -1,6 +1,5 @@
 package dev.tidepool.client.rehearsal;
 
-import dev.tidepool.transport.Daemons;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Location;
@@ -22,6 +21,7 @@ import dev.tidepool.rpc.Priority;
 import dev.tidepool.transport.AddressBook;
 import dev.tidepool.transport.ClusterFile;
 import dev.tidepool.transport.Credential;
+import dev.tidepool.transport.Daemons;
 import dev.tidepool.transport.LinkFilter;
 import dev.tidepool.wire.Bytes;
 import dev.tidepool.wire.Writable;

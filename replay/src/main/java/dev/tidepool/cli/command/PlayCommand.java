@@ -1,7 +1,6 @@
 package dev.tidepool.cli.command;
 
 import dev.tidepool.cli.console.CommandFailure;
-import dev.tidepool.cli.console.Console;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.cli.replay.Recording;
 import dev.tidepool.cli.replay.Share;
@@ -14,10 +13,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Map;
-import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 

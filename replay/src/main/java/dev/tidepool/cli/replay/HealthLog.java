@@ -1,10 +1,10 @@
 package dev.tidepool.cli.replay;
 
-import dev.tidepool.transport.Daemons;
 import dev.tidepool.cli.admin.CensusAnswers;
 import dev.tidepool.cli.admin.Operator;
 import dev.tidepool.repair.Census;
 import dev.tidepool.topology.NodeInfo;
+import dev.tidepool.transport.Daemons;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,9 +1,9 @@
 package dev.tidepool.cli.replay;
 
-import dev.tidepool.transport.Daemons;
 import dev.tidepool.csv.Node;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.transport.AddressBook;
+import dev.tidepool.transport.Daemons;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.util.ArrayList;

@@ -1,7 +1,6 @@
 package dev.tidepool.server.agent;
 
 import dev.tidepool.client.ClientInternals;
-import dev.tidepool.client.TidepoolClient;
 import dev.tidepool.env.Claims;
 import dev.tidepool.roster.NodeDirectory;
 import dev.tidepool.server.gateway.access.Caller;

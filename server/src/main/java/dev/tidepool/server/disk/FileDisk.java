@@ -1,12 +1,12 @@
 package dev.tidepool.server.disk;
 
-import dev.tidepool.transport.Daemons;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.tidepool.store.Disk;
 import dev.tidepool.store.DiskException;
+import dev.tidepool.transport.Daemons;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;

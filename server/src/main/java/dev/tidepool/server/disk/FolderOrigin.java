@@ -1,9 +1,9 @@
 package dev.tidepool.server.disk;
 
-import dev.tidepool.transport.Daemons;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import dev.tidepool.store.LogStore;
+import dev.tidepool.transport.Daemons;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -50,7 +50,8 @@ public final class FolderOrigin implements AutoCloseable {
 
     private final Path folder;
     private final String birthAttribute;
-    private final ScheduledExecutorService renewer = Executors.newSingleThreadScheduledExecutor(Daemons.named("folder-origin"));
+    private final ScheduledExecutorService renewer =
+            Executors.newSingleThreadScheduledExecutor(Daemons.named("folder-origin"));
     private volatile boolean started;
 
     public FolderOrigin(Path folder) {

@@ -1,6 +1,5 @@
 package dev.tidepool.server.drill;
 
-import dev.tidepool.transport.Daemons;
 import dev.tidepool.client.rehearsal.Rehearsal;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.member.Acceptor;
@@ -9,6 +8,7 @@ import dev.tidepool.member.Replicas;
 import dev.tidepool.member.Seating;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.store.LogStore;
+import dev.tidepool.transport.Daemons;
 import dev.tidepool.transport.KeyRing;
 import dev.tidepool.transport.RingSigner;
 import java.util.SplittableRandom;

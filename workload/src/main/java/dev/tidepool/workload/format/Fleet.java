@@ -17,14 +17,14 @@ import java.util.stream.IntStream;
 public final class Fleet {
     private final List<Node> nodes;
     private final List<Server> servers;
-    
+
     private final Map<String, Integer> serverIndexes = new HashMap<>();
     private final Map<String, Selection> selections = new ConcurrentHashMap<>();
 
     public Fleet(List<Node> nodes, List<Server> servers) {
         this.nodes = List.copyOf(nodes);
         this.servers = List.copyOf(servers);
-        
+
         servers.forEach(server -> serverIndexes.put(server.name(), serverIndexes.size()));
     }
 
@@ -40,8 +40,6 @@ public final class Fleet {
     public List<Server> servers() {
         return servers;
     }
-
-    
 
     /** The server's index, or -1. */
     public int serverIndex(String name) {

@@ -1,9 +1,9 @@
 package dev.tidepool.cli.command.inspect;
 
 import dev.tidepool.cli.admin.Lookout;
+import dev.tidepool.cli.console.BadInput;
 import dev.tidepool.cli.console.Console;
 import dev.tidepool.cli.console.Exit;
-import dev.tidepool.csv.BadInputException;
 import dev.tidepool.inspect.Explanation;
 import dev.tidepool.topology.Names;
 import dev.tidepool.topology.Site;
@@ -36,11 +36,7 @@ public final class ExplainCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        try {
-            Names.check("volume", volume);
-        } catch (IllegalArgumentException e) {
-            throw new BadInputException(String.valueOf(e.getMessage()), e);
-        }
+        BadInput.guard(() -> Names.check("volume", volume));
         try (Lookout lookout = cluster.open()) {
             Explanation explanation = lookout.explain(volume);
             console.result(text(explanation), explanation);

@@ -1,13 +1,11 @@
 package dev.tidepool.cli.command.recovery;
 
-import dev.tidepool.cli.command.ClusterCommand;
 import dev.tidepool.catalog.Page;
 import dev.tidepool.cli.admin.BackupFile;
 import dev.tidepool.cli.admin.Harvester;
 import dev.tidepool.cli.admin.NewEra;
 import dev.tidepool.cli.admin.Operator;
-import dev.tidepool.cli.command.ClusterOption;
-import dev.tidepool.cli.console.Console;
+import dev.tidepool.cli.command.ClusterCommand;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.csv.BadInputException;
 import java.io.IOException;
@@ -15,9 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 

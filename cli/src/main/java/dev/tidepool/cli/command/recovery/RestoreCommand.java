@@ -1,19 +1,16 @@
 package dev.tidepool.cli.command.recovery;
 
-import dev.tidepool.cli.command.ClusterCommand;
 import dev.tidepool.cli.admin.BackupFile;
 import dev.tidepool.cli.admin.NewEra;
 import dev.tidepool.cli.admin.Operator;
 import dev.tidepool.cli.admin.Reviver;
-import dev.tidepool.cli.command.ClusterOption;
-import dev.tidepool.cli.console.Console;
+import dev.tidepool.cli.command.ClusterCommand;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.cli.console.Progress;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Map;
-import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicLong;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

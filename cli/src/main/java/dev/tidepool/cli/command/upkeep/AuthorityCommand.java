@@ -1,10 +1,8 @@
 package dev.tidepool.cli.command.upkeep;
 
-import dev.tidepool.cli.command.ClusterCommand;
 import dev.tidepool.cli.admin.Operator;
-import dev.tidepool.cli.command.ClusterOption;
+import dev.tidepool.cli.command.ClusterCommand;
 import dev.tidepool.cli.console.BadInput;
-import dev.tidepool.cli.console.Console;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.server.gateway.access.Authority;
 import dev.tidepool.topology.NodeInfo;
@@ -13,9 +11,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 @Command(

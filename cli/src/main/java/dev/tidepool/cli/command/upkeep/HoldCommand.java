@@ -1,9 +1,7 @@
 package dev.tidepool.cli.command.upkeep;
 
-import dev.tidepool.cli.command.ClusterCommand;
 import dev.tidepool.cli.admin.Operator;
-import dev.tidepool.cli.command.ClusterOption;
-import dev.tidepool.cli.console.Console;
+import dev.tidepool.cli.command.ClusterCommand;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.csv.BadInputException;
 import dev.tidepool.env.Scheduler;
@@ -12,10 +10,8 @@ import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterView;
 import java.io.IOException;
 import java.util.Map;
-import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 @Command(

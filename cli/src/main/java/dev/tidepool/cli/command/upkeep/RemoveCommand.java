@@ -1,10 +1,8 @@
 package dev.tidepool.cli.command.upkeep;
 
-import dev.tidepool.cli.command.ClusterCommand;
 import dev.tidepool.cli.admin.Operator;
-import dev.tidepool.cli.command.ClusterOption;
+import dev.tidepool.cli.command.ClusterCommand;
 import dev.tidepool.cli.console.CommandFailure;
-import dev.tidepool.cli.console.Console;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.csv.BadInputException;
 import dev.tidepool.inspect.RemovalCost;
@@ -16,9 +14,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 

@@ -1,19 +1,15 @@
 package dev.tidepool.cli.command.upkeep;
 
-import dev.tidepool.cli.command.ClusterCommand;
 import dev.tidepool.cli.admin.Operator;
 import dev.tidepool.cli.admin.Topology;
-import dev.tidepool.cli.command.ClusterOption;
-import dev.tidepool.cli.console.Console;
+import dev.tidepool.cli.command.ClusterCommand;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.csv.Node;
 import dev.tidepool.transport.ClusterFile;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 
 @Command(
         name = "seeds",

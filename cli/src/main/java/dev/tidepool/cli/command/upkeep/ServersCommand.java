@@ -1,16 +1,12 @@
 package dev.tidepool.cli.command.upkeep;
 
 import dev.tidepool.cli.command.ClusterCommand;
-import dev.tidepool.cli.command.ClusterOption;
 import dev.tidepool.cli.console.CommandFailure;
-import dev.tidepool.cli.console.Console;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.client.TidepoolClient;
 import dev.tidepool.inventory.ServerPage;
 import java.io.IOException;
-import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 
 @Command(
         name = "servers",

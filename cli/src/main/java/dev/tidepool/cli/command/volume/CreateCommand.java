@@ -1,10 +1,9 @@
 package dev.tidepool.cli.command.volume;
 
-import dev.tidepool.cli.command.ClusterCommand;
 import dev.tidepool.cli.admin.BulkCreation;
 import dev.tidepool.cli.admin.Operator;
 import dev.tidepool.cli.admin.VolumeMaker;
-import dev.tidepool.cli.command.ClusterOption;
+import dev.tidepool.cli.command.ClusterCommand;
 import dev.tidepool.cli.console.Console;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.cli.console.Progress;
@@ -19,11 +18,9 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 

@@ -1,11 +1,9 @@
 package dev.tidepool.cli.command.volume;
 
-import dev.tidepool.cli.command.ClusterCommand;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Transaction;
-import dev.tidepool.cli.command.ClusterOption;
+import dev.tidepool.cli.command.ClusterCommand;
 import dev.tidepool.cli.console.BadInput;
-import dev.tidepool.cli.console.Console;
 import dev.tidepool.client.ClientBuilder;
 import dev.tidepool.client.ClientInternals;
 import dev.tidepool.client.Reply;
@@ -15,9 +13,7 @@ import dev.tidepool.wire.Bytes;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 

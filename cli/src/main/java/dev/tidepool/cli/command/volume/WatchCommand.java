@@ -1,10 +1,8 @@
 package dev.tidepool.cli.command.volume;
 
-import dev.tidepool.cli.command.ClusterCommand;
 import dev.tidepool.cell.VolumeRecord;
-import dev.tidepool.cli.command.ClusterOption;
+import dev.tidepool.cli.command.ClusterCommand;
 import dev.tidepool.cli.console.BadInput;
-import dev.tidepool.cli.console.Console;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.client.Reply;
 import dev.tidepool.client.TidepoolClient;
@@ -13,11 +11,9 @@ import dev.tidepool.csv.Words;
 import dev.tidepool.topology.Names;
 import java.io.IOException;
 import java.util.List;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 

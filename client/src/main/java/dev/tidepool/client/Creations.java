@@ -5,6 +5,7 @@ import dev.tidepool.creation.Creator;
 import dev.tidepool.creation.NewVolume;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.roster.RosterReader;
+import dev.tidepool.rpc.Denial;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.topology.NodeInfo;
 import java.util.ArrayList;
@@ -28,6 +29,7 @@ final class Creations {
             null,
             "a credential creates no volumes; that takes the cluster file or an operator's token");
 
+    private final Rpc rpc;
     private final boolean allowed;
     private final RosterReader roster;
     private final Creator creator;
@@ -38,6 +40,7 @@ final class Creations {
     private boolean fetching;
 
     Creations(Rpc rpc, List<Integer> seeds, Consumer<NodeInfo> addressBook) {
+        this.rpc = rpc;
         allowed = rpc.claims() == null;
         roster = new RosterReader(rpc, seeds);
         roster.view().followNodes(addressBook);
@@ -49,11 +52,13 @@ final class Creations {
             done.accept(NOT_ALLOWED);
             return;
         }
+        long startNs = rpc.scheduler().nowNs();
+        Consumer<Creation> explain = creation -> done.accept(explained(creation, startNs));
         afterFetch(fetched -> {
             if (fetched) {
-                roster.seekServers(volume.servers(), () -> creator.create(volume, done));
+                roster.seekServers(volume.servers(), () -> creator.create(volume, explain));
             } else {
-                done.accept(NO_ROSTER);
+                explain.accept(NO_ROSTER);
             }
         });
     }
@@ -64,6 +69,7 @@ final class Creations {
             done.accept(Collections.nCopies(volumes.size(), NOT_ALLOWED));
             return;
         }
+        long startNs = rpc.scheduler().nowNs();
         var results = new ArrayList<>(Collections.nCopies(volumes.size(), NO_ROSTER));
         var servers = new HashSet<String>();
         volumes.forEach(volume -> servers.addAll(volume.servers()));
@@ -72,7 +78,7 @@ final class Creations {
 
             @Override
             public void ended(int position, Creation creation) {
-                results.set(position, creation);
+                results.set(position, explained(creation, startNs));
                 progress.accept(++ended);
             }
         };
@@ -82,9 +88,17 @@ final class Creations {
                         servers,
                         () -> creator.createAll(volumes, Creator.Share.ALL, listener, () -> done.accept(results)));
             } else {
-                done.accept(results);
+                done.accept(Collections.nCopies(volumes.size(), explained(NO_ROSTER, startNs)));
             }
         });
+    }
+
+    private Creation explained(Creation creation, long startNs) {
+        Denial refusal = rpc.refusals().since(startNs);
+        boolean failed = creation.status() == Creation.Status.FAILED || creation.status() == Creation.Status.UNKNOWN;
+        return refusal == null || !failed
+                ? creation
+                : new Creation(creation.status(), null, creation.problem() + ": " + refusal.sentence());
     }
 
     private void afterFetch(Consumer<Boolean> next) {

@@ -30,7 +30,9 @@ public final class ClusterClock {
 
     private static final long NODE_POLL_NS = 10 * Scheduler.SECOND;
     private static final long TICK_NS = Scheduler.SECOND;
-    private static final long PATIENCE_NS = Scheduler.SECOND / 2;
+
+    /** The longest that a poll takes. */
+    public static final long PATIENCE_NS = Scheduler.SECOND / 2;
 
     private final Rpc rpc;
     private final Supplier<List<Integer>> nodes;

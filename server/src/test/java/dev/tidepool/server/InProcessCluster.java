@@ -56,8 +56,12 @@ public final class InProcessCluster implements AutoCloseable {
     }
 
     NodeProcess.Config configOf(NodeInfo node) {
+        return configOf(node, file);
+    }
+
+    private NodeProcess.Config configOf(NodeInfo node, Path clusterFile) {
         return new NodeProcess.Config(
-                file, node, node.address(), folder.resolve(node.name()), folder.resolve("marks"), null);
+                clusterFile, node, node.address(), folder.resolve(node.name()), folder.resolve("marks"), null);
     }
 
     public NodeProcess process(int index) {
@@ -65,7 +69,11 @@ public final class InProcessCluster implements AutoCloseable {
     }
 
     public void start(NodeInfo node) throws IOException {
-        running.put(node, NodeProcess.start(configOf(node), bugs::add));
+        start(node, file);
+    }
+
+    public void start(NodeInfo node, Path clusterFile) throws IOException {
+        running.put(node, NodeProcess.start(configOf(node, clusterFile), bugs::add));
     }
 
     public void stop(NodeInfo node) {

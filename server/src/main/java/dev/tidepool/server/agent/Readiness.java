@@ -54,9 +54,7 @@ final class Readiness {
     /** What would stop a promote. The reason is for programs. */
     record Obstacle(String reason, String message) {
         static Obstacle of(Outcome.Reason why) {
-            return new Obstacle(
-                    why.name().toLowerCase(Locale.ROOT),
-                    why == Outcome.Reason.NO_MAJORITY ? "too few nodes answer this server" : VolumeApi.messageFor(why));
+            return new Obstacle(why.name().toLowerCase(Locale.ROOT), VolumeApi.messageFor(why));
         }
     }
 

@@ -90,7 +90,11 @@ class AgentCredentialTest extends AgentRig {
             give(refused.getValue());
             try (var agent = startWithCredential()) {
                 assertThat(get("/readyz")).contains(" 503 ", refused.getKey());
-                assertThat(put("v")).contains(" 401 ", refused.getKey());
+                // Some of these come while the agent is already asking for the cluster's time.
+                for (int pauseMs = 0; pauseMs < 1_000; pauseMs += 200) {
+                    Thread.sleep(pauseMs);
+                    assertThat(put("v")).contains(" 401 ", refused.getKey());
+                }
             }
             assertThat(keptFile()).doesNotExist();
         }

@@ -2,10 +2,15 @@ package dev.tidepool.server.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidepool.client.TidepoolClient;
+import dev.tidepool.creation.NewVolume;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.inventory.ServerChange;
 import dev.tidepool.server.gateway.access.Authority;
 import dev.tidepool.server.gateway.access.Caller;
 import dev.tidepool.server.gateway.access.Tokens;
+import dev.tidepool.transport.ClusterFile;
+import dev.tidepool.transport.KeyRing;
 import dev.tidepool.v1.VolumeRequest;
 import dev.tidepool.v1.WatchRequest;
 import io.grpc.InsecureChannelCredentials;
@@ -67,6 +72,30 @@ class MonitoringTest extends ServedCluster {
             assertThat(metrics()).contains("tidepool_lockouts_total{reason=\"expired\"} " + lockouts);
         }
         assertThat(metrics()).contains("tidepool_access_denied_total{reason=\"expired\"} 3");
+    }
+
+    @Test
+    void aNodeWhoseKeyIsRefusedSaysSoAndBlamesNoCaller() throws IOException {
+        ClusterFile other =
+                cluster.cluster.withKeys(cluster.cluster.keys().withNewKey(2).activating(2));
+        other.write(folder.resolve("other"));
+        cluster.stop(cluster.nodes.get(2));
+        cluster.start(cluster.nodes.get(2), folder.resolve("other"));
+        Http outcast = Http.to(serve(2, Gateway.Security.AUTO).url()).token(operatorToken);
+        assertThat(outcast.get("/readyz").status()).isEqualTo(503);
+        while (!outcast.get("/readyz").at("/message").contains("refuse this node's key")) {
+            LockSupport.parkNanos(100 * Scheduler.MS);
+        }
+        var read = outcast.get("/v1/read?volume=v");
+        assertThat(read.status()).isEqualTo(503);
+        assertThat(read.at("/message")).contains("this node's key", "try another node");
+
+        try (var client = TidepoolClient.builder().rehearse(false).open(other.withKeys(KeyRing.generate()))) {
+            var bar = client.inventory().bar("east");
+            assertThat(client.create(new NewVolume("w", "east", "west")).join().problem())
+                    .contains("its key has been retired");
+            assertThat(bar.join().status()).isEqualTo(ServerChange.Status.FORBIDDEN);
+        }
     }
 
     @Test

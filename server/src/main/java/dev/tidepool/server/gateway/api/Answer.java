@@ -25,6 +25,7 @@ record Answer(Code code, Reply reply) {
     private static final String FORGOTTEN =
             "the volume no longer knows what became of a request this old: read it to find out, and check your clock";
 
+    private static final String TOO_FEW = "too few nodes answered in time";
     private static final String REFUSED = "the nodes refuse the agent's credential, as ";
     private static final String FULL =
             "a node of this volume is short of memory, disk space or file descriptors, and takes no write that needs more; `tidepool status` names it";
@@ -131,8 +132,13 @@ record Answer(Code code, Reply reply) {
         return code == Code.UNAVAILABLE ? notApplied(reason) : unknown(reason);
     }
 
-    /** The caller's token was good, so a key that other nodes refuse is this node's trouble, and no 401. */
+    /** A node's caller can go elsewhere. Its token was good, so a key that other nodes refuse is this node's trouble, and no 401. */
     Answer atGateway() {
+        if (reply.getMessage().equals(TOO_FEW)) {
+            return new Answer(
+                    code,
+                    reply.toBuilder().setMessage(TOO_FEW + "; try another node").build());
+        }
         if (!reply.getReason().equals("key_unknown")) {
             return this;
         }
@@ -169,7 +175,7 @@ record Answer(Code code, Reply reply) {
 
     private static Reply.Builder because(Code code, Outcome.Reason reason) {
         return switch (reason) {
-            case NO_MAJORITY -> reply(code, "no_majority", "too few nodes answered this one in time; try another node");
+            case NO_MAJORITY -> reply(code, "no_majority", TOO_FEW);
             case OVERLOADED -> reply(code, "overloaded", "the volume or its nodes have too much to do");
             case FULL -> reply(code, "full", FULL);
             case GONE -> reply(code, "no_such_volume", "there is no such volume");

@@ -13,6 +13,7 @@ import dev.tidepool.driver.Request;
 import dev.tidepool.inventory.Inventory;
 import dev.tidepool.retry.KeyedRequests;
 import dev.tidepool.retry.KeyedWrite;
+import dev.tidepool.rpc.Denial;
 import dev.tidepool.watch.Watcher;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Consumer;
@@ -81,15 +82,19 @@ final class Desk {
             go.run();
             return;
         }
-        long startNs = nowNs();
+        // This may join a poll whose refusals have all come already.
+        long pollStartNs = nowNs() - ClusterClock.PATIENCE_NS;
         clock.recheck(() -> {
             if (isDue(key)) {
                 go.run();
             } else if (clock.isKnown()) {
                 refuse.accept(Answer.keyAhead(key.stamp() - clock.nowUs()));
             } else {
-                boolean refused = backend.rpc().refusals().since(startNs) != null;
-                refuse.accept(refused ? Answer.noMajority() : Answer.of(NO_MAJORITY));
+                Denial refusal = backend.rpc().refusals().since(pollStartNs);
+                refuse.accept(
+                        refusal == null
+                                ? Answer.of(NO_MAJORITY)
+                                : Answer.noMajority().explainedBy(refusal));
             }
         });
     }

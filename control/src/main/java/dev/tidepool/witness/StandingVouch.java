@@ -19,6 +19,6 @@ public final class StandingVouch {
     }
 
     public static RosterChange change(boolean given) {
-        return new RosterChange().set(SETTING, Boolean.toString(given));
+        return new RosterChange().enforce(SETTING, Boolean.toString(given));
     }
 }

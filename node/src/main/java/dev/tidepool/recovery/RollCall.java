@@ -1,6 +1,8 @@
 package dev.tidepool.recovery;
 
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.recovery.RemnantService.Finds;
+import dev.tidepool.recovery.RemnantService.Search;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.BoundedWork;
 import dev.tidepool.rpc.Method;
@@ -15,7 +17,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
- * Puts a recovery's questions to the nodes, and remembers which failed to answer. Every node of the roster must, because
+ * Puts questions about lost cells to the nodes, and remembers which failed to answer. In a recovery every node must, because
  * a cell may have moved to any of them: silence never shows that a cell is lost, only an operator's removal of its nodes.
  */
 public final class RollCall {
@@ -24,9 +26,15 @@ public final class RollCall {
 
     final Rpc rpc;
     final RosterView roster;
+    private final long patienceNs;
     private final Set<Integer> silent = new TreeSet<>();
 
     public RollCall(Rpc rpc, RosterView roster) {
+        this(rpc, roster, PATIENCE_NS);
+    }
+
+    RollCall(Rpc rpc, RosterView roster, long patienceNs) {
+        this.patienceNs = patienceNs;
         this.rpc = rpc;
         this.roster = roster;
     }
@@ -39,8 +47,25 @@ public final class RollCall {
                 .toList();
     }
 
-    void overAllNodes(BiConsumer<Integer, Runnable> work, Runnable done) {
-        BoundedWork.over(roster.nodeIds(), NODES_AT_ONCE, work, done);
+    boolean isSilent(int node) {
+        return silent.contains(node);
+    }
+
+    void over(List<Integer> nodes, BiConsumer<Integer, Runnable> work, Runnable done) {
+        BoundedWork.over(nodes, NODES_AT_ONCE, work, done);
+    }
+
+    /** Fetches every page from the cursor on, unless the node falls silent. */
+    void search(int node, Method<Search, Finds> method, Search search, Consumer<Remnant> found, Runnable done) {
+        Consumer<Finds> goOn = finds -> {
+            finds.remnants().forEach(found);
+            if (finds.cursor() == 0) {
+                done.run();
+            } else {
+                search(node, method, new Search(search.wanted(), finds.cursor()), found, done);
+            }
+        };
+        ask(node, method, search, goOn, done);
     }
 
     <Q extends Writable, R extends Writable> void ask(
@@ -49,7 +74,7 @@ public final class RollCall {
             rpc.scheduler().soon(unanswered);
             return;
         }
-        rpc.ask(List.of(node), method, Priority.BACKGROUND, request, PATIENCE_NS, reply -> {
+        rpc.ask(List.of(node), method, Priority.BACKGROUND, request, patienceNs, reply -> {
             if (reply == null) {
                 silent.add(node);
                 unanswered.run();

@@ -103,23 +103,7 @@ public final class Salvage {
             Consumer<Remnant> found,
             Runnable done) {
         var first = new RemnantService.Search(wanted, 0);
-        nodes.overAllNodes((node, next) -> search(node, method, first, found, next), done);
-    }
-
-    private void search(
-            int node,
-            Method<RemnantService.Search, RemnantService.Finds> method,
-            RemnantService.Search search,
-            Consumer<Remnant> found,
-            Runnable done) {
-        Consumer<RemnantService.Finds> goOn = finds -> {
-            finds.remnants().stream().map(copied::strip).forEach(found);
-            if (finds.cursor() == 0) {
-                done.run();
-            } else {
-                search(node, method, new RemnantService.Search(search.wanted(), finds.cursor()), found, done);
-            }
-        };
-        nodes.ask(node, method, search, goOn, done);
+        Consumer<Remnant> stripped = remnant -> found.accept(copied.strip(remnant));
+        nodes.over(nodes.roster.nodeIds(), (node, next) -> nodes.search(node, method, first, stripped, next), done);
     }
 }

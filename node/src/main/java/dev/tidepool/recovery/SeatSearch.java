@@ -7,15 +7,11 @@ import dev.tidepool.health.Health;
 import dev.tidepool.health.NodeState;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterView;
-import dev.tidepool.rpc.BoundedWork;
-import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -26,12 +22,9 @@ import java.util.function.IntPredicate;
  */
 public final class SeatSearch {
     private static final long PATIENCE_NS = Scheduler.SECOND;
-    private static final int NODES_AT_ONCE = 16;
 
-    private final Rpc rpc;
-    private final RosterView roster;
+    private final RollCall nodes;
     private final Health health;
-    private final Set<Integer> unanswering = new HashSet<>();
 
     /**
      * A cell in which no seat was found.
@@ -46,8 +39,7 @@ public final class SeatSearch {
     }
 
     public SeatSearch(Rpc rpc, RosterView roster, Health health) {
-        this.rpc = rpc;
-        this.roster = roster;
+        this.nodes = new RollCall(rpc, roster, PATIENCE_NS);
         this.health = health;
     }
 
@@ -62,7 +54,7 @@ public final class SeatSearch {
                 cells.stream().map(cell -> new Trail(cell, worthAsking, true)).toList();
         var wrecks = new TreeMap<Long, Wreck>();
         trails.forEach(trail -> wrecks.put(trail.wreck.cell(), trail.wreck));
-        rpc.scheduler().soon(() -> askNext(trails, unseated -> done.accept(wrecks)));
+        nodes.rpc.scheduler().soon(() -> askNext(trails, unseated -> done.accept(wrecks)));
     }
 
     private void askNext(List<Trail> open, Consumer<List<Unseated>> done) {
@@ -76,34 +68,26 @@ public final class SeatSearch {
             done.accept(open.stream().map(Trail::unseated).toList());
             return;
         }
-        BoundedWork.over(
-                List.copyOf(byNode.entrySet()),
-                NODES_AT_ONCE,
-                (each, next) -> ask(each.getKey(), each.getValue(), 0, next),
+        nodes.over(
+                List.copyOf(byNode.keySet()),
+                (node, next) -> ask(node, byNode.getOrDefault(node, Map.of()), next),
                 () -> askNext(open.stream().filter(Trail::isOpen).toList(), done));
     }
 
-    private void ask(int node, Map<Long, Trail> trails, long cursor, Runnable done) {
-        var search = new RemnantService.Search(List.copyOf(trails.keySet()), cursor);
-        rpc.ask(List.of(node), RemnantService.BY_CELL, Priority.BACKGROUND, search, PATIENCE_NS, finds -> {
-            if (finds == null) {
-                unanswering.add(node);
-                done.run();
-                return;
+    private void ask(int node, Map<Long, Trail> trails, Runnable done) {
+        Consumer<Remnant> found = remnant -> {
+            Trail trail = trails.get(remnant.cell());
+            if (trail != null) {
+                trail.wreck.add(remnant);
             }
-            for (Remnant remnant : finds.remnants()) {
-                Trail trail = trails.get(remnant.cell());
-                if (trail != null) {
-                    trail.wreck.add(remnant);
-                }
-            }
-            if (finds.cursor() == 0) {
-                trails.values().forEach(trail -> trail.answered.add(node));
-                done.run();
-            } else {
-                ask(node, trails, finds.cursor(), done);
-            }
-        });
+        };
+        nodes.search(
+                node, RemnantService.BY_CELL, new RemnantService.Search(List.copyOf(trails.keySet()), 0), found, () -> {
+                    if (!nodes.isSilent(node)) {
+                        trails.values().forEach(trail -> trail.answered.add(node));
+                    }
+                    done.run();
+                });
     }
 
     private final class Trail {
@@ -124,7 +108,7 @@ public final class SeatSearch {
             int most = begun || exhaustive ? Seat.PER_CELL : 1;
             begun = true;
             return unheard().stream()
-                    .filter(node -> worthAsking.test(node) && !unanswering.contains(node))
+                    .filter(node -> worthAsking.test(node) && !nodes.isSilent(node))
                     .sorted(Comparator.comparing(node -> health.state(node) != NodeState.UP))
                     .limit(most)
                     .toList();
@@ -140,7 +124,7 @@ public final class SeatSearch {
 
         private List<Integer> unheard() {
             return wreck.lastLocation().nodes().stream()
-                    .filter(node -> !answered.contains(node) && roster.role(node) != NodeRole.REMOVED)
+                    .filter(node -> !answered.contains(node) && nodes.roster.role(node) != NodeRole.REMOVED)
                     .toList();
         }
     }

@@ -48,7 +48,8 @@ public final class Turn {
 
     private void pushAll(Verb verb, Consumer<Optional<String>> done) {
         var objections = new TreeSet<String>();
-        nodes.overAllNodes(
+        nodes.over(
+                nodes.roster.nodeIds(),
                 (node, next) -> nodes.ask(
                         node,
                         Turnstile.METHOD,

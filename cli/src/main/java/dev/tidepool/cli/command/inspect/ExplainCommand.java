@@ -2,7 +2,6 @@ package dev.tidepool.cli.command.inspect;
 
 import dev.tidepool.cli.admin.Lookout;
 import dev.tidepool.cli.console.BadInput;
-import dev.tidepool.cli.console.Console;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.inspect.Explanation;
 import dev.tidepool.topology.Names;
@@ -11,10 +10,8 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -24,12 +21,7 @@ import picocli.CommandLine.Parameters;
             "The epoch and copies are those that `read` gives. Without a quorum it shows the last known ones, and says so.",
             "Exits with 5 if the cell cannot commit, 1 if there is no such volume, and 3 if the catalog does not answer."
         })
-public final class ExplainCommand implements Callable<Integer> {
-    @Mixin
-    private final Console console = new Console();
-
-    @Mixin
-    private final LookoutOptions cluster = new LookoutOptions();
+public final class ExplainCommand extends LookoutCommand {
 
     @Parameters(paramLabel = "VOLUME", description = "The volume's name.")
     private String volume = "";
@@ -37,7 +29,7 @@ public final class ExplainCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         BadInput.guard(() -> Names.check("volume", volume));
-        try (Lookout lookout = cluster.open()) {
+        try (Lookout lookout = openLookout()) {
             Explanation explanation = lookout.explain(volume);
             console.result(text(explanation), explanation);
             return switch (explanation.finding()) {

@@ -1,7 +1,6 @@
 package dev.tidepool.cli.command.inspect;
 
 import dev.tidepool.cli.admin.Lookout;
-import dev.tidepool.cli.console.Console;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.inspect.Advice;
 import dev.tidepool.inspect.StatusReport;
@@ -18,12 +17,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -31,15 +28,9 @@ import picocli.CommandLine.Option;
         header = "Show the nodes, how many more members the cells can lose, and what cannot be seen.",
         description =
                 "It needs no quorum, so it works on either side of a partition. Exits with 5 if a node is in trouble or a cell is short of members.")
-public final class StatusCommand implements Callable<Integer> {
+public final class StatusCommand extends LookoutCommand {
     /** About a screen. A larger fleet is shown by its nodes in trouble. */
     private static final int MAX_ROWS = 40;
-
-    @Mixin
-    private final Console console = new Console();
-
-    @Mixin
-    private final LookoutOptions cluster = new LookoutOptions();
 
     @Option(
             names = "--from",
@@ -52,7 +43,7 @@ public final class StatusCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        try (Lookout lookout = cluster.open()) {
+        try (Lookout lookout = openLookout()) {
             StatusReport report = from == null ? lookout.status() : lookout.statusFrom(from);
             var text = new Text();
             nodes(text, report);

@@ -1,17 +1,14 @@
 package dev.tidepool.cli.command.inspect;
 
 import dev.tidepool.cli.admin.Lookout;
-import dev.tidepool.cli.console.Console;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.csv.BadInputException;
 import dev.tidepool.inspect.Inspector.Vouched;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -25,12 +22,7 @@ import picocli.CommandLine.Parameters;
             "",
             "Exits with 3 if a node was not vouched for, and with 4 if that is not known. Silent nodes of a machine, rack or zone are only listed, if any other answers. It is safe to repeat."
         })
-public final class VouchCommand implements Callable<Integer> {
-    @Mixin
-    private final Console console = new Console();
-
-    @Mixin
-    private final LookoutOptions cluster = new LookoutOptions();
+public final class VouchCommand extends LookoutCommand {
 
     @Parameters(
             paramLabel = "NODE",
@@ -63,7 +55,7 @@ public final class VouchCommand implements Callable<Integer> {
         if (!List.of("on", "off", "show").contains(word)) {
             throw new BadInputException("--standing takes on, off or show, and not '" + word + "'");
         }
-        try (Lookout lookout = cluster.open()) {
+        try (Lookout lookout = openLookout()) {
             boolean given = word.equals("show") ? lookout.hasStandingVouch() : word.equals("on");
             if (!word.equals("show")) {
                 lookout.setStandingVouch(given);
@@ -78,7 +70,7 @@ public final class VouchCommand implements Callable<Integer> {
     }
 
     private int vouchOnce() throws IOException {
-        try (Lookout lookout = cluster.open()) {
+        try (Lookout lookout = openLookout()) {
             Map<String, Vouched> outcomes = lookout.vouch(nodes, moved);
             var text = new Text();
             outcomes.forEach((node, outcome) -> text.line(node + ": "

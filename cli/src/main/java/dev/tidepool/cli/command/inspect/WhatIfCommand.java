@@ -2,16 +2,13 @@ package dev.tidepool.cli.command.inspect;
 
 import dev.tidepool.cli.admin.Lookout;
 import dev.tidepool.cli.console.BadInput;
-import dev.tidepool.cli.console.Console;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.inspect.Forecast;
 import dev.tidepool.inspect.Scope;
 import dev.tidepool.topology.Words;
 import java.io.IOException;
 import java.util.List;
-import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -22,12 +19,7 @@ import picocli.CommandLine.Parameters;
             "The nodes count from their own cells, on top of all that is down already. A rack or zone takes its storage servers with it. Nothing is changed.",
             "Exits with 0 if every volume would keep a copy and every cell a quorum, and otherwise with 5. If a cell would be left with just 4 members, the first line says so."
         })
-public final class WhatIfCommand implements Callable<Integer> {
-    @Mixin
-    private final Console console = new Console();
-
-    @Mixin
-    private final LookoutOptions cluster = new LookoutOptions();
+public final class WhatIfCommand extends LookoutCommand {
 
     @Parameters(
             paramLabel = "PART",
@@ -42,7 +34,7 @@ public final class WhatIfCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         List<Scope> stopping =
                 BadInput.guard(() -> parts.stream().map(Scope::parse).toList());
-        try (Lookout lookout = cluster.open()) {
+        try (Lookout lookout = openLookout()) {
             Forecast forecast = lookout.whatIf(stopping);
             console.result(text(forecast), forecast);
             return forecast.safe() && !(keepSlack && forecast.cellsWithoutSlack() > 0) ? Exit.OK : Exit.UNHEALTHY;

@@ -3,9 +3,8 @@ package dev.tidepool.cli.command.upkeep;
 import dev.tidepool.cli.admin.Holders;
 import dev.tidepool.cli.admin.Issuer;
 import dev.tidepool.cli.admin.Operator;
-import dev.tidepool.cli.command.ClusterOption;
+import dev.tidepool.cli.command.ClusterCommand;
 import dev.tidepool.cli.console.BadInput;
-import dev.tidepool.cli.console.Console;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.csv.BadInputException;
 import dev.tidepool.env.Role;
@@ -28,11 +27,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.Callable;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -46,15 +43,9 @@ import picocli.CommandLine.Parameters;
             "An agent renews its own. To renew any other, issue it again and replace the file, which is reread within 2 s. "
                     + "Revoking ends all that were issued under a name so far, and no later ones. For a server it ends its tokens too."
         })
-public final class CredentialCommand implements Callable<Integer> {
+public final class CredentialCommand extends ClusterCommand {
     private static final int MAX_DAYS = 3_650;
     private static final int MINUTES_PER_DAY = 24 * 60;
-
-    @Mixin
-    private final Console console = new Console();
-
-    @Mixin
-    private final ClusterOption cluster = new ClusterOption();
 
     @Parameters(index = "0", paramLabel = "issue|list|revoke", description = "What to do.")
     private Verb verb = Verb.ISSUE;

@@ -1,8 +1,7 @@
 package dev.tidepool.cli.command.upkeep;
 
 import dev.tidepool.cli.admin.Operator;
-import dev.tidepool.cli.command.ClusterOption;
-import dev.tidepool.cli.console.Console;
+import dev.tidepool.cli.command.ClusterCommand;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.cli.rollout.Halt;
 import dev.tidepool.cli.rollout.Rollout;
@@ -23,10 +22,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -43,13 +40,7 @@ import picocli.CommandLine.Parameters;
             "Two racks go first, then their zone, then each other zone. Each stage is watched, and its traffic is compared with that of the untouched nodes.",
             "Stops with 5 at the first failure."
         })
-public final class RolloutCommand implements Callable<Integer> {
-    @Mixin
-    private final Console console = new Console();
-
-    @Mixin
-    private final ClusterOption cluster = new ClusterOption();
-
+public final class RolloutCommand extends ClusterCommand {
     @Parameters(paramLabel = "COMMAND", description = "A program and its first arguments. No shell reads them.")
     private List<String> command = List.of();
 

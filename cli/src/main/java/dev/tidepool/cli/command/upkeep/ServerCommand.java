@@ -1,30 +1,21 @@
 package dev.tidepool.cli.command.upkeep;
 
-import dev.tidepool.cli.command.ClusterOption;
+import dev.tidepool.cli.command.ClusterCommand;
 import dev.tidepool.cli.command.volume.ListCommand;
 import dev.tidepool.cli.console.BadInput;
-import dev.tidepool.cli.console.Console;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.client.InventoryClient;
 import dev.tidepool.client.TidepoolClient;
 import dev.tidepool.csv.BadInputException;
 import dev.tidepool.inventory.ServerChange;
 import java.io.IOException;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 /** A command that changes what one storage server may do. */
-public abstract class ServerCommand implements Callable<Integer> {
-    @Mixin
-    private final Console console = new Console();
-
-    @Mixin
-    private final ClusterOption cluster = new ClusterOption();
-
+public abstract class ServerCommand extends ClusterCommand {
     @Parameters(paramLabel = "SERVER", description = "The storage server's name.")
     private String server = "";
 

@@ -1,20 +1,17 @@
 package dev.tidepool.cli.command.inspect;
 
 import dev.tidepool.cli.admin.Lookout;
-import dev.tidepool.cli.command.ClusterOption;
+import dev.tidepool.cli.command.ClusterCommand;
 import dev.tidepool.csv.BadInputException;
 import dev.tidepool.transport.ClusterFile;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** How to reach a cluster, even when none of its seeds can be reached. */
-final class LookoutOptions {
-    @Mixin
-    private final ClusterOption cluster = new ClusterOption();
+/** A command that looks at a cluster, even when none of its seeds can be reached. */
+abstract class LookoutCommand extends ClusterCommand {
 
     @Option(
             names = "--seed",
@@ -22,7 +19,7 @@ final class LookoutOptions {
             description = "Get the list of nodes from this node, and not from the seeds in the cluster file.")
     private Map<String, String> seeds = new LinkedHashMap<>();
 
-    Lookout open() throws IOException {
+    Lookout openLookout() throws IOException {
         ClusterFile file = cluster.read();
         return new Lookout(seeds.isEmpty() ? file : file.withSeeds(chosenSeeds()));
     }

@@ -59,7 +59,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | [gateway](gateway.md) | One port serves HTTP and gRPC, and any node can take a retry | Current. How keys are timed is replaced by [clocks](clocks.md) |
 | [crowded-gateway](crowded-gateway.md) | At a limit, whoever holds the most gives way | Current |
 | [agent](agent.md) | The Java client, as a local process, serves other languages | Current, but for its [warm-up](agent-warm-up.md) |
-| [agent-readiness](agent-readiness.md) | An agent's readiness is a real read of one of its volumes | Current |
+| [agent-readiness](agent-readiness.md) | An agent's readiness is a real read of one of its volumes | Current. It now [sees a bar](false-alarms.md#a-barred-server) too |
 | [agent-warm-up](agent-warm-up.md) | An agent warms up briefly, with the quick compiler alone | Current |
 | [server-credentials](server-credentials.md) | Each server has a credential that members enforce, with no handshake | Current, but agents now [renew theirs](credential-renewal.md) |
 | [credential-renewal](credential-renewal.md) | Agents renew their own credentials, and keep what works | Current |
@@ -75,6 +75,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | --- | --- | --- |
 | [status](status.md) | A survey has the nodes count their cells against one picture of who is up | Current. The metrics now count by its rule too ([status-advice](status-advice.md)) |
 | [status-advice](status-advice.md) | One list of advice serves the terminal and the page | Current |
+| [false-alarms](false-alarms.md) | A survey carries its age, a loss is confirmed by the members, and only a lockout pages | Current |
 | [recovery](recovery.md) | A lost cell is replaced, in an epoch from the clock | Current, with the corrections in [operator-mistakes](operator-mistakes.md) and [clocks](clocks.md) |
 | [operator-mistakes](operator-mistakes.md) | A recovery may be suspended, `explain` reads the cell, and `attach` checks its server | Current |
 | [rollout](rollout.md) | A rollout plans its steps from the real cells, and cells have no colours | Current |

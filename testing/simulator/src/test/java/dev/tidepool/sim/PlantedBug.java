@@ -9,8 +9,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import javax.tools.ToolProvider;
-import org.jspecify.annotations.Nullable;
 
 /** A few edits to the product's sources, which are made in a scratch copy and never touch the product. */
 record PlantedBug(String name, Level level, List<Edit> edits) {
@@ -39,9 +40,10 @@ record PlantedBug(String name, Level level, List<Edit> edits) {
         return bugs;
     }
 
-    /** Runs seeds from 1 on the broken code, and returns the first failure, or null. */
-    @Nullable
-    String hunt(long mostSeeds) throws IOException, ReflectiveOperationException {
+    /** Runs these seeds on the broken code, and returns the first that fails, with its failure. */
+    @SuppressWarnings("unchecked")
+    Optional<Map.Entry<Long, Throwable>> hunt(long firstSeed, long count)
+            throws IOException, ReflectiveOperationException {
         Path scratch = Files.createTempDirectory(Path.of("target"), "planted");
         compile(scratch);
         var urls = new ArrayList<URL>(List.of(scratch.toUri().toURL()));
@@ -49,9 +51,9 @@ record PlantedBug(String name, Level level, List<Edit> edits) {
             urls.add(Path.of(entry).toUri().toURL());
         }
         try (var loader = new URLClassLoader(urls.toArray(URL[]::new), ClassLoader.getPlatformClassLoader())) {
-            return (String) loader.loadClass(Sweep.class.getName())
-                    .getMethod("firstFailure", String.class, long.class)
-                    .invoke(null, level.name(), mostSeeds);
+            return (Optional<Map.Entry<Long, Throwable>>) loader.loadClass(Sweep.class.getName())
+                    .getMethod("firstFailure", String.class, long.class, long.class)
+                    .invoke(null, level.name(), firstSeed, count);
         }
     }
 

@@ -2,6 +2,7 @@ package dev.tidepool.sim;
 
 import dev.tidepool.sim.world.World;
 import java.io.IOException;
+import java.util.concurrent.ExecutionException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -10,9 +11,6 @@ import picocli.CommandLine.Parameters;
 /** What {@code testing/simulator/run} runs. */
 @Command(name = "testing/simulator/run", mixinStandardHelpOptions = true, scope = CommandLine.ScopeType.INHERIT)
 public final class Simulate {
-    /** Far more than any planted bug needs, as any change to the protocol deals the seeds anew. */
-    private static final long MOST_SEEDS_PER_BUG = 100_000;
-
     private static final int MAX_FAILURES = 10;
 
     private Simulate() {}
@@ -46,13 +44,15 @@ public final class Simulate {
     }
 
     @Command(description = "Plants each known bug in a copy of the code, and exits with 1 if any goes unnoticed.")
-    int planted() throws IOException, ReflectiveOperationException {
-        int missed = 0;
-        for (PlantedBug bug : PlantedBug.all()) {
-            String failure = bug.hunt(MOST_SEEDS_PER_BUG);
-            missed += failure == null ? 1 : 0;
-            System.out.printf("%-56s %.60s%n", bug.name(), failure == null ? "NOT CAUGHT" : failure);
+    int planted(
+            @Option(names = "--save-seeds", description = "Notes each catching seed, to be tried first next time.")
+                    boolean save)
+            throws IOException, ReflectiveOperationException, InterruptedException, ExecutionException {
+        var hunt = new Hunt();
+        boolean caughtAll = hunt.run(PlantedBug.all());
+        if (save) {
+            hunt.saveSeeds();
         }
-        return missed == 0 ? 0 : 1;
+        return caughtAll ? 0 : 1;
     }
 }

@@ -2,11 +2,12 @@ package dev.tidepool.sim;
 
 import dev.tidepool.sim.world.World;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Runs a range of seeds on several threads. */
 public final class Sweep {
@@ -29,8 +30,9 @@ public final class Sweep {
     /** Stops early after that many failures. Seeds start in order, so the lowest failing one is always among them. */
     static Sweep run(Level level, long firstSeed, long count, int maxFailures) throws InterruptedException {
         var sweep = new Sweep(level, firstSeed, count, maxFailures);
-        List<Thread> workers =
-                Stream.generate(() -> new Thread(sweep::work)).limit(CORES).toList();
+        List<Thread> workers = Stream.generate(() -> new Thread(sweep::work))
+                .limit(Math.min(CORES, count))
+                .toList();
         workers.forEach(Thread::start);
         for (Thread worker : workers) {
             worker.join();
@@ -39,13 +41,10 @@ public final class Sweep {
     }
 
     /** For a caller in another class loader, with which only the JDK's types are shared. */
-    public static @Nullable String firstFailure(String level, long count) throws InterruptedException {
-        SortedMap<Long, Throwable> found =
-                run(Level.valueOf(level), 1, count, 1).failures();
-        return found.isEmpty()
-                ? null
-                : "seed " + found.firstKey() + ": "
-                        + found.get(found.firstKey()).getMessage();
+    public static Optional<Map.Entry<Long, Throwable>> firstFailure(String level, long firstSeed, long count)
+            throws InterruptedException {
+        return run(Level.valueOf(level), firstSeed, count, 1).failures().entrySet().stream()
+                .findFirst();
     }
 
     Level level() {

@@ -1,0 +1,64 @@
+package dev.tidepool.sim;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ForkJoinTask;
+
+/** Finds a seed that catches each planted bug. It tries the one that caught it last before it sweeps. */
+final class Hunt {
+    /** A seed and a bug's name on each line. */
+    private static final Path LAST_SEEDS = Path.of("src/test/resources/planted-seeds.txt");
+
+    /** Far more than any planted bug needs, as any change to the protocol deals the seeds anew. */
+    private static final long MOST_SEEDS_PER_BUG = 100_000;
+
+    private final Map<String, Long> lastSeeds = new HashMap<>();
+    private final Map<String, Long> seeds = new LinkedHashMap<>();
+
+    Hunt() throws IOException {
+        for (String line : Files.readAllLines(LAST_SEEDS)) {
+            String[] words = line.split(" ", 2);
+            lastSeeds.put(words[1], Long.valueOf(words[0]));
+        }
+    }
+
+    /** Prints a line for each bug, and returns whether all were caught. */
+    boolean run(List<PlantedBug> bugs)
+            throws IOException, ReflectiveOperationException, InterruptedException, ExecutionException {
+        var firstTries = new HashMap<PlantedBug, ForkJoinTask<Optional<Map.Entry<Long, Throwable>>>>();
+        var cores = new ForkJoinPool();
+        for (PlantedBug bug : bugs) {
+            firstTries.put(bug, cores.submit(() -> bug.hunt(lastSeeds.getOrDefault(bug.name(), 1L), 1)));
+        }
+        for (PlantedBug bug : bugs) {
+            Optional<Map.Entry<Long, Throwable>> caught = firstTries.get(bug).get();
+            if (caught.isEmpty()) {
+                caught = bug.hunt(1, MOST_SEEDS_PER_BUG);
+            }
+            caught.ifPresent(failure -> seeds.put(bug.name(), failure.getKey()));
+            System.out.printf(
+                    "%-56s %.60s%n",
+                    bug.name(),
+                    caught.map(failure -> "seed " + failure.getKey() + ": "
+                                    + failure.getValue().getMessage())
+                            .orElse("NOT CAUGHT"));
+        }
+        return seeds.size() == bugs.size();
+    }
+
+    void saveSeeds() throws IOException {
+        Files.write(
+                LAST_SEEDS,
+                seeds.entrySet().stream()
+                        .map(bug -> bug.getValue() + " " + bug.getKey())
+                        .toList());
+    }
+}

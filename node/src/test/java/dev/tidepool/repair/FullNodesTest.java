@@ -22,6 +22,7 @@ import dev.tidepool.inspect.Sighting;
 import dev.tidepool.inspect.StatusReport;
 import dev.tidepool.limits.Gauges;
 import dev.tidepool.limits.Shortages;
+import dev.tidepool.member.Limits;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.store.Table;
@@ -42,24 +43,23 @@ class FullNodesTest {
     @Test
     void putsAreRefusedBeforeTheHeapIsUsedUp() {
         var pool = new Pool(1, 7, 3, 1, 200);
-        long capacityBytes = 1 << 20;
-        pool.running
-                .values()
-                .forEach(each ->
-                        each.node().limits().measured(new Gauges((32L << 20) + 2 * capacityBytes, 1L << 40, 1, 100)));
+        long heapBytes = 34 << 20;
+        long capacityBytes = heapBytes - Limits.workingBytes(heapBytes);
+        pool.running.values().forEach(each -> each.node().limits().measured(new Gauges(heapBytes, 1L << 40, 1, 100)));
 
-        int refused = 0;
+        int stored = 0;
         for (int volume = 0; volume < 200; volume++) {
             Outcome outcome = pool.run(volume, Transaction.put("s" + volume % 3, 1, KEY, Bytes.wrap(new byte[7_000])));
-            if (!(outcome instanceof Outcome.Answered)) {
+            if (outcome instanceof Outcome.Answered) {
+                assertThat(stored++).as("puts stored before this one").isEqualTo(volume);
+            } else {
                 assertFull(outcome);
-                refused++;
             }
         }
 
-        assertThat(refused).isBetween(50, 120);
+        assertThat(stored * 7_000L).as("most of the room is put to use").isGreaterThan(capacityBytes / 2);
         assertThat(pool.running.values())
-                .allSatisfy(each -> assertThat(each.store().heapBytes()).isLessThan(capacityBytes * 82 / 100));
+                .allSatisfy(each -> assertThat(each.store().heapBytes()).isLessThan(capacityBytes * FULL / 100));
     }
 
     @ParameterizedTest

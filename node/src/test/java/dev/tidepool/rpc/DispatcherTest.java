@@ -1,6 +1,7 @@
 package dev.tidepool.rpc;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.tidepool.env.Network;
 import dev.tidepool.env.Scheduler;
@@ -61,13 +62,20 @@ class DispatcherTest {
 
     @Test
     void queuesShrinkToFitASmallHeap() {
+        int held = failoversHeldIn(10 << 20);
+        assertThat(held)
+                .as("each takes some hundred bytes of the heap")
+                .isBetween((10 << 20) / 1_000, (10 << 20) / 200);
+        assertThat(failoversHeldIn(5 << 20)).isCloseTo(held / 2, withinPercentage(1));
+    }
+
+    private int failoversHeldIn(int bytes) {
         var node = new Stalled();
-        node.dispatcher.queueAtMost(10 << 20);
+        node.dispatcher.queueAtMost(bytes);
         for (int i = 0; i < 60_000; i++) {
             node.hear(BEGIN, Priority.FAILOVER, random.nextLong() | 1, 1);
         }
-
-        assertThat(node.serveAll()).hasSizeBetween(15_000, 20_000);
+        return node.serveAll().size();
     }
 
     @Test

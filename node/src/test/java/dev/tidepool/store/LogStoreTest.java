@@ -90,13 +90,16 @@ class LogStoreTest {
 
     @Test
     void theRowsCountTheSameAfterARestart() {
-        long emptyBytes = store.heapBytes();
+        LogStore onlyEverOneRow = new SimStorage(1, 1, new SplittableRandom(1)).open(time);
+        long emptyBytes = onlyEverOneRow.heapBytes();
+        onlyEverOneRow.put(REPLICAS, 1, new byte[1_000]);
+
         store.put(REPLICAS, 1, new byte[500]);
         store.put(REPLICAS, 1, new byte[1_000]);
         store.put(REPLICAS, 2, new byte[300]);
         store.remove(REPLICAS, 2);
         time.runFor(SECOND);
-        assertThat(store.heapBytes() - emptyBytes).isBetween(1_000L, 1_064L);
+        assertThat(store.heapBytes()).isEqualTo(onlyEverOneRow.heapBytes()).isGreaterThanOrEqualTo(emptyBytes + 1_000);
         assertThat(storage.open(time).heapBytes()).isEqualTo(store.heapBytes());
     }
 

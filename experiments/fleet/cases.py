@@ -151,13 +151,20 @@ def cuts(case, fleet):
     racks = fleet.racks_of("z2")
     half = len(racks) // 2
     for turn, (one, other, both_ways) in enumerate(
-        [(racks[:1], None, False), (racks[:1], racks[1:2], True), (racks[:half], racks[half:], True), (racks, None, True)]
+        [
+            (racks[:1], None, False),
+            (racks[:1], racks[1:2], True),
+            (racks[:half], racks[half:], True),
+            (racks, None, True),
+        ]
     ):
         from_ms = turn * CUT_PERIOD_MS
         sides = ["|".join(f"rack:{rack}" for rack in side) if side else "all" for side in (one, other)]
         case.cut(from_ms, from_ms + 12_000, *sides, both_ways)
         near = set(one + (other or []))
-        for volume, *copies in case.take(case.failovers // 10, lambda a, b: fleet.rack[a] in near or fleet.rack[b] in near):
+        for volume, *copies in case.take(
+            case.failovers // 10, lambda a, b: fleet.rack[a] in near or fleet.rack[b] in near
+        ):
             for copy in copies:
                 case.add(from_ms + case.between(3_000, 7_000), "cas", volume, copy, key=copy, value="x")
 

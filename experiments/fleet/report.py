@@ -24,7 +24,9 @@ def percentiles(times_us):
     times = sorted(times_us)
     if not times:
         return "none"
-    return " ".join(f"p{p}={times[min(len(times) - 1, int(len(times) * p / 100))] / 1000:.2f}" for p in (50, 99, 99.9, 100))
+    return " ".join(
+        f"p{p}={times[min(len(times) - 1, int(len(times) * p / 100))] / 1000:.2f}" for p in (50, 99, 99.9, 100)
+    )
 
 
 def waits(history):
@@ -57,7 +59,9 @@ def network(pings, history):
 def census(samples):
     last = None
     for sample in samples:
-        short = [sample[column] for column in ("healthy_6", "healthy_5", "healthy_4", "healthy_3_or_fewer", "silent_nodes")]
+        short = [
+            sample[column] for column in ("healthy_6", "healthy_5", "healthy_4", "healthy_3_or_fewer", "silent_nodes")
+        ]
         if short != last:
             print(f"{int(sample['at_us']) / 1e6:.1f} s: cells with 6, 5, 4, fewer, and silent nodes: {' '.join(short)}")
         last = short
@@ -67,10 +71,16 @@ def cuts(case, faults, history, members):
     """A server reaches a node if packets pass both ways. An answer that came only after the heal does not count."""
     rack = {row["server"]: row["rack"] for row in read(case / "servers.csv")}
     rack |= {row["node"]: row["rack"] for row in read(case / "nodes.csv")}
-    for cut, heal in zip([b for a, b in zip([None, *faults], faults) if not a or a["action"] == "heal"],
-                         [fault for fault in faults if fault["action"] == "heal"]):
+    for cut, heal in zip(
+        [b for a, b in zip([None, *faults], faults) if not a or a["action"] == "heal"],
+        [fault for fault in faults if fault["action"] == "heal"],
+    ):
         one = {term.removeprefix("rack:") for term in cut["target"].split("|")}
-        other = set(rack.values()) - one if cut["value"] == "all" else {t.removeprefix("rack:") for t in cut["value"].split("|")}
+        other = (
+            set(rack.values()) - one
+            if cut["value"] == "all"
+            else {t.removeprefix("rack:") for t in cut["value"].split("|")}
+        )
 
         def talk(a, b):
             return not (rack[a] in one and rack[b] in other or rack[b] in one and rack[a] in other)
@@ -100,7 +110,9 @@ def main(workload, history_file, parts):
     for case in read(workload / "cases.csv"):
 
         def during(rows, column, per_ms=1000, slack_ms=1):
-            return [row for row in rows if 0 <= float(row[column]) / per_ms - float(case["from_ms"]) <= length_ms + slack_ms]
+            return [
+                row for row in rows if 0 <= float(row[column]) / per_ms - float(case["from_ms"]) <= length_ms + slack_ms
+            ]
 
         length_ms = float(case["to_ms"]) - float(case["from_ms"])
         print(f"\n{case['case']}, from {case['from_ms']} ms")

@@ -68,7 +68,9 @@ class Scraper:
         return self
 
     async def read(self, metric):
-        self.writer.write(f"GET /metrics HTTP/1.1\r\nHost: {self.address}\r\nAuthorization: Bearer {token()}\r\n\r\n".encode())
+        self.writer.write(
+            f"GET /metrics HTTP/1.1\r\nHost: {self.address}\r\nAuthorization: Bearer {token()}\r\n\r\n".encode()
+        )
         head = await self.reader.readuntil(b"\r\n\r\n")
         body = await self.reader.readexactly(int(re.search(rb"(?i)content-length: (\d+)", head)[1]))
         return float(re.search(rb"\ntidepool_%s (\S+)" % metric.encode(), body)[1])

@@ -36,14 +36,19 @@ def start(n, options=""):
     files = "ulimit -n 128;" if CASE == "descriptors" else ""
     running[n] = subprocess.Popen(
         f"{files} TIDEPOOL_JAVA_OPTS='-XX:TieredStopAtLevel=1 {heap}' exec ./tidepool node --name n{n}"
-        f" --topology {work}/nodes.csv --data {work}/disk{n}/data {options} >>{work}/n{n}.log 2>&1", shell=True)
+        f" --topology {work}/nodes.csv --data {work}/disk{n}/data {options} >>{work}/n{n}.log 2>&1",
+        shell=True,
+    )
 
 
 def call(n, path, body=None, fresh=False):
     if fresh or getattr(links, "node", None) != n:
         links.node, links.open = n, http.client.HTTPConnection(f"127.0.1.{n}", 7400, timeout=15)
-    headers = {"Authorization": "Bearer " + token, "Content-Type": "application/json",
-               "Idempotency-Key": f"{time.time():.6f}-{uuid.uuid4().hex}"}
+    headers = {
+        "Authorization": "Bearer " + token,
+        "Content-Type": "application/json",
+        "Idempotency-Key": f"{time.time():.6f}-{uuid.uuid4().hex}",
+    }
     links.open.request("POST" if body else "GET", path, json.dumps(body) if body else None, headers)
     reply = links.open.getresponse()
     return reply.status, reply.read().decode()
@@ -61,8 +66,15 @@ def each(title, operation, volumes, **fields):
 
 def show():
     print(sh(f"./tidepool status | head -n {len(NODES) + 3}"))
-    print(*(line for line in call(7, "/metrics", fresh=True)[1].split("\n")
-            if line.startswith(("tidepool_limit", "tidepool_full", "tidepool_disk_fault"))), sep="\n", flush=True)
+    print(
+        *(
+            line
+            for line in call(7, "/metrics", fresh=True)[1].split("\n")
+            if line.startswith(("tidepool_limit", "tidepool_full", "tidepool_disk_fault"))
+        ),
+        sep="\n",
+        flush=True,
+    )
 
 
 def crowd():
@@ -87,7 +99,9 @@ for name, rows in {
 sh(f"./tidepool init {work}/nodes.csv --max-volumes 20000 --no-wait")
 for n in NODES:
     start(n, "--no-rehearsal")
-sh(f"./tidepool init {work}/nodes.csv --servers {work}/servers.csv --timeout 60; ./tidepool create --csv {work}/volumes.csv")
+sh(
+    f"./tidepool init {work}/nodes.csv --servers {work}/servers.csv --timeout 60; ./tidepool create --csv {work}/volumes.csv"
+)
 token = sh("./tidepool token operator me")
 
 connections = crowd() if CASE == "descriptors" else []

@@ -114,7 +114,15 @@ def replay(options):
         time.sleep(max(0, began + len(samples) + 1 - time.monotonic()))
         now = [busy_ticks(group) for group in groups]
         largest = max(map(resident_mib, children(process.pid)), default=0)
-        samples.append((now[0] - before[0], now[1] - before[1], largest, unread_kib(children(process.pid)), unread_kib([process.pid])))
+        samples.append(
+            (
+                now[0] - before[0],
+                now[1] - before[1],
+                largest,
+                unread_kib(children(process.pid)),
+                unread_kib([process.pid]),
+            )
+        )
         before = now
     if process.returncode != 0:
         sys.exit("".join(notes) + process.stderr.read())
@@ -133,14 +141,18 @@ def report(options, samples):
             due, end = int(row["due_us"]), int(row["end_us"])
             is_answer = row["outcome"] in ("ok", "refused")
             second = due // 1_000_000
-            (promotes if row["op"] == "promote" else others)[second].append((end - due) / 1000 if is_answer else math.inf)
+            (promotes if row["op"] == "promote" else others)[second].append(
+                (end - due) / 1000 if is_answer else math.inf
+            )
             if row["op"] == "promote":
                 lags[second].append((int(row["start_us"]) - due) / 1000)
             answered[end // 1_000_000] += is_answer
             repeated[end // 1_000_000] += is_answer and row["attempts"] != "1"
             redirected[second] += row["redirects"] != "0"
             outcomes[row["outcome"], "hinted" if row["hints"] != "0" else "no hint"] += 1
-    print("second  offered answered  again  moved |   p50 ms   p99 ms | promote p50      p99  lag p99 | nodes generator   MiB | unread KiB")
+    print(
+        "second  offered answered  again  moved |   p50 ms   p99 ms | promote p50      p99  lag p99 | nodes generator   MiB | unread KiB"
+    )
     for second in range(options.confine_at, min(max(answered) + 1, len(samples))):
         waits, urgent = others[second], promotes[second]
         print(
@@ -153,7 +165,9 @@ def report(options, samples):
     print(", ".join(f"{count} {outcome} ({hint})" for (outcome, hint), count in sorted(outcomes.items())))
     loaded = range(min(second for second in promotes if promotes[second]), max(s for s in promotes if promotes[s]) + 1)
     offered = sum(len(others[second]) + len(promotes[second]) for second in loaded) // len(loaded)
-    print(f"while promotes came: {offered} offered and {sum(answered[s] for s in loaded) // len(loaded)} answered a second")
+    print(
+        f"while promotes came: {offered} offered and {sum(answered[s] for s in loaded) // len(loaded)} answered a second"
+    )
 
 
 def main():

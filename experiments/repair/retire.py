@@ -32,7 +32,9 @@ def main(work, seed, count, restart):
         tidepool("create", "--csv", load / "volumes.csv")
         start = (datetime.now(timezone.utc) + timedelta(seconds=LEAD_S)).strftime("%FT%TZ")
         history = work / "run.csv"
-        with subprocess.Popen([TIDEPOOL, "play", load, f"--clock-node={clock}", f"--history={history}", f"--start={start}"]):
+        with subprocess.Popen(
+            [TIDEPOOL, "play", load, f"--clock-node={clock}", f"--history={history}", f"--start={start}"]
+        ):
             time.sleep(LEAD_S + 3)
             began = time.monotonic()
             tidepool("drain", *zone)

@@ -11,8 +11,12 @@ import { chromium } from "playwright-core";
 const LAUNCHER = fileURLToPath(new URL("../../tidepool", import.meta.url));
 
 export function openBrowser() {
-  const executablePath = process.env.CHROMIUM ?? execFileSync("sh", ["-c", "command -v chromium"], { encoding: "utf8" }).trim();
-  return chromium.launch({ executablePath, args: ["--disable-gpu", "--disable-quic", "--disable-background-networking"] });
+  const executablePath =
+    process.env.CHROMIUM ?? execFileSync("sh", ["-c", "command -v chromium"], { encoding: "utf8" }).trim();
+  return chromium.launch({
+    executablePath,
+    args: ["--disable-gpu", "--disable-quic", "--disable-background-networking"],
+  });
 }
 
 export async function freeAddress() {
@@ -37,8 +41,15 @@ export class Cluster {
       writeFileSync(join(this.#folder, name), [header, ...rows.map((row) => row.join(","))].join("\n"));
       return join(this.#folder, name);
     };
-    this.run("up", "--replicas=1000", "--no-rehearsal", "--topology", csv("nodes.csv", "node,zone,rack,machine", nodes),
-      "--servers", csv("servers.csv", "server,zone,rack", servers));
+    this.run(
+      "up",
+      "--replicas=1000",
+      "--no-rehearsal",
+      "--topology",
+      csv("nodes.csv", "node,zone,rack,machine", nodes),
+      "--servers",
+      csv("servers.csv", "server,zone,rack", servers),
+    );
     const status = JSON.parse(this.run("status", "--json"));
     this.token = this.run("token", "monitor", "browser").trim();
     this.urls = new Map(status.nodes.map((node) => [node.node, `http://${node.address}/`]));
@@ -61,12 +72,15 @@ export class Cluster {
   }
 
   kill(node, signal = "SIGKILL") {
-    process.kill(Number.parseInt(readFileSync(join(this.#folderOf(node), "pid"), "utf8")), signal);
+    process.kill(Number.parseInt(readFileSync(join(this.#folderOf(node), "pid"), "utf8"), 10), signal);
   }
 
   #folderOf(node) {
     const nodes = join(this.#folder, "cluster.nodes");
-    return join(nodes, readdirSync(nodes).find((name) => name.startsWith(`${node}.`)));
+    return join(
+      nodes,
+      readdirSync(nodes).find((name) => name.startsWith(`${node}.`)),
+    );
   }
 
   close() {

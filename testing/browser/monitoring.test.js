@@ -16,7 +16,11 @@ before(async () => {
   const racks = ["r0", "r1", MARKUP];
   cluster.start(
     Array.from({ length: 9 }, (_, n) => [`n${n}`, "z", racks[n % 3], `m${n}`]),
-    [["east", "z", "r0"], ["west", "z", MARKUP]]);
+    [
+      ["east", "z", "r0"],
+      ["west", "z", MARKUP],
+    ],
+  );
   cluster.run("create", VOLUME, "east", "west");
   home = cluster.urls.get("n0");
   browser = await openBrowser();
@@ -52,7 +56,8 @@ async function lookUp(page, volume) {
 
 const get = (path) => fetch(home + path, { headers: { Authorization: `Bearer ${cluster.token}` } });
 const membersOfVolume = () => JSON.parse(cluster.run("explain", VOLUME, "--json")).members.map((member) => member.node);
-const keep = (page, name) => process.env.SCREENSHOTS && page.screenshot({ path: `${process.env.SCREENSHOTS}/${name}.png`, fullPage: true });
+const keep = (page, name) =>
+  process.env.SCREENSHOTS && page.screenshot({ path: `${process.env.SCREENSHOTS}/${name}.png`, fullPage: true });
 const overflows = (page) => page.evaluate(() => document.documentElement.scrollWidth > innerWidth);
 
 test("the page shows the fleet and a volume, and names stay text", async () => {
@@ -75,7 +80,8 @@ test("the page shows the fleet and a volume, and names stay text", async () => {
   cluster.run("promote", "promoted", "--server=west", "--epoch=1");
   await lookUp(page, "promoted");
   await page.getByText("· epoch 2 · primary west").waitFor();
-  const hidden = (cells) => cells.filter((cell) => cell.getBoundingClientRect().right > innerWidth).map((cell) => cell.textContent);
+  const hidden = (cells) =>
+    cells.filter((cell) => cell.getBoundingClientRect().right > innerWidth).map((cell) => cell.textContent);
   assert.deepEqual(await page.locator("td").evaluateAll(hidden), []);
   await keep(page, "phone");
   cluster.run("delete", "promoted");
@@ -89,7 +95,10 @@ test("promtool accepts the metrics, and they hold all that the rules and the man
   for (const probe of ["healthz", "readyz"]) assert.equal((await fetch(home + probe)).status, 200);
   const metrics = await (await get("metrics")).text();
   execFileSync("promtool", ["check", "metrics"], { input: metrics });
-  assert.match(metrics, /^tidepool_requests_total\{method="health.ping",outcome="served",priority="heartbeat"\} [1-9]/m);
+  assert.match(
+    metrics,
+    /^tidepool_requests_total\{method="health.ping",outcome="served",priority="heartbeat"\} [1-9]/m,
+  );
   assert.match(metrics, /^tidepool_sync_seconds_count [1-9]/m);
   for (const file of ["../../deploy/alerts.yml", "../../docs/monitoring.md"]) {
     for (const [name] of readFileSync(new URL(file, import.meta.url), "utf8").matchAll(/tidepool_(?!agent_)\w+/g)) {
@@ -178,7 +187,9 @@ test("the answer to a slow look-up is shown, unless another volume was asked for
 });
 
 test("a proxy's error page is not shown as a browser's error", async () => {
-  const page = await open((page) => page.route("**/v1/status", (route) => route.fulfill({ status: 502, body: "<h1>" })));
+  const page = await open((page) =>
+    page.route("**/v1/status", (route) => route.fulfill({ status: 502, body: "<h1>" })),
+  );
   await page.getByText("its answer, with HTTP status 502, cannot be read").waitFor();
 });
 
@@ -187,7 +198,14 @@ test("3,000 nodes fit about two screens, and a refresh keeps the focus", async (
   const nodes = Array.from({ length: 3_000 }, (_, n) => {
     const rack = Math.floor(n / 50);
     const condition = rack === 27 ? "HELD" : n === 2_345 ? "DISK_FAULT" : "UP";
-    return { ...report.nodes[0], node: `n${n}`, zone: `z${Math.floor(rack / 20)}`, rack: `r${rack}`, condition, seats: rack === 27 ? null : 4_667 };
+    return {
+      ...report.nodes[0],
+      node: `n${n}`,
+      zone: `z${Math.floor(rack / 20)}`,
+      rack: `r${rack}`,
+      condition,
+      seats: rack === 27 ? null : 4_667,
+    };
   });
   const cells = { total: 2_000_000, volumes: 1_999_000, can_lose: [0, 66_000, 100_000, 1_834_000], without_quorum: 0 };
   const repair = { ...report.repair, cells_short: 166_000, held_racks: ["r27"] };
@@ -226,7 +244,11 @@ test("a death is seen, repaired and logged", async () => {
   assert.match(cluster.log("n0"), new RegExp(`Down, and given up: ${victim} `));
   cluster.urls.delete(victim);
   const logs = () => [...cluster.urls.keys()].map((node) => cluster.log(node)).join("");
-  for (const deadline = Date.now() + PATIENCE_MS; !logs().includes("Repair has ended"); await page.waitForTimeout(200)) {
+  for (
+    const deadline = Date.now() + PATIENCE_MS;
+    !logs().includes("Repair has ended");
+    await page.waitForTimeout(200)
+  ) {
     assert.ok(Date.now() < deadline, logs());
   }
 });
@@ -242,6 +264,8 @@ test("the page works without a quorum, and says so when its own node dies", asyn
   await page.getByText(`${VOLUME}: cannot commit`).waitFor();
   await keep(page, "no-quorum");
   cluster.kill("n0");
-  await page.getByText("it cannot be reached. Any other node serves this page too. What is shown is out of date").waitFor();
+  await page
+    .getByText("it cannot be reached. Any other node serves this page too. What is shown is out of date")
+    .waitFor();
   assert.equal(await page.title(), "No current status · Tidepool");
 });

@@ -15,23 +15,46 @@ const cluster = new Cluster();
 let prometheus, agent, address, home;
 
 before(async () => {
-  cluster.start(Array.from({ length: 7 }, (_, n) => [`n${n}`, "z", `r${n}`, `m${n}`]), [["east", "z", "r0"], ["west", "z", "r1"]]);
+  cluster.start(
+    Array.from({ length: 7 }, (_, n) => [`n${n}`, "z", `r${n}`, `m${n}`]),
+    [
+      ["east", "z", "r0"],
+      ["west", "z", "r1"],
+    ],
+  );
   cluster.run("create", "v", "east", "west");
   home = cluster.urls.get("n0");
   const agentAddress = await freeAddress();
-  agent = cluster.spawn("agent", "--server=west", `--data=${cluster.path("agent")}`, `--metrics-bind=${agentAddress}`, "--no-rehearsal");
+  agent = cluster.spawn(
+    "agent",
+    "--server=west",
+    `--data=${cluster.path("agent")}`,
+    `--metrics-bind=${agentAddress}`,
+    "--no-rehearsal",
+  );
   const authorization = { type: "Bearer", credentials: cluster.token };
-  writeFileSync(cluster.path("prometheus.yml"), JSON.stringify({
-    global: { scrape_interval: "2s", evaluation_interval: "2s" },
-    rule_files: [deployed("alerts.yml")],
-    scrape_configs: [
-      { job_name: "tidepool", authorization, http_sd_configs: [{ url: `${home}v1/targets`, authorization }] },
-      { job_name: "tidepool-agent", static_configs: [{ targets: [agentAddress] }] },
-    ],
-  }));
+  writeFileSync(
+    cluster.path("prometheus.yml"),
+    JSON.stringify({
+      global: { scrape_interval: "2s", evaluation_interval: "2s" },
+      rule_files: [deployed("alerts.yml")],
+      scrape_configs: [
+        { job_name: "tidepool", authorization, http_sd_configs: [{ url: `${home}v1/targets`, authorization }] },
+        { job_name: "tidepool-agent", static_configs: [{ targets: [agentAddress] }] },
+      ],
+    }),
+  );
   address = await freeAddress();
-  prometheus = spawn("prometheus", [`--config.file=${cluster.path("prometheus.yml")}`, `--storage.tsdb.path=${cluster.path("tsdb")}`,
-    `--web.listen-address=${address}`, "--log.level=error"], { stdio: "inherit" });
+  prometheus = spawn(
+    "prometheus",
+    [
+      `--config.file=${cluster.path("prometheus.yml")}`,
+      `--storage.tsdb.path=${cluster.path("tsdb")}`,
+      `--web.listen-address=${address}`,
+      "--log.level=error",
+    ],
+    { stdio: "inherit" },
+  );
 });
 
 after(async () => {
@@ -48,7 +71,8 @@ async function ask(path) {
 /** The values that a query of the dashboard gives now, by their legends. */
 async function plot({ expr, legendFormat = "" }) {
   const { result } = await ask(`query?query=${encodeURIComponent(expr.replaceAll("$__rate_interval", "5m"))}`);
-  const legend = (labels) => legendFormat.replaceAll(/{{(\w+)}}/g, (_, label) => labels[label] ?? assert.fail(`${expr} has no ${label}`));
+  const legend = (labels) =>
+    legendFormat.replaceAll(/{{(\w+)}}/g, (_, label) => labels[label] ?? assert.fail(`${expr} has no ${label}`));
   return Object.fromEntries(result.map(({ metric, value }) => [legend(metric), Number(value[1])]));
 }
 
@@ -66,7 +90,11 @@ async function eventually(check) {
 }
 
 const call = (token, path, body) =>
-  fetch(home + path, { method: body ? "POST" : "GET", body: JSON.stringify(body), headers: { Authorization: `Bearer ${token}`, "Content-Type": "application/json" } });
+  fetch(home + path, {
+    method: body ? "POST" : "GET",
+    body: JSON.stringify(body),
+    headers: { Authorization: `Bearer ${token}`, "Content-Type": "application/json" },
+  });
 
 test("every query of the dashboard gives numbers", async () => {
   const token = cluster.run("token", "server", "west", "--days=1").trim();
@@ -77,7 +105,8 @@ test("every query of the dashboard gives numbers", async () => {
     const { record } = await (await call(token, "v1/promote", { volume: "v", server: "west", epoch })).json();
     epoch = record.epoch;
     for (const { title, targets } of panels) {
-      for (const target of targets) assert.ok(Object.values(await plot(target)).some(Number.isFinite), `${title}: ${target.expr}`);
+      for (const target of targets)
+        assert.ok(Object.values(await plot(target)).some(Number.isFinite), `${title}: ${target.expr}`);
     }
   });
   assert.ok((await shown("Promotes")).answered > 0);
@@ -86,7 +115,9 @@ test("every query of the dashboard gives numbers", async () => {
 
 test("a sound cluster shows no trouble and raises no page, though a browser's token is bad", async () => {
   assert.equal((await call(cluster.token.replace(/.{4}$/, "AAAA"), "v1/status")).status, 401);
-  await eventually(async () => assert.equal((await plot({ expr: 'sum(tidepool_access_denied_total{reason="unknown_key"})' }))[""], 1));
+  await eventually(async () =>
+    assert.equal((await plot({ expr: 'sum(tidepool_access_denied_total{reason="unknown_key"})' }))[""], 1),
+  );
   const sinceMs = Date.now();
   await eventually(async () => {
     for (const { title } of panels.filter(({ type }) => type === "stat")) assert.equal(await stat(title), 0, title);

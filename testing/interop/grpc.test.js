@@ -1,10 +1,10 @@
 // Run by ./check, with a client made from the file that the nodes serve.
-import assert from 'node:assert/strict';
-import { randomUUID } from 'node:crypto';
-import { readFileSync } from 'node:fs';
-import { after, test } from 'node:test';
-import grpc from '@grpc/grpc-js';
-import protoLoader from '@grpc/proto-loader';
+import assert from "node:assert/strict";
+import { randomUUID } from "node:crypto";
+import { readFileSync } from "node:fs";
+import { after, test } from "node:test";
+import grpc from "@grpc/grpc-js";
+import protoLoader from "@grpc/proto-loader";
 
 const { PROTO, PLAIN, SECURE, TIDEPOOL_CLUSTER, OPERATOR_TOKEN, WEST_TOKEN, MAJORITY_PIDS } = process.env;
 const { Tidepool } = grpc.loadPackageDefinition(
@@ -14,15 +14,15 @@ const plain = new Tidepool(PLAIN, grpc.credentials.createInsecure());
 const secure = new Tidepool(SECURE, grpc.credentials.createSsl(readFileSync(`${TIDEPOOL_CLUSTER}.crt`)));
 after(() => [plain, secure].forEach((client) => client.close()));
 
-const volume = 'grpc/卷 %2F';
+const volume = "grpc/卷 %2F";
 const key = Buffer.from([0, 255]);
 const none = Buffer.alloc(0);
 const newKey = () => `${(Date.now() / 1000).toFixed(3)}-${randomUUID()}`;
 
 function call(client, method, request, { token = OPERATOR_TOKEN, requestKey = newKey(), waitMs = 30_000 } = {}) {
   const metadata = new grpc.Metadata();
-  metadata.set('idempotency-key', requestKey);
-  if (token) metadata.set('authorization', `Bearer ${token}`);
+  metadata.set("idempotency-key", requestKey);
+  if (token) metadata.set("authorization", `Bearer ${token}`);
   return new Promise((resolve, reject) =>
     client[method]({ volume, ...request }, metadata, { deadline: Date.now() + waitMs }, (error, reply) =>
       error ? reject(error) : resolve(reply),
@@ -32,65 +32,68 @@ function call(client, method, request, { token = OPERATOR_TOKEN, requestKey = ne
 
 async function fails(promise, status, outcome) {
   const error = await promise.then(assert.fail, (failure) => failure);
-  assert.deepEqual([grpc.status[error.code], ...error.metadata.get('tidepool-outcome')], [status, outcome]);
+  assert.deepEqual([grpc.status[error.code], ...error.metadata.get("tidepool-outcome")], [status, outcome]);
   return error;
 }
 
-test('an operator creates a volume over TLS', async () => {
-  const request = { primary: 'east', secondary: 'west' };
+test("an operator creates a volume over TLS", async () => {
+  const request = { primary: "east", secondary: "west" };
   for (const client of [secure, plain]) {
-    await fails(call(client, 'Create', request, { token: null }), 'UNAUTHENTICATED', 'not_applied');
+    await fails(call(client, "Create", request, { token: null }), "UNAUTHENTICATED", "not_applied");
   }
-  await fails(call(secure, 'Create', request, { token: WEST_TOKEN }), 'PERMISSION_DENIED', 'not_applied');
-  assert.equal((await call(secure, 'Create', request)).record.epoch, 1);
-  await fails(call(plain, 'Create', request), 'ALREADY_EXISTS', 'refused');
+  await fails(call(secure, "Create", request, { token: WEST_TOKEN }), "PERMISSION_DENIED", "not_applied");
+  assert.equal((await call(secure, "Create", request)).record.epoch, 1);
+  await fails(call(plain, "Create", request), "ALREADY_EXISTS", "refused");
 });
 
-test('keys hold any bytes, and a retry is not applied again', async () => {
+test("keys hold any bytes, and a retry is not applied again", async () => {
   const large = Buffer.alloc(8000, 0xfe);
   const first = { key, expected: none, value: key };
   const requestKey = newKey();
-  await call(plain, 'Cas', first, { requestKey });
-  await call(plain, 'Put', { server: 'east', epoch: 1, key, value: large });
-  assert.equal((await call(plain, 'Cas', first, { requestKey })).outcome, 'OK');
-  assert.deepEqual((await call(plain, 'Get', { key })).values, [large]);
+  await call(plain, "Cas", first, { requestKey });
+  await call(plain, "Put", { server: "east", epoch: 1, key, value: large });
+  assert.equal((await call(plain, "Cas", first, { requestKey })).outcome, "OK");
+  assert.deepEqual((await call(plain, "Get", { key })).values, [large]);
 
-  const refused = await call(plain, 'Transact', { expect: [{ key, value: key }], reads: [key], writes: [{ key }] });
-  assert.deepEqual([refused.outcome, refused.values], ['REFUSED', [large]]);
+  const refused = await call(plain, "Transact", { expect: [{ key, value: key }], reads: [key], writes: [{ key }] });
+  assert.deepEqual([refused.outcome, refused.values], ["REFUSED", [large]]);
 });
 
-test('the secondary takes over, and the old primary is told who did', async () => {
+test("the secondary takes over, and the old primary is told who did", async () => {
   const west = { token: WEST_TOKEN };
-  assert.equal((await call(secure, 'Promote', { server: 'west', epoch: 1 }, west)).record.epoch, 2);
-  const mistyped = call(secure, 'Attach', { server: 'west', epoch: 2, secondary: 'sapre' }, west);
-  assert.equal((await fails(mistyped, 'FAILED_PRECONDITION', 'refused')).metadata.get('tidepool-reason')[0], 'no_such_server');
-  await call(secure, 'Attach', { server: 'west', epoch: 2, secondary: 'spare' }, west);
-  const error = await fails(call(plain, 'Check', { server: 'east', epoch: 1 }), 'FAILED_PRECONDITION', 'refused');
-  const { record } = Tidepool.service.Check.responseDeserialize(error.metadata.get('tidepool-reply-bin')[0]);
-  assert.deepEqual([record.epoch, record.primary, record.secondary], [3, 'west', 'spare']);
+  assert.equal((await call(secure, "Promote", { server: "west", epoch: 1 }, west)).record.epoch, 2);
+  const mistyped = call(secure, "Attach", { server: "west", epoch: 2, secondary: "sapre" }, west);
+  assert.equal(
+    (await fails(mistyped, "FAILED_PRECONDITION", "refused")).metadata.get("tidepool-reason")[0],
+    "no_such_server",
+  );
+  await call(secure, "Attach", { server: "west", epoch: 2, secondary: "spare" }, west);
+  const error = await fails(call(plain, "Check", { server: "east", epoch: 1 }), "FAILED_PRECONDITION", "refused");
+  const { record } = Tidepool.service.Check.responseDeserialize(error.metadata.get("tidepool-reply-bin")[0]);
+  assert.deepEqual([record.epoch, record.primary, record.secondary], [3, "west", "spare"]);
 });
 
-test('bad input is explained', async () => {
-  const error = await fails(call(plain, 'Promote', { server: 'west' }), 'INVALID_ARGUMENT', 'not_applied');
+test("bad input is explained", async () => {
+  const error = await fails(call(plain, "Promote", { server: "west" }), "INVALID_ARGUMENT", "not_applied");
   assert.match(error.details, /the epoch must be from 1/);
-  await fails(call(plain, 'Get', { key: Buffer.alloc(1 << 20) }), 'RESOURCE_EXHAUSTED', 'not_applied');
+  await fails(call(plain, "Get", { key: Buffer.alloc(1 << 20) }), "RESOURCE_EXHAUSTED", "not_applied");
 });
 
-test('a deleted volume is not found', async () => {
-  await call(plain, 'Create', { volume: 'brief', primary: 'east' });
-  await call(plain, 'Delete', { volume: 'brief' });
-  await fails(call(plain, 'Read', { volume: 'brief' }), 'NOT_FOUND', 'not_applied');
+test("a deleted volume is not found", async () => {
+  await call(plain, "Create", { volume: "brief", primary: "east" });
+  await call(plain, "Delete", { volume: "brief" });
+  await fails(call(plain, "Read", { volume: "brief" }), "NOT_FOUND", "not_applied");
 });
 
-test('without a majority, not applied, unknown and overloaded stay apart', async () => {
-  MAJORITY_PIDS.split(' ').forEach((pid) => process.kill(Number(pid), 'SIGKILL'));
+test("without a majority, not applied, unknown and overloaded stay apart", async () => {
+  MAJORITY_PIDS.split(" ").forEach((pid) => process.kill(Number(pid), "SIGKILL"));
   const brief = { waitMs: 5000 };
   await Promise.all([
-    fails(call(plain, 'Read', {}, brief), 'UNAVAILABLE', 'not_applied'),
-    fails(call(plain, 'Put', { server: 'west', epoch: 3, key, value: key }, brief), 'DEADLINE_EXCEEDED', 'unknown'),
+    fails(call(plain, "Read", {}, brief), "UNAVAILABLE", "not_applied"),
+    fails(call(plain, "Put", { server: "west", epoch: 3, key, value: key }, brief), "DEADLINE_EXCEEDED", "unknown"),
   ]);
 
-  const reads = Array.from({ length: 65 }, () => call(secure, 'Read', {}, { token: WEST_TOKEN, ...brief }));
-  const error = await fails(Promise.race(reads), 'RESOURCE_EXHAUSTED', 'not_applied');
-  assert.ok(Number(error.metadata.get('grpc-retry-pushback-ms')[0]) > 0);
+  const reads = Array.from({ length: 65 }, () => call(secure, "Read", {}, { token: WEST_TOKEN, ...brief }));
+  const error = await fails(Promise.race(reads), "RESOURCE_EXHAUSTED", "not_applied");
+  assert.ok(Number(error.metadata.get("grpc-retry-pushback-ms")[0]) > 0);
 });

@@ -1,20 +1,20 @@
 // Part of ../upgrade: neither a bar nor a revocation reports more than the cluster's oldest node can keep.
-import assert from 'node:assert/strict';
-import { writeFileSync } from 'node:fs';
-import { root, tidepool, tidepoolOf } from './cluster.js';
+import assert from "node:assert/strict";
+import { writeFileSync } from "node:fs";
+import { root, tidepool, tidepoolOf } from "./cluster.js";
 
 const REFUSED = { code: 1 };
 const UNKNOWN = { code: 4 };
 
 /** The earlier version gives `wiped` two volumes, one with no other copy, and `stolen` a credential and a token. */
 export async function prepareBarring(work, old, apis) {
-  writeFileSync(`${work}/more.csv`, 'server,zone,rack\nwiped,z1,r1\nstolen,z1,r2\n');
-  await tidepoolOf(old, 'add-servers', `${work}/more.csv`);
-  await tidepoolOf(old, 'create', 'paired', 'wiped', 's2');
-  await tidepoolOf(old, 'create', 'sole', 'wiped');
-  const { files } = await tidepoolOf(old, 'credential', 'issue', 'server', 'stolen', '--days=1', `--out=${work}`);
-  const { token } = await tidepoolOf(old, 'token', 'server', 'stolen', '--days=1');
-  const readByCredential = () => tidepoolOf(old, 'read', 'paired', `--cluster=${files.stolen}`);
+  writeFileSync(`${work}/more.csv`, "server,zone,rack\nwiped,z1,r1\nstolen,z1,r2\n");
+  await tidepoolOf(old, "add-servers", `${work}/more.csv`);
+  await tidepoolOf(old, "create", "paired", "wiped", "s2");
+  await tidepoolOf(old, "create", "sole", "wiped");
+  const { files } = await tidepoolOf(old, "credential", "issue", "server", "stolen", "--days=1", `--out=${work}`);
+  const { token } = await tidepoolOf(old, "token", "server", "stolen", "--days=1");
+  const readByCredential = () => tidepoolOf(old, "read", "paired", `--cluster=${files.stolen}`);
   await readByCredential();
 
   async function nodesTakingTheToken() {
@@ -26,25 +26,28 @@ export async function prepareBarring(work, old, apis) {
   async function assertShutOut() {
     await assert.rejects(readByCredential(), ({ stdout, stderr }) => /revoked/i.test(stdout + stderr));
     for (const checkout of [old, root]) {
-      for (const volume of ['paired', 'sole']) {
-        const { record } = await tidepoolOf(checkout, 'read', volume);
+      for (const volume of ["paired", "sole"]) {
+        const { record } = await tidepoolOf(checkout, "read", volume);
         const epoch = `--epoch=${record.epoch}`;
-        await assert.rejects(tidepoolOf(checkout, 'promote', volume, '--server=wiped', epoch), REFUSED);
-        await assert.rejects(tidepoolOf(checkout, 'attach', volume, 'wiped', `--server=${record.primary}`, epoch), REFUSED);
+        await assert.rejects(tidepoolOf(checkout, "promote", volume, "--server=wiped", epoch), REFUSED);
+        await assert.rejects(
+          tidepoolOf(checkout, "attach", volume, "wiped", `--server=${record.primary}`, epoch),
+          REFUSED,
+        );
       }
     }
   }
 
   return {
     async beforeTheRise(oldNodes) {
-      await assert.rejects(tidepool('bar', 'wiped'), UNKNOWN);
-      await assert.rejects(tidepool('credential', 'revoke', 'server', 'stolen'), UNKNOWN);
+      await assert.rejects(tidepool("bar", "wiped"), UNKNOWN);
+      await assert.rejects(tidepool("credential", "revoke", "server", "stolen"), UNKNOWN);
       await assertShutOut();
       assert.equal(await nodesTakingTheToken(), oldNodes);
     },
     async afterTheRise() {
-      await assert.rejects(tidepool('bar', 'wiped'), REFUSED); // It holds, and lists the volume with no other copy.
-      await tidepool('credential', 'revoke', 'server', 'stolen');
+      await assert.rejects(tidepool("bar", "wiped"), REFUSED); // It holds, and lists the volume with no other copy.
+      await tidepool("credential", "revoke", "server", "stolen");
       await assertShutOut();
       assert.equal(await nodesTakingTheToken(), 0);
     },

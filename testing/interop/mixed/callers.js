@@ -1,42 +1,46 @@
 // One try of a request through each interface. All give { outcome, reason, record, value, twinValue }.
-import { spawn } from 'node:child_process';
-import { randomUUID } from 'node:crypto';
-import { request as httpRequest } from 'node:http';
-import { json } from 'node:stream/consumers';
-import { createInterface } from 'node:readline';
-import grpc from '@grpc/grpc-js';
-import protoLoader from '@grpc/proto-loader';
-import { root } from './cluster.js';
+import { spawn } from "node:child_process";
+import { randomUUID } from "node:crypto";
+import { request as httpRequest } from "node:http";
+import { json } from "node:stream/consumers";
+import { createInterface } from "node:readline";
+import grpc from "@grpc/grpc-js";
+import protoLoader from "@grpc/proto-loader";
+import { root } from "./cluster.js";
 
-const BROKEN = { outcome: 'unknown', reason: 'no reply' };
+const BROKEN = { outcome: "unknown", reason: "no reply" };
 
 export const newRequestKey = () => `${(Date.now() / 1000).toFixed(3)}-${randomUUID()}`;
 
 const normal = ({ outcome, reason, record, values }) => ({
   outcome: outcome.toLowerCase(),
   reason,
-  record: record && { epoch: record.epoch, primary: record.primary, secondary: record.secondary ?? '' },
-  value: String(values?.[0] ?? ''),
-  twinValue: String(values?.[1] ?? ''),
+  record: record && { epoch: record.epoch, primary: record.primary, secondary: record.secondary ?? "" },
+  value: String(values?.[0] ?? ""),
+  twinValue: String(values?.[1] ?? ""),
 });
 
 /** A `get` or `cas` with a twin becomes a transaction that reads both keys, and writes both alike. */
 function onTheWire({ twin, ...request }, bytes) {
-  for (const name of ['key', 'expected', 'value']) {
+  for (const name of ["key", "expected", "value"]) {
     if (name in request) request[name] = bytes(request[name]);
   }
   if (!twin) return request;
   const { op, volume, key, expected, value } = request;
   const reads = [key, bytes(twin)];
   const swap = { expect: [{ key, value: expected }], writes: reads.map((key) => ({ key, value })) };
-  return { op: 'transact', volume, reads, ...(op === 'cas' && swap) };
+  return { op: "transact", volume, reads, ...(op === "cas" && swap) };
 }
 
 export function httpCaller(address, authorization) {
   return async (request, requestKey, waitMs) => {
     const { op, ...fields } = onTheWire(request, String);
-    const headers = { authorization, 'content-type': 'application/json', ...(requestKey && { 'idempotency-key': requestKey }) };
-    const options = { method: 'POST', headers, body: JSON.stringify(fields), signal: AbortSignal.timeout(waitMs) };
+    const headers = {
+      authorization,
+      "content-type": "application/json",
+      ...(requestKey && { "idempotency-key": requestKey }),
+    };
+    const options = { method: "POST", headers, body: JSON.stringify(fields), signal: AbortSignal.timeout(waitMs) };
     return fetch(`http://${address}/v1/${op}`, options)
       .then((response) => response.json())
       .then(normal, () => BROKEN);
@@ -45,22 +49,30 @@ export function httpCaller(address, authorization) {
 
 /** An agent that runs until this process ends. It retries by itself, so a request is sent once. */
 export function agentCaller(checkout, server, credential, folder) {
-  const args = ['agent', '--server', server, '--data', folder, '--cluster', credential, '--no-rehearsal'];
-  endWithThis(spawn(`${checkout}/tidepool`, args, { stdio: ['ignore', 'ignore', 'inherit'] }), `the agent of ${server}`);
+  const args = ["agent", "--server", server, "--data", folder, "--cluster", credential, "--no-rehearsal"];
+  endWithThis(
+    spawn(`${checkout}/tidepool`, args, { stdio: ["ignore", "ignore", "inherit"] }),
+    `the agent of ${server}`,
+  );
   return (request) => {
     const { op, ...fields } = onTheWire(request, String);
     // A promote alone needs no key, and takes the one-round path without it.
-    const headers = { 'content-type': 'application/json', ...(op !== 'promote' && { 'idempotency-key': newRequestKey() }) };
-    const options = { socketPath: `${folder}/agent.sock`, path: `/v1/${op}`, method: 'POST', headers };
-    return new Promise((resolve, reject) => httpRequest(options, resolve).on('error', reject).end(JSON.stringify(fields)))
+    const headers = {
+      "content-type": "application/json",
+      ...(op !== "promote" && { "idempotency-key": newRequestKey() }),
+    };
+    const options = { socketPath: `${folder}/agent.sock`, path: `/v1/${op}`, method: "POST", headers };
+    return new Promise((resolve, reject) =>
+      httpRequest(options, resolve).on("error", reject).end(JSON.stringify(fields)),
+    )
       .then(json)
       .then(normal, () => BROKEN);
   };
 }
 
 function endWithThis(child, name) {
-  process.on('exit', () => child.kill());
-  child.on('exit', (code) => {
+  process.on("exit", () => child.kill());
+  child.on("exit", (code) => {
     throw new Error(`${name} ended with ${code}`);
   });
 }
@@ -73,12 +85,12 @@ const definition = protoLoader.loadSync(`${root}server/src/main/protobuf/tidepoo
 const { Tidepool } = grpc.loadPackageDefinition(definition).tidepool.v1;
 
 export function grpcCaller(address, authorization) {
-  const client = new Tidepool(address, grpc.credentials.createInsecure(), { 'grpc.max_reconnect_backoff_ms': 1000 });
+  const client = new Tidepool(address, grpc.credentials.createInsecure(), { "grpc.max_reconnect_backoff_ms": 1000 });
   return (request, requestKey, waitMs) => {
     const { op, ...fields } = onTheWire(request, Buffer.from);
     const metadata = new grpc.Metadata();
-    metadata.set('authorization', authorization);
-    if (requestKey) metadata.set('idempotency-key', requestKey);
+    metadata.set("authorization", authorization);
+    if (requestKey) metadata.set("idempotency-key", requestKey);
     return new Promise((resolve) =>
       client[op](fields, metadata, { deadline: Date.now() + waitMs }, (error, reply) =>
         resolve(error ? fromTrailers(error.metadata) : normal(reply)),
@@ -88,21 +100,21 @@ export function grpcCaller(address, authorization) {
 }
 
 function fromTrailers(trailers) {
-  const [reply] = trailers.get('tidepool-reply-bin');
+  const [reply] = trailers.get("tidepool-reply-bin");
   if (reply) return normal(Tidepool.service.Read.responseDeserialize(reply));
-  const [outcome] = trailers.get('tidepool-outcome');
-  return outcome ? { outcome, reason: trailers.get('tidepool-reason')[0] } : BROKEN;
+  const [outcome] = trailers.get("tidepool-outcome");
+  return outcome ? { outcome, reason: trailers.get("tidepool-reason")[0] } : BROKEN;
 }
 
 /** The Java client retries by itself, so it takes no request key. Its process ends with this one. */
 export function javaCaller(checkout) {
-  const args = ['-Xmx256m', '-cp', `${checkout}/cli/target/tidepool.jar`, `${root}testing/interop/mixed/Bridge.java`];
-  const bridge = spawn('java', [...args, process.env.TIDEPOOL_CLUSTER], { stdio: ['pipe', 'pipe', 'inherit'] });
+  const args = ["-Xmx256m", "-cp", `${checkout}/cli/target/tidepool.jar`, `${root}testing/interop/mixed/Bridge.java`];
+  const bridge = spawn("java", [...args, process.env.TIDEPOOL_CLUSTER], { stdio: ["pipe", "pipe", "inherit"] });
   endWithThis(bridge, "the Java client's process");
   const waiting = new Map();
   let nextId = 0;
-  createInterface(bridge.stdout).on('line', (line) => {
-    const [id, outcome, reason, epoch, primary, secondary, value = '', twinValue = ''] = line.split(',');
+  createInterface(bridge.stdout).on("line", (line) => {
+    const [id, outcome, reason, epoch, primary, secondary, value = "", twinValue = ""] = line.split(",");
     const record = epoch && { epoch: Number(epoch), primary, secondary };
     waiting.get(id)({ outcome, reason: reason.toLowerCase(), record, value, twinValue });
     waiting.delete(id);
@@ -111,6 +123,8 @@ export function javaCaller(checkout) {
     new Promise((resolve) => {
       const id = String(nextId++);
       waiting.set(id, resolve);
-      bridge.stdin.write(`${[id, op, volume, server ?? primary, epoch ?? 0, key, expected, value ?? secondary, twin]}\n`);
+      bridge.stdin.write(
+        `${[id, op, volume, server ?? primary, epoch ?? 0, key, expected, value ?? secondary, twin]}\n`,
+      );
     });
 }

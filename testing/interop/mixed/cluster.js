@@ -1,20 +1,21 @@
 // A cluster started by `tidepool up`, and the faults that are done to its processes.
-import { execFile } from 'node:child_process';
-import { readFileSync, readdirSync } from 'node:fs';
-import { setTimeout as sleep } from 'node:timers/promises';
-import { fileURLToPath } from 'node:url';
-import { promisify } from 'node:util';
+import { execFile } from "node:child_process";
+import { readFileSync, readdirSync } from "node:fs";
+import { setTimeout as sleep } from "node:timers/promises";
+import { fileURLToPath } from "node:url";
+import { promisify } from "node:util";
 
-export const root = fileURLToPath(new URL('../../..', import.meta.url));
+export const root = fileURLToPath(new URL("../../..", import.meta.url));
 
 export async function tidepoolOf(checkout, ...args) {
-  return JSON.parse((await promisify(execFile)(`${checkout}/tidepool`, [...args, '--json'])).stdout);
+  return JSON.parse((await promisify(execFile)(`${checkout}/tidepool`, [...args, "--json"])).stdout);
 }
 
 export const tidepool = (...args) => tidepoolOf(root, ...args);
 
 /** Starts whichever nodes are not running. */
-export const up = (checkout = root, ...more) => tidepoolOf(checkout, 'up', '--replicas=5000', '--max-volumes=5000', ...more);
+export const up = (checkout = root, ...more) =>
+  tidepoolOf(checkout, "up", "--replicas=5000", "--max-volumes=5000", ...more);
 
 /** A scene is a cluster, the Java clients that call it, and what is done to it. This is the one of ../faults. */
 export async function start() {
@@ -29,17 +30,17 @@ export async function start() {
 
 /** Strikes again and again, up to every node at once, and leaves all of them running. Returns the kinds of fault. */
 async function injectFaults(cluster, random, stop) {
-  const folders = readdirSync(cluster.data).filter((name) => name !== 'nodes.csv');
+  const folders = readdirSync(cluster.data).filter((name) => name !== "nodes.csv");
   const struck = [];
   while (!stop.aborted) {
-    const pids = folders.map((folder) => Number(readFileSync(`${cluster.data}/${folder}/pid`, 'utf8')));
+    const pids = folders.map((folder) => Number(readFileSync(`${cluster.data}/${folder}/pid`, "utf8")));
     const count = random.of([1, 2, 3, 3, 4, 5, pids.length]);
     const victims = Array.from({ length: count }, () => pids.splice(random.below(pids.length), 1)[0]);
-    const signal = random.of(['SIGKILL', 'SIGSTOP', 'SIGSTOP', 'SIGTERM']);
+    const signal = random.of(["SIGKILL", "SIGSTOP", "SIGSTOP", "SIGTERM"]);
     victims.forEach((pid) => process.kill(pid, signal));
     await sleep(1000 + random.below(4000));
-    if (signal === 'SIGSTOP') {
-      victims.forEach((pid) => process.kill(pid, 'SIGCONT'));
+    if (signal === "SIGSTOP") {
+      victims.forEach((pid) => process.kill(pid, "SIGCONT"));
     } else {
       await Promise.all(victims.map(exited));
       await up();

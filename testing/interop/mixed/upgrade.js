@@ -1,26 +1,30 @@
 // The scene of ../upgrade: an earlier version writes the data, and its nodes are replaced as the runbook says.
-import assert from 'node:assert/strict';
-import { readFileSync, readdirSync, rmSync, writeFileSync } from 'node:fs';
-import { setTimeout as sleep } from 'node:timers/promises';
-import { prepareBarring } from './barring.js';
-import { agentCaller, javaCaller } from './callers.js';
-import { answered } from './judge.js';
-import { root, tidepool, tidepoolOf, up as upWith } from './cluster.js';
+import assert from "node:assert/strict";
+import { readFileSync, readdirSync, rmSync, writeFileSync } from "node:fs";
+import { setTimeout as sleep } from "node:timers/promises";
+import { prepareBarring } from "./barring.js";
+import { agentCaller, javaCaller } from "./callers.js";
+import { answered } from "./judge.js";
+import { root, tidepool, tidepoolOf, up as upWith } from "./cluster.js";
 
 const IDLE_VOLUMES = Array.from({ length: 3000 }, (_, index) => `idle-${index}`);
-const AGENTS = ['s1', 's2', 's3'];
+const AGENTS = ["s1", "s2", "s3"];
 const MAX_POLLS = 120;
 const NODES_GOING_BACK = 4;
 /** Longer than the level takes to rise when nothing holds it. */
 const RISE_MS = 15_000;
 
 /** Nothing here is timed, and two dozen warm-ups would take most of the run. */
-const up = (checkout) => upWith(checkout, '--no-rehearsal');
+const up = (checkout) => upWith(checkout, "--no-rehearsal");
 
 export async function start(work, old, manner) {
   const cluster = await up(old);
   const nodesFile = `${cluster.data}/nodes.csv`;
-  const nodes = readFileSync(nodesFile, 'utf8').trim().split('\n').slice(1).map((line) => line.split(',')[0]);
+  const nodes = readFileSync(nodesFile, "utf8")
+    .trim()
+    .split("\n")
+    .slice(1)
+    .map((line) => line.split(",")[0]);
   await writeIdleVolumes(work, old);
   const agents = await startAgents(work, old);
   const barring = await prepareBarring(work, old, cluster.api);
@@ -37,13 +41,13 @@ export async function start(work, old, manner) {
 
   /** Neither release may take what the other left for a copy, or for a damaged log. */
   function assertKeptItsSeats(node) {
-    const log = readFileSync(`${folderOf(node)}/node.log`, 'utf8');
+    const log = readFileSync(`${folderOf(node)}/node.log`, "utf8");
     assert.match(log.match(/Node \S+ read .*/g).at(-1), /the log is whole/);
     assert.doesNotMatch(log, /was copied/);
   }
 
   async function oneAtATime(random) {
-    await tidepool('upgrade', 'hold');
+    await tidepool("upgrade", "hold");
     for (const [index, node] of nodes.entries()) {
       await restart(node, root, random);
       if (index === 3) {
@@ -56,13 +60,13 @@ export async function start(work, old, manner) {
     }
     await sleep(RISE_MS);
     await backAndForth(nodes.slice(0, NODES_GOING_BACK), random);
-    await tidepool('upgrade', 'finish');
+    await tidepool("upgrade", "finish");
   }
 
   /** With the hold lifted while they are back, so that only their own answers keep the level down. */
   async function backAndForth(some, random) {
     for (const node of some) await restart(node, old, random);
-    await assert.rejects(tidepool('upgrade', 'finish'), { code: 5 });
+    await assert.rejects(tidepool("upgrade", "finish"), { code: 5 });
     await sleep(RISE_MS);
     await assertOld(some);
     for (const node of some) await restart(node, root, random);
@@ -72,25 +76,27 @@ export async function start(work, old, manner) {
     const { upgrade } = await status();
     assert.deepEqual(upgrade.old_nodes, [...some].sort());
     assert(upgrade.protocol < upgrade.latest_protocol);
-    const headers = { authorization: `Bearer ${(await tidepool('token', 'monitor', 'upgrade')).token}` };
-    const oldSeries = new RegExp(`^tidepool_node_version\\{node="(\\w+)",protocol="${upgrade.protocol}"`, 'gm');
+    const headers = { authorization: `Bearer ${(await tidepool("token", "monitor", "upgrade")).token}` };
+    const oldSeries = new RegExp(`^tidepool_node_version\\{node="(\\w+)",protocol="${upgrade.protocol}"`, "gm");
     await until(`the metrics name ${some} as old`, async () => {
-      const pages = await Promise.all(cluster.api.map(async (api) => (await fetch(`http://${api}/metrics`, { headers })).text()));
-      const series = pages.join('').matchAll(oldSeries);
+      const pages = await Promise.all(
+        cluster.api.map(async (api) => (await fetch(`http://${api}/metrics`, { headers })).text()),
+      );
+      const series = pages.join("").matchAll(oldSeries);
       return String([...series].map(([, node]) => node).sort()) === String(upgrade.old_nodes);
     });
   }
 
   async function assertEitherReadsStatusFrom(some) {
     for (const checkout of [old, root]) {
-      for (const node of some) assert.equal((await status(checkout, '--from', node)).nodes.length, nodes.length);
+      for (const node of some) assert.equal((await status(checkout, "--from", node)).nodes.length, nodes.length);
     }
   }
 
   /** Once the level is on, the old program refuses its folder, and stops on an empty one. */
   async function tooLateToGoBack(node) {
     const folder = folderOf(node);
-    await assert.rejects(tidepool('upgrade', 'hold'), { code: 1 });
+    await assert.rejects(tidepool("upgrade", "hold"), { code: 1 });
     await stop(node);
     await assert.rejects(up(old), ({ stdout, stderr }) => /newer Tidepool/.test(stdout + stderr));
     await up();
@@ -100,15 +106,15 @@ export async function start(work, old, manner) {
     rmSync(folder, { recursive: true });
     await up(old).catch(() => {}); // It may answer once before it has the roster.
     await until(`${node} has stopped, and no cell counts on it`, async () => {
-      const stopped = /the cluster is at protocol level/.test(readFileSync(`${folder}/node.log`, 'utf8'));
-      return stopped && (await statusOf(node)).condition === 'DOWN' && (await status()).repair.cells_short === 0;
+      const stopped = /the cluster is at protocol level/.test(readFileSync(`${folder}/node.log`, "utf8"));
+      return stopped && (await statusOf(node)).condition === "DOWN" && (await status()).repair.cells_short === 0;
     });
     await up();
-    await until('the cluster is healthy', async () => (await status()).healthy);
+    await until("the cluster is healthy", async () => (await status()).healthy);
   }
 
   async function allAtOnce() {
-    await tidepoolOf(old, 'down');
+    await tidepoolOf(old, "down");
     await up();
   }
 
@@ -120,8 +126,8 @@ export async function start(work, old, manner) {
     async disturb(random) {
       await drainAndBack(old, random.of(nodes));
       assertAllRun(old, cluster);
-      await (manner === 'rolling' ? oneAtATime(random) : allAtOnce());
-      await until('the level has risen', async () => (await status()).upgrade.advice.length === 0);
+      await (manner === "rolling" ? oneAtATime(random) : allAtOnce());
+      await until("the level has risen", async () => (await status()).upgrade.advice.length === 0);
       risenUs = performance.now() * 1000;
       await barring.afterTheRise();
       await tooLateToGoBack(random.of(nodes));
@@ -131,19 +137,22 @@ export async function start(work, old, manner) {
     },
     async finish(rows) {
       await readIdleVolumes();
-      const late = rows.filter((row) => row.startUs > risenUs && row.outcome === 'ok');
-      assert(late.some((row) => row.via === 'agent' && row.request.op === 'promote'), 'old agents promote at the new level');
+      const late = rows.filter((row) => row.startUs > risenUs && row.outcome === "ok");
+      assert(
+        late.some((row) => row.via === "agent" && row.request.op === "promote"),
+        "old agents promote at the new level",
+      );
       // A rolling upgrade always leaves a quorum, so whoever retries by itself must get an answer.
-      const unanswered = rows.filter((row) => row.via !== 'http+grpc' && !answered(row) && row.reason !== 'forbidden');
-      if (manner === 'rolling') assert.deepEqual(unanswered.slice(0, 5), []);
+      const unanswered = rows.filter((row) => row.via !== "http+grpc" && !answered(row) && row.reason !== "forbidden");
+      if (manner === "rolling") assert.deepEqual(unanswered.slice(0, 5), []);
     },
   };
 }
 
 function assertAllRun(checkout, cluster) {
-  for (const folder of readdirSync(cluster.data).filter((name) => name !== 'nodes.csv')) {
-    const pid = Number(readFileSync(`${cluster.data}/${folder}/pid`, 'utf8'));
-    assert(readFileSync(`/proc/${pid}/cmdline`, 'utf8').includes(`${checkout.replace(/\/$/, '')}/.tidepool/builds`));
+  for (const folder of readdirSync(cluster.data).filter((name) => name !== "nodes.csv")) {
+    const pid = Number(readFileSync(`${cluster.data}/${folder}/pid`, "utf8"));
+    assert(readFileSync(`/proc/${pid}/cmdline`, "utf8").includes(`${checkout.replace(/\/$/, "")}/.tidepool/builds`));
   }
 }
 
@@ -156,35 +165,40 @@ async function until(what, holds) {
 }
 
 async function stop(node) {
-  await until(`${node} is safe to stop`, () => tidepool('what-if', `node:${node}`).then(Boolean, () => false));
-  await tidepool('down', '--node', node);
+  await until(`${node} is safe to stop`, () => tidepool("what-if", `node:${node}`).then(Boolean, () => false));
+  await tidepool("down", "--node", node);
 }
 
 /** An unhealthy cluster's report comes with a failure. */
-const status = (checkout = root, ...args) => tidepoolOf(checkout, 'status', ...args).catch(({ stdout }) => JSON.parse(stdout));
+const status = (checkout = root, ...args) =>
+  tidepoolOf(checkout, "status", ...args).catch(({ stdout }) => JSON.parse(stdout));
 const statusOf = async (name) => (await status()).nodes.find(({ node }) => node === name);
 
 /** Makes cells change their members, so that both versions drive swaps, and store what those leave behind. */
 async function drainAndBack(checkout, node) {
-  await tidepoolOf(checkout, 'drain', node);
-  await tidepoolOf(checkout, 'undrain', node);
+  await tidepoolOf(checkout, "drain", node);
+  await tidepoolOf(checkout, "undrain", node);
 }
 
 async function writeIdleVolumes(work, old) {
-  writeFileSync(`${work}/idle.csv`, `volume,primary,secondary\n${IDLE_VOLUMES.map((v) => `${v},s1,s4\n`).join('')}`);
-  await tidepoolOf(old, 'create', '--csv', `${work}/idle.csv`);
+  writeFileSync(`${work}/idle.csv`, `volume,primary,secondary\n${IDLE_VOLUMES.map((v) => `${v},s1,s4\n`).join("")}`);
+  await tidepoolOf(old, "create", "--csv", `${work}/idle.csv`);
   const java = javaCaller(old);
   for (const volume of IDLE_VOLUMES) {
-    assert.equal((await java({ op: 'promote', volume, server: 's4', epoch: 1 })).outcome, 'ok');
-    assert.equal((await java({ op: 'put', volume, server: 's4', epoch: 2, key: 'k', value: volume })).outcome, 'ok');
+    assert.equal((await java({ op: "promote", volume, server: "s4", epoch: 1 })).outcome, "ok");
+    assert.equal((await java({ op: "put", volume, server: "s4", epoch: 2, key: "k", value: volume })).outcome, "ok");
   }
 }
 
 async function startAgents(work, old) {
-  const { files } = await tidepoolOf(old, 'credential', 'issue', 'server', ...AGENTS, '--days=1', `--out=${work}`);
-  const agents = Object.fromEntries(AGENTS.map((server) => [server, agentCaller(old, server, files[server], `${work}/${server}`)]));
+  const { files } = await tidepoolOf(old, "credential", "issue", "server", ...AGENTS, "--days=1", `--out=${work}`);
+  const agents = Object.fromEntries(
+    AGENTS.map((server) => [server, agentCaller(old, server, files[server], `${work}/${server}`)]),
+  );
   for (const [server, agent] of Object.entries(agents)) {
-    await until(`the agent of ${server} answers`, async () => answered(await agent({ op: 'read', volume: IDLE_VOLUMES[0] })));
+    await until(`the agent of ${server} answers`, async () =>
+      answered(await agent({ op: "read", volume: IDLE_VOLUMES[0] })),
+    );
   }
   return agents;
 }
@@ -192,8 +206,8 @@ async function startAgents(work, old) {
 async function readIdleVolumes() {
   const java = javaCaller(root);
   for (const volume of IDLE_VOLUMES) {
-    const { record, value } = await java({ op: 'get', volume, key: 'k' });
-    assert.deepEqual({ record, value }, { record: { epoch: 2, primary: 's4', secondary: '' }, value: volume });
+    const { record, value } = await java({ op: "get", volume, key: "k" });
+    assert.deepEqual({ record, value }, { record: { epoch: 2, primary: "s4", secondary: "" }, value: volume });
   }
   console.log(`${IDLE_VOLUMES.length} volumes that only the earlier version wrote were read back`);
 }

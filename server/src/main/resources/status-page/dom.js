@@ -10,6 +10,7 @@ export function el(spec, ...children) {
 }
 
 export const byId = (id) => document.getElementById(id);
+export const field = (id) => /** @type {HTMLInputElement} */ (byId(id));
 
 /** Each cell carries its heading, so that a narrow screen can show a row as a list. */
 export function table(headings, rows) {

@@ -12,18 +12,33 @@ export function showFigures(report) {
 }
 
 function showVerdict({ healthy, headline, advice, cells, nodes, upgrade }) {
-  const tone = advice.some(({ level }) => level === "URGENT") || cells.without_quorum > 0 ? "bad" : healthy && advice.length === 0 ? "good" : "warn";
+  const tone =
+    advice.some(({ level }) => level === "URGENT") || cells.without_quorum > 0
+      ? "bad"
+      : healthy && advice.length === 0
+        ? "good"
+        : "warn";
   const answering = nodes.filter((node) => node.seats !== null).length;
   byId("verdict").className = tone;
   draw("headline", headline, (text) => [text]);
-  draw("summary", `${number(answering)} of ${count(nodes.length, "node")} answer · ${count(cells.volumes, "volume")} · version ${Object.keys(upgrade.releases).join(" and ")}`, (text) => [text]);
+  draw(
+    "summary",
+    `${number(answering)} of ${count(nodes.length, "node")} answer · ${count(cells.volumes, "volume")} · version ${Object.keys(upgrade.releases).join(" and ")}`,
+    (text) => [text],
+  );
   document.title = `${headline} · Tidepool`;
 }
 
 function notices([advice, cannotSee]) {
   return [
     ...advice.map(({ level, title, text, command }) =>
-      el(`div.notice.${level === "URGENT" ? "bad" : "warn"}`, el("b", `${title} `), ...prose(text), command === null ? null : el("pre", command))),
+      el(
+        `div.notice.${level === "URGENT" ? "bad" : "warn"}`,
+        el("b", `${title} `),
+        ...prose(text),
+        command === null ? null : el("pre", command),
+      ),
+    ),
     cannotSee.length === 0 ? null : el("div.notice.warn", el("b", "Out of sight. "), cannotSee.join(" ")),
   ];
 }
@@ -44,7 +59,13 @@ function slack(cells) {
     ["no quorum", "bad", cells.without_quorum],
   ];
   return rows.map(([label, tone, value]) =>
-    el("div.row", el("span", label), el("span.track", fill(tone, value, cells.total)), el(value ? "b" : "span.nil", number(value))));
+    el(
+      "div.row",
+      el("span", label),
+      el("span.track", fill(tone, value, cells.total)),
+      el(value ? "b" : "span.nil", number(value)),
+    ),
+  );
 }
 
 const stat = (value, label) => el("div.stat", el("b", value), el("span", label));
@@ -52,8 +73,12 @@ const stat = (value, label) => el("div.stat", el("b", value), el("span", label))
 function repair([progress, total]) {
   const whole = total - progress.cells_short;
   return [
-    el("div.stats", stat(number(progress.cells_short), "cells short"), stat(number(progress.queued), "cells queued"),
-      stat(number(progress.swapped), "swaps done")),
+    el(
+      "div.stats",
+      stat(number(progress.cells_short), "cells short"),
+      stat(number(progress.queued), "cells queued"),
+      stat(number(progress.swapped), "swaps done"),
+    ),
     el("span.track", fill("good", whole, total)),
     el("p", `${number(whole)} of ${count(total, "cell")} have all 7 members.`),
   ];
@@ -71,13 +96,22 @@ function waits(failovers) {
   const tallest = Math.max(...failovers.counts);
   const columns = failovers.counts.map((promotes, bucket) => {
     const bound = bounds[bucket] ?? null;
-    const column = el("span.column", fill("good", promotes, tallest, "height"), el("span.tick", bucket % 3 === 2 ? duration(bound ?? bounds.at(-1)) + (bound ? "" : "+") : ""));
+    const column = el(
+      "span.column",
+      fill("good", promotes, tallest, "height"),
+      el("span.tick", bucket % 3 === 2 ? duration(bound ?? bounds.at(-1)) + (bound ? "" : "+") : ""),
+    );
     column.title = `${atMost(bound)}: ${count(promotes, "promote")}`;
     return column;
   });
   return [
-    el("div.stats", stat(number(failovers.answered), "answered"), stat(number(failovers.unanswered), "unanswered"),
-      stat(percentile(failovers.p50_at_most_us), "median"), stat(percentile(failovers.p99_at_most_us), "p99")),
+    el(
+      "div.stats",
+      stat(number(failovers.answered), "answered"),
+      stat(number(failovers.unanswered), "unanswered"),
+      stat(percentile(failovers.p50_at_most_us), "median"),
+      stat(percentile(failovers.p99_at_most_us), "p99"),
+    ),
     el("div.histogram", ...columns),
   ];
 }

@@ -10,10 +10,23 @@ let chosenRack = null;
 export function showFleet(latest) {
   nodes = latest;
   byId("fleet").classList.toggle("dense", nodes.length > ROOMY_NODES);
-  const focused = byId("fleet").querySelector(":focus")?.value;
-  draw("fleet", nodes.map(({ node, zone, rack, condition, seats }) => ({ node, zone, rack, condition, up: seats !== null })), zones);
-  rackButtons().find((button) => button.value === focused)?.focus({ preventScroll: true });
-  draw("legend", groups(nodes, "condition").map(([condition, alike]) => [condition, alike.length]).sort().reverse(), legend);
+  const focused = byId("fleet").querySelector(":focus")?.getAttribute("value");
+  draw(
+    "fleet",
+    nodes.map(({ node, zone, rack, condition, seats }) => ({ node, zone, rack, condition, up: seats !== null })),
+    zones,
+  );
+  rackButtons()
+    .find((button) => button.value === focused)
+    ?.focus({ preventScroll: true });
+  draw(
+    "legend",
+    groups(nodes, "condition")
+      .map(([condition, alike]) => [condition, alike.length])
+      .sort()
+      .reverse(),
+    legend,
+  );
   showRack();
 }
 
@@ -21,19 +34,28 @@ const rackButtons = () => [...byId("fleet").querySelectorAll("button")];
 const groups = (list, field) => [...Map.groupBy(list, (item) => item[field])];
 const countUp = (list) => list.filter((node) => node.up).length;
 
-const legend = (tally) => tally.map(([condition, size]) => el("span.badge", mark(condition), `${number(size)} ${word(condition)}`));
+const legend = (tally) =>
+  tally.map(([condition, size]) => el("span.badge", mark(condition), `${number(size)} ${word(condition)}`));
 
 function zones(all) {
   return groups(all, "zone").map(([zone, members]) =>
-    el("div.zone",
+    el(
+      "div.zone",
       el("h3", zone, el("small", `${number(countUp(members))} of ${count(members.length, "node")} up`)),
-      el("div.racks", ...groups(members, "rack").map(rackButton))));
+      el("div.racks", ...groups(members, "rack").map(rackButton)),
+    ),
+  );
 }
 
 function rackButton([rack, members]) {
-  const marks = members.map((node) => Object.assign(mark(node.condition), { title: `${node.node}: ${word(node.condition)}` }));
+  const marks = members.map((node) =>
+    Object.assign(mark(node.condition), { title: `${node.node}: ${word(node.condition)}` }),
+  );
   const button = el("button.rack", el("span.name", rack), el("span.marks", ...marks));
-  button.classList.toggle("troubled", members.some((node) => node.condition !== "UP"));
+  button.classList.toggle(
+    "troubled",
+    members.some((node) => node.condition !== "UP"),
+  );
   button.value = rack;
   button.ariaLabel = `Rack ${rack}: ${countUp(members)} of ${members.length} up`;
   button.onclick = () => {
@@ -45,15 +67,33 @@ function rackButton([rack, members]) {
 }
 
 const troubles = ({ disk_fault, shortage, disk, twin }) =>
-  [disk_fault, shortage, disk && disk !== "TRUSTED" && `disk: ${word(disk)}`, twin && `refused a twin at ${twin}`].filter(Boolean).join("; ");
+  [disk_fault, shortage, disk && disk !== "TRUSTED" && `disk: ${word(disk)}`, twin && `refused a twin at ${twin}`]
+    .filter(Boolean)
+    .join("; ");
 
 function showRack() {
   for (const button of rackButtons()) {
     button.ariaPressed = String(button.value === chosenRack);
   }
-  draw("rack", nodes.filter((node) => node.rack === chosenRack), (members) => members.length === 0 ? [] : [
-    table(["Node", "Condition", "Trouble", "Seats", "Version", "Machine", "Address"], members.map((node) => [
-      node.node, badge(node.condition), troubles(node), node.seats === null ? "–" : number(node.seats), node.version ?? "–", node.machine, node.address,
-    ])),
-  ]);
+  draw(
+    "rack",
+    nodes.filter((node) => node.rack === chosenRack),
+    (members) =>
+      members.length === 0
+        ? []
+        : [
+            table(
+              ["Node", "Condition", "Trouble", "Seats", "Version", "Machine", "Address"],
+              members.map((node) => [
+                node.node,
+                badge(node.condition),
+                troubles(node),
+                node.seats === null ? "–" : number(node.seats),
+                node.version ?? "–",
+                node.machine,
+                node.address,
+              ]),
+            ),
+          ],
+  );
 }

@@ -1,6 +1,6 @@
 // Asks this node for its view of the cluster, and of the volume that was looked up.
 import { get, TokenNeeded, useToken } from "./api.js";
-import { byId, draw, el } from "./dom.js";
+import { byId, draw, el, field } from "./dom.js";
 import { showFigures } from "./figures.js";
 import { showFleet } from "./fleet.js";
 import { poller } from "./poll.js";
@@ -32,7 +32,11 @@ function withdraw(tone, cause) {
 }
 
 /** A survey also fails or drags when other nodes die, so this node is blamed only if its own probe fails. */
-const ownFault = () => get("healthz", PROBE_PATIENCE_MS).then(() => null, (failure) => failure.message);
+const ownFault = () =>
+  get("healthz", PROBE_PATIENCE_MS).then(
+    () => null,
+    (failure) => failure.message,
+  );
 
 function showOutage(fault, otherwise) {
   if (fault === null) withdraw("warn", otherwise);
@@ -47,7 +51,9 @@ async function askStatus() {
     if (fault !== undefined) showOutage(fault, "This node is up, but its survey is waiting for others.");
   }
   const result = await answer;
-  return result instanceof Error && !(result instanceof TokenNeeded) ? { failure: result.message, fault: await ownFault() } : result;
+  return result instanceof Error && !(result instanceof TokenNeeded)
+    ? { failure: result.message, fault: await ownFault() }
+    : result;
 }
 
 function showStatus(answer) {
@@ -82,15 +88,19 @@ const pollStatus = poller(askStatus, showStatus);
 
 let volume = null;
 
-const pollVolume = poller(() => get(`v1/explain?volume=${encodeURIComponent(volume)}`), (answer) => {
-  if (answer instanceof Error) draw("explanation", answer.message, (cause) => [el("div.notice.warn", `The look-up failed: ${cause}.`)]);
-  else draw("explanation", answer.body, explanation);
-  return !(answer instanceof TokenNeeded);
-});
+const pollVolume = poller(
+  () => get(`v1/explain?volume=${encodeURIComponent(volume)}`),
+  (answer) => {
+    if (answer instanceof Error)
+      draw("explanation", answer.message, (cause) => [el("div.notice.warn", `The look-up failed: ${cause}.`)]);
+    else draw("explanation", answer.body, explanation);
+    return !(answer instanceof TokenNeeded);
+  },
+);
 
 byId("look-up").onsubmit = (event) => {
   event.preventDefault();
-  volume = byId("volume").value;
+  volume = field("volume").value;
   draw("explanation", null, () => [el("p", "Asking its members…")]);
   pollVolume();
 };
@@ -102,8 +112,8 @@ function start() {
 
 byId("sign-in").onsubmit = (event) => {
   event.preventDefault();
-  useToken(byId("token").value.trim());
-  byId("token").value = "";
+  useToken(field("token").value.trim());
+  field("token").value = "";
   start();
 };
 

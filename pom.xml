@@ -29,6 +29,9 @@
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <errorprone>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-(test-)?sources/.*</errorprone>
+    <!-- Test classes run side by side. Most start real nodes, so each is given four cores. -->
+    <tests.perCore>0.25</tests.perCore>
+    <tests.methods>same_thread</tests.methods>
   </properties>
 
   <dependencyManagement>
@@ -157,6 +160,18 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.1</version>
+        <configuration>
+          <argLine>-XX:+UseParallelGC --enable-native-access=ALL-UNNAMED</argLine>
+          <properties>
+            <configurationParameters>
+              junit.jupiter.execution.parallel.enabled = true
+              junit.jupiter.execution.parallel.config.executor-service = worker_thread_pool
+              junit.jupiter.execution.parallel.config.dynamic.factor = ${tests.perCore}
+              junit.jupiter.execution.parallel.mode.classes.default = concurrent
+              junit.jupiter.execution.parallel.mode.default = ${tests.methods}
+            </configurationParameters>
+          </properties>
+        </configuration>
       </plugin>
       <plugin>
         <groupId>com.diffplug.spotless</groupId>
@@ -168,6 +183,12 @@
               <version>2.103.0</version>
             </palantirJavaFormat>
             <removeUnusedImports/>
+            <includes>
+              <include>src/*/java/**/*.java</include>
+              <!-- These belong to no module, and are found from the root. -->
+              <include>examples/first-client/src/**/*.java</include>
+              <include>testing/interop/**/*.java</include>
+            </includes>
           </java>
         </configuration>
       </plugin>

@@ -9,6 +9,12 @@
   <artifactId>tidepool-node</artifactId>
   <description>A whole node, with no I/O of its own</description>
 
+  <properties>
+    <!-- No test here waits on a real clock. -->
+    <tests.perCore>1</tests.perCore>
+    <tests.methods>concurrent</tests.methods>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.tidepool</groupId>

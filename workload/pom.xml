@@ -9,6 +9,12 @@
   <artifactId>tidepool-workload</artifactId>
   <description>Workload files, generators and the history verifier</description>
 
+  <properties>
+    <!-- No test here waits on a real clock. -->
+    <tests.perCore>1</tests.perCore>
+    <tests.methods>concurrent</tests.methods>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.tidepool</groupId>

@@ -10,6 +10,12 @@
   <artifactId>tidepool-simulator</artifactId>
   <description>Seeded simulation of the protocol</description>
 
+  <properties>
+    <!-- No test here waits on a real clock. -->
+    <tests.perCore>1</tests.perCore>
+    <tests.methods>concurrent</tests.methods>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.tidepool</groupId>
@@ -31,29 +37,24 @@
     </dependency>
   </dependencies>
 
-  <profiles>
-    <!-- Writes the class path for ./run. -->
-    <profile>
-      <id>simulate</id>
-      <build>
-        <plugins>
-          <plugin>
-            <artifactId>maven-dependency-plugin</artifactId>
-            <version>3.11.0</version>
-            <executions>
-              <execution>
-                <phase>test-compile</phase>
-                <goals>
-                  <goal>build-classpath</goal>
-                </goals>
-                <configuration>
-                  <outputFile>${project.build.directory}/classpath</outputFile>
-                </configuration>
-              </execution>
-            </executions>
-          </plugin>
-        </plugins>
-      </build>
-    </profile>
-  </profiles>
+  <build>
+    <plugins>
+      <!-- Writes the class path for ./run. -->
+      <plugin>
+        <artifactId>maven-dependency-plugin</artifactId>
+        <version>3.11.0</version>
+        <executions>
+          <execution>
+            <phase>test-compile</phase>
+            <goals>
+              <goal>build-classpath</goal>
+            </goals>
+            <configuration>
+              <outputFile>${project.build.directory}/classpath</outputFile>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -21,8 +21,11 @@ import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** Disasters on clusters of processes, and the way back. */
+@Execution(ExecutionMode.CONCURRENT)
 class RecoveryTest {
     private static final int VOLUMES = 400;
 
@@ -119,12 +122,12 @@ class RecoveryTest {
             yard.ok("down");
             Path nodes = folder.resolve("cluster.nodes");
             Folders.replace(folder.resolve("copy"), nodes);
-            yard.ok("up --replicas 1000");
+            yard.ok(Yard.UP);
             yard.awaitOk("promote v1 --server s2 --epoch 1");
             yard.ok("down");
             Folders.replace(nodes, folder.resolve("copy"));
             yard.reboot();
-            yard.ok("up --replicas 1000");
+            yard.ok(Yard.UP);
 
             Yard.await("advice", () -> yard.run("status").out().contains("tidepool recover catalog"));
             assertThat(yard.run("promote v1 --server s1 --epoch 1 --timeout 0.5")

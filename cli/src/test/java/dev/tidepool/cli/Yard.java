@@ -23,6 +23,9 @@ import java.util.stream.Stream;
 
 /** Node processes that a test runs with the commands of the runbooks. The first 7 found the cluster. */
 final class Yard implements AutoCloseable {
+    /** No test here depends on warm code, which would cost each node seconds of CPU. */
+    static final String UP = "up --replicas 1000 --no-rehearsal";
+
     final Path file;
 
     private final Path folder;
@@ -31,7 +34,7 @@ final class Yard implements AutoCloseable {
         this.folder = Files.createDirectories(folder);
         file = folder.resolve("cluster");
         Path servers = Files.writeString(folder.resolve("servers.csv"), "server,zone,rack\ns1,z,r1\ns2,z,r2\n");
-        run("up --max-volumes 100 --replicas 1000 --servers", servers, "--topology", placed(1, 2, 3, 4, 5, 6, 7))
+        run(UP + " --max-volumes 100 --servers", servers, "--topology", placed(1, 2, 3, 4, 5, 6, 7))
                 .exitsWith(Exit.OK);
     }
 
@@ -60,7 +63,7 @@ final class Yard implements AutoCloseable {
 
     /** Starts these nodes at addresses that are new to the cluster. */
     void startAtNewAddresses(int... numbers) throws IOException {
-        ok("up --replicas 1000 --topology", placed(numbers));
+        ok(UP + " --topology", placed(numbers));
     }
 
     /** Starts the first 7 nodes at new addresses, which the cluster file gets too. */
@@ -71,14 +74,12 @@ final class Yard implements AutoCloseable {
                 .map(node -> new ClusterFile.Seed(node.name(), node.address()))
                 .toList();
         ClusterFile.read(file).withSeeds(seeds).write(file);
-        ok("up --replicas 1000 --topology", topology);
+        ok(UP + " --topology", topology);
     }
 
     /** Starts these nodes where they were. */
     void start(int... numbers) {
-        ok(
-                "up --replicas 1000 --machine",
-                IntStream.of(numbers).mapToObj(n -> "m" + n).collect(Collectors.joining(",")));
+        ok(UP + " --machine", IntStream.of(numbers).mapToObj(n -> "m" + n).collect(Collectors.joining(",")));
     }
 
     /** The first 7 nodes, which are stopped, lose their marks. */

@@ -21,8 +21,11 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** Replays on seven node processes. Every cell is on all seven, so each fault hits every volume. */
+@Execution(ExecutionMode.CONCURRENT)
 class ReplayTest {
     @TempDir
     Path folder;

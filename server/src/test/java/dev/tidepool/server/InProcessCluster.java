@@ -11,8 +11,6 @@ import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.topology.Site;
 import dev.tidepool.transport.ClusterFile;
 import java.io.IOException;
-import java.net.DatagramSocket;
-import java.net.InetAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -20,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ThreadLocalRandom;
 
 /** Seven nodes with real sockets and disks in this JVM, and the storage servers east, west and spare. */
 public final class InProcessCluster implements AutoCloseable {
@@ -35,22 +34,18 @@ public final class InProcessCluster implements AutoCloseable {
 
     public InProcessCluster(Path folder) throws IOException {
         this.folder = folder;
-        var reserved = new ArrayList<DatagramSocket>();
+        // A stopped node's port could be handed to another test's socket, so the cluster has addresses of its own.
+        var random = ThreadLocalRandom.current();
+        String subnet = "127." + random.nextInt(1, 255) + "." + random.nextInt(255) + ".";
         for (int i = 0; i < Seat.PER_CELL; i++) {
-            reserved.add(new DatagramSocket(0, InetAddress.getLoopbackAddress()));
-            nodes.add(new NodeInfo(
-                    "n" + i,
-                    new Site("z", "r" + i % 4),
-                    "m" + i,
-                    "127.0.0.1:" + reserved.get(i).getLocalPort()));
+            nodes.add(new NodeInfo("n" + i, new Site("z", "r" + i % 4), "m" + i, subnet + (i + 1) + ":7400"));
         }
         NodeInfo seed = nodes.get(0);
         cluster = ClusterFile.generate(SHARDS, false, List.of(new ClusterFile.Seed(seed.name(), seed.address())));
         file = folder.resolve("cluster");
         cluster.write(file);
-        for (int i = 0; i < nodes.size(); i++) {
-            reserved.get(i).close();
-            start(nodes.get(i));
+        for (NodeInfo node : nodes) {
+            start(node);
         }
         found();
     }

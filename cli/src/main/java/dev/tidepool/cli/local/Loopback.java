@@ -22,6 +22,9 @@ public final class Loopback {
     /** A free port this close after a taken one is likely to belong to another cluster's killed node. */
     private static final int MARGIN = 16;
 
+    /** It starts at random and only goes on, so that clusters stay apart even before their nodes have started. */
+    private static long cursor = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
+
     private Loopback() {}
 
     /** The nodes, each with a port that is free now. */
@@ -35,13 +38,11 @@ public final class Loopback {
         return placed;
     }
 
-    /** The search starts at random, to keep two clusters apart. */
-    static List<Integer> freePorts(int count) throws IOException {
+    static synchronized List<Integer> freePorts(int count) throws IOException {
         int[] candidates = candidates(Files.readAllLines(EPHEMERAL_RANGE).get(0), count);
-        int start = ThreadLocalRandom.current().nextInt(candidates.length);
         var ports = new ArrayList<Integer>();
         for (int i = 0, freeInARow = 0; i < candidates.length && ports.size() < count; i++) {
-            int port = candidates[(start + i) % candidates.length];
+            int port = candidates[Math.floorMod(cursor++, candidates.length)];
             freeInARow = isFree(port) ? freeInARow + 1 : 0;
             if (freeInARow > MARGIN) {
                 ports.add(port);

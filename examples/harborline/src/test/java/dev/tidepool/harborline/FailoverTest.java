@@ -26,8 +26,11 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** Seven Tidepool nodes and three storage servers, each a process, under writes that never pause. */
+@Execution(ExecutionMode.CONCURRENT)
 final class FailoverTest {
     private static final int NODES = 7;
     private static final int WRITES_AS_PROOF = 20;

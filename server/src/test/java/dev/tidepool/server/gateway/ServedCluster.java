@@ -58,7 +58,7 @@ abstract class ServedCluster {
     }
 
     Gateway serve(int node, Gateway.Security security) throws IOException {
-        var bind = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+        var bind = new InetSocketAddress(InetAddress.getByAddress(new byte[] {127, 0, 0, 1}), 0);
         var gateway =
                 new Gateway(cluster.process(node), new Gateway.Config(cluster.file, bind, "127.0.0.1", security, null));
         gateways.add(gateway);

@@ -8,10 +8,12 @@ import java.nio.charset.StandardCharsets;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.parallel.Isolated;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+@Isolated("It replaces the standard error of the whole JVM")
 class LogQueueTest {
     @Test
     void shippedConfigurationDropsLinesWhileItsReaderIsStalledAndThenSaysSo() throws InterruptedException {

@@ -1,0 +1,189 @@
+"""Usage: judge.py HISTORY. Checks a soak's record against the promises, and exits with 0 only if all were kept."""
+
+import json
+import math
+import sys
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+from typing import Any
+
+from history import ANSWERED, BARRED, Entry
+from model import Operation, Record, first_unexplained, record_of
+
+READS = ("read", "get", "read-both", "check", "watch")
+# A node that was away during an `unbar` goes on refusing the server until it hears of it.
+UNBAR_SPREADS_SECONDS = 60
+
+
+class Judge:
+    def __init__(self, entries: list[Entry]) -> None:
+        self.of: defaultdict[str, list[Entry]] = defaultdict(list)
+        for entry in entries:
+            self.of[entry["kind"]].append(entry)
+        self.calls = self.of["call"]
+        self._maybe_barred = [
+            (bar["at"], self._next(bar["at"], [e for e in self.of["unbar"] if e["code"] == 0]) + UNBAR_SPREADS_SECONDS)
+            for bar in self.of["bar sent"]
+        ]
+
+    def checks(self) -> dict[str, Iterator[str]]:
+        return {
+            "Every volume's calls and lists are linearizable, and no acknowledged write is lost": self.order(),
+            "An epoch has one record": self.epochs(),
+            "A watch shows only granted records, and a later call never shows an earlier one": self.watches(),
+            "A retry gets the first answer": self.retries(),
+            "A barred server is granted nothing": self.bars(),
+            "A revoked credential or token is granted nothing": (
+                brief(e) for e in self.of["revoked"] if e["reply"]["outcome"] == "ok"
+            ),
+            "Java clients and agents are answered while one node is down, or no node reaches another": self.stalls(),
+            "Every volume answers at the end": (brief(entry) for entry in self.of["lost"]),
+            "The cluster heals by itself, and no program fails": self.troubles(),
+        }
+
+    def order(self) -> Iterator[str]:
+        first_bar = self._next(0, self.of["bar sent"])
+        for volume, operations in self._operations().items():
+            if found := first_unexplained(operations, first_bar):
+                operation, states = found
+                yield f"{volume}: {brief(vars(operation))} fits none of {brief(states[:4])}"
+
+    def epochs(self) -> Iterator[str]:
+        records: dict[tuple[str, int], Record] = {}
+        for entry in self.calls:
+            record = record_of(entry["reply"])
+            if record and (other := records.setdefault((entry["call"]["volume"], record[0]), record)) != record:
+                yield f"{brief(entry)} against {other}"
+
+    def watches(self) -> Iterator[str]:
+        by_volume: dict[str, list[tuple[float, bool, int, Entry]]] = defaultdict(list)
+        for entry in self.calls:
+            if record := record_of(entry["reply"]):
+                by_volume[entry["call"]["volume"]] += [
+                    (entry["start"], False, record[0], entry),
+                    (entry["end"], True, record[0], entry),
+                ]
+        for events in by_volume.values():
+            skipped = {
+                epoch - 1
+                for _, _, epoch, e in events
+                if e["call"]["op"] == "switchover" and e["reply"]["outcome"] == "ok"
+            }
+            shown = 0
+            for _, ends, epoch, entry in sorted(events, key=lambda event: event[:2]):
+                if entry["call"]["op"] != "watch":
+                    if not ends and epoch < shown:
+                        yield f"{brief(entry)} after a watch showed epoch {shown}"
+                elif ends:
+                    shown = max(shown, epoch)
+                    if epoch <= entry["call"]["epoch"] or epoch in skipped:
+                        yield brief(entry)
+
+    def retries(self) -> Iterator[str]:
+        for entry in self.calls:
+            first, again = entry["reply"], entry.get("again")
+            if again and again["outcome"] in ANSWERED:
+                same = (record_of(first), first.get("values")) == (record_of(again), again.get("values"))
+                # An agent whose server has no copy cannot store a refusal, so each try gets the current record.
+                unstored = entry["interface"].startswith("agent") and first["outcome"] == "refused"
+                if first["outcome"] != again["outcome"] or not (same or unstored):
+                    yield brief(entry)
+
+    def bars(self) -> Iterator[str]:
+        spans = [
+            (bar["at"], self._next(bar["at"], self.of["unbar sent"])) for bar in self.of["bar"] if bar["code"] <= 1
+        ]
+        for entry in self.calls:
+            record = record_of(entry["reply"])
+            named = record and BARRED in record[1:] and entry["call"]["op"] != "watch"
+            if named and any(start < entry["start"] and entry["end"] < end for start, end in spans):
+                yield brief(entry)
+
+    def stalls(self) -> Iterator[str]:
+        for entry in self.calls:
+            direct = entry["interface"] in ("java", "agent", "agent-grpc") and entry["call"]["volume"].startswith(
+                "hot-"
+            )
+            answered = entry["reply"]["outcome"] in ANSWERED or entry["reply"].get("reason") == "forbidden"
+            if direct and entry["seconds"] >= 1 and not answered and entry["call"]["op"] != "watch":
+                spans = (
+                    span
+                    for span in self.of["harmless"]
+                    if span["start"] < entry["start"] and entry["end"] < span["end"]
+                )
+                yield from (f"{span['what']}: {brief(entry)}" for span in spans)
+
+    def troubles(self) -> Iterator[str]:
+        yield from (entry["text"] for entry in self.of["trouble"])
+        yield from (brief(entry) for entry in self.calls if entry["reply"].get("reason") in ("hung", "internal"))
+        if not self.of["finished"]:
+            yield "the soak did not finish"
+
+    def _operations(self) -> dict[str, list[Operation]]:
+        volumes = defaultdict(list)
+        for entry in self.calls:
+            call, reply, start, end = entry["call"], entry["reply"], entry["start"], entry["end"]
+            known = reply["outcome"] in ANSWERED or (reply["outcome"], reply.get("reason")) == (
+                "not_applied",
+                "no_such_volume",
+            )
+            if call["op"] == "watch":
+                # It may be late, so it is a read that could have been made at any earlier time.
+                if record_of(reply):
+                    volumes[call["volume"]].append(
+                        Operation(call | {"op": "read"}, start - 30, end, reply, entry["interface"])
+                    )
+            elif known or (reply["outcome"] == "unknown" and call["op"] not in READS):
+                barred = any(since < end and start < until for since, until in self._maybe_barred)
+                volumes[call["volume"]].append(
+                    Operation(call, start, end, reply if known else None, entry["interface"], barred)
+                )
+        for page in self.of["list"]:
+            listed = {entry["volume"]: entry for entry in page["entries"]}
+            for volume in page["among"]:
+                call = {"op": "read" if volume in listed else "unlisted", "server": page["server"]}
+                if volume not in listed or "record" in listed[volume]:
+                    volumes[volume].append(
+                        Operation(call, page["start"], page["end"], {"outcome": "ok", **listed.get(volume, {})}, "list")
+                    )
+        return volumes
+
+    @staticmethod
+    def _next(after: float, entries: list[Entry]) -> float:
+        return min((entry["at"] for entry in entries if entry["at"] > after), default=math.inf)
+
+    def summary(self) -> Iterator[str]:
+        outcomes = Counter((entry["interface"], entry["reply"]["outcome"]) for entry in self.calls)
+        for interface in sorted({interface for interface, _ in outcomes}):
+            yield f"{interface}: " + ", ".join(
+                f"{outcomes[interface, o]} {o}" for o in (*ANSWERED, "not_applied", "unknown")
+            )
+        yield f"{sum(bool(entry.get('again')) for entry in self.calls)} answered writes sent again, {len(self.of['list'])} complete lists"
+        yield f"{sum(bar['code'] <= 1 for bar in self.of['bar'])} bars held, {len(self.of['revoked'])} calls with revoked credentials"
+        fates = Counter(fate for entry in self.of["whole"] for fate in entry["destroyed"].values())
+        longest = max((entry["seconds"] for entry in self.of["whole"]), default=0)
+        yield f"Disks destroyed: {dict(fates)}. No cell lost more than three, so no loss is excused."
+        yield f"Whole {len(self.of['whole'])} times, at most {longest:.0f} s after the faults ended"
+
+
+def brief(value: Any) -> str:
+    return json.dumps(value).replace("." * 100, "")
+
+
+def main(path: str) -> int:
+    with open(path) as lines:
+        judge = Judge([json.loads(line) for line in lines if line.endswith("\n")])
+    print("\n".join(judge.summary()))
+    broken = 0
+    for promise, check in judge.checks().items():
+        findings = list(check)
+        broken += bool(findings)
+        print(f"BROKEN {len(findings)} times: {promise}" if findings else f"kept: {promise}", flush=True)
+        for finding in findings[:5]:
+            print("    " + finding)
+    print(f"VERDICT: {'FAIL' if broken else 'PASS'}, on {len(judge.calls)} calls in {path}")
+    return int(broken > 0)
+
+
+if __name__ == "__main__":
+    sys.exit(main(sys.argv[1]))

@@ -1,0 +1,98 @@
+"""Plants wrong answers in a right history, and requires that the judge finds each."""
+
+import unittest
+from collections.abc import Iterator
+from typing import Any
+
+from history import Entry
+from judge import Judge
+
+PAIR, ALONE = (1, "s1", "s2"), (2, "s2", None)
+
+
+def call(at: float, op: str, outcome: str, record: tuple[int, str, str | None] | None = None, **fields: Any) -> Entry:
+    reply = {"outcome": outcome, "values": fields.pop("values", []), "reason": fields.pop("reason", None)}
+    if record:
+        reply["record"] = dict(zip(("epoch", "primary", "secondary"), record, strict=True))
+    timing = {"start": at, "end": at + fields.pop("lasts", 0.5), "seconds": 4, "again": fields.pop("again", None)}
+    return {
+        "kind": "call",
+        "interface": "java",
+        "call": {"op": op, "volume": "hot-1", **fields},
+        "reply": reply,
+        **timing,
+    }
+
+
+def put(at: float, outcome: str, value: str) -> Entry:
+    return call(at, "put", outcome, PAIR if outcome == "ok" else None, server="s1", epoch=1, key="a", value=value)
+
+
+def get(at: float, value: str, key: str = "a") -> Entry:
+    return call(at, "get", "ok", PAIR, key=key, values=[value])
+
+
+def swap(at: float, op: str, value: str, **fields: Any) -> Entry:
+    return call(at, op, "ok", PAIR, server="s1", key="a", expected="x", value=value, **fields)
+
+
+def listing(at: float, server: str) -> Entry:
+    return {"kind": "list", "server": server, "start": at, "end": at + 0.5, "entries": [], "among": ["hot-1"]}
+
+
+START = [call(0, "create", "ok", PAIR, primary="s1", secondary="s2"), put(1, "ok", "x"), {"kind": "finished"}]
+PROMOTE = call(2, "promote", "ok", ALONE, server="s2", epoch=1)
+DELETE = call(2, "delete", "ok", PAIR)
+BAR = [{"kind": "bar sent", "at": 2}, {"kind": "bar", "at": 3, "code": 0}]
+
+RIGHT = {
+    "an unanswered write that lands late": [put(2, "unknown", "y"), get(3, "x"), get(4, "y")],
+    "a repeated promote": [PROMOTE, call(3, "promote", "ok", ALONE, server="s2", epoch=1)],
+    "a slow read": [PROMOTE, call(1.9, "read", "ok", PAIR, lasts=5)],
+    "a name used again": [DELETE, call(3, "create", "ok", (3, "s1", "s2"), primary="s1", secondary="s2")],
+    "a list without a dropped copy": [PROMOTE, listing(3, "s1")],
+}
+
+WRONG = {
+    "two primaries": [PROMOTE, call(2, "promote", "ok", (2, "s1", None), server="s1", epoch=1)],
+    "a stale read": [PROMOTE, call(3, "read", "ok", PAIR)],
+    "a deposed primary's write": [PROMOTE, put(3, "ok", "y")],
+    "a lost write": [get(2, "")],
+    "a write that was said not to be applied": [put(2, "not_applied", "y"), get(3, "y")],
+    "a write applied twice": [put(2, "unknown", "y"), get(3, "y"), put(4, "ok", "z"), get(5, "y")],
+    "a value before its write": [get(2, "y"), put(3, "unknown", "y")],
+    "two swaps of one value": [swap(2, "cas", "y"), swap(2, "cas", "z")],
+    "half a transaction": [swap(2, "write-both", "y", values=["x", ""]), get(3, "", "b")],
+    "a refusal without cause": [call(2, "promote", "refused", PAIR, server="s2", epoch=1)],
+    "an epoch that nobody asked for": [call(2, "read", "ok", ALONE)],
+    "a volume that vanishes": [call(2, "read", "not_applied", reason="no_such_volume")],
+    "a deleted volume that answers": [DELETE, get(3, "x")],
+    "a name used again in an old epoch": [DELETE, call(3, "create", "ok", PAIR, primary="s1", secondary="s2")],
+    "a list that lacks a volume": [listing(2, "s2")],
+    "a watch of what was never granted": [call(2, "watch", "ok", ALONE, epoch=1)],
+    "a retry with another answer": [PROMOTE | {"again": {"outcome": "refused"}}],
+    "a grant to a barred server": [
+        *BAR,
+        call(4, "attach", "ok", (2, "s1", "s5"), server="s1", epoch=1, secondary="s5"),
+    ],
+    "a grant to a revoked credential": [{"kind": "revoked", "reply": {"outcome": "ok"}}],
+    "a stall": [{"kind": "harmless", "what": "one node is down", "start": 1, "end": 9}, put(2, "unknown", "y")],
+    "a lost volume": [{"kind": "lost", "volume": "hot-1"}],
+}
+
+
+def findings(entries: list[Entry]) -> Iterator[str]:
+    for check in Judge(START + entries).checks().values():
+        yield from check
+
+
+class JudgeTest(unittest.TestCase):
+    def test_passes_right_histories(self) -> None:
+        for name, entries in RIGHT.items():
+            with self.subTest(name):
+                self.assertEqual([], list(findings(entries)))
+
+    def test_finds_each_planted_fault(self) -> None:
+        for name, entries in WRONG.items():
+            with self.subTest(name):
+                self.assertTrue(list(findings(entries)))

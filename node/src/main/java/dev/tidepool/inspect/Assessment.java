@@ -1,5 +1,6 @@
 package dev.tidepool.inspect;
 
+import java.util.EnumMap;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Standing;
@@ -22,8 +23,8 @@ import java.util.Set;
 final class Assessment {
     final Impact impact = new Impact();
 
-    /** The cells that are left to a {@link LossCheck}. */
-    final List<Long> seeminglyLost = new ArrayList<>();
+    /** The cells that are left to a {@link Recheck}, by what they seem to need. */
+    final Map<Prognosis, List<Long>> doubtful = new EnumMap<>(Prognosis.class);
 
     private final int self;
     private final RosterView roster;
@@ -48,8 +49,9 @@ final class Assessment {
         if (now.counter() < 0 || seats.get(now.counter()).node() != self) {
             return;
         }
-        if (now.prognosis() == Prognosis.NEEDS_RECOVERY) {
-            seeminglyLost.add(state.cell());
+        // Silence is in the scenario, but what a seat is worth also depends on this member being up to date.
+        if (now.prognosis() == Prognosis.NEEDS_PROOF || (!now.commits() && now.count(Presence.LOST) > 0)) {
+            doubtful.computeIfAbsent(now.prognosis(), first -> new ArrayList<>()).add(state.cell());
         } else {
             count(state);
         }
@@ -60,8 +62,8 @@ final class Assessment {
     }
 
     /** {@code seated} are the members that have just shown their seats. */
-    boolean isLost(CellState state, List<Integer> seated) {
-        return healthOf(state.membership().seats(), seated).prognosis() == Prognosis.NEEDS_RECOVERY;
+    Prognosis prognosis(CellState state, List<Integer> seated) {
+        return healthOf(state.membership().seats(), seated).prognosis();
     }
 
     void count(CellState state) {

@@ -59,7 +59,7 @@ public final class InspectService {
         this.parts = parts;
         this.repair = repair;
         scheduler = parts.rpc().scheduler();
-        scanner = new Scanner(parts.replicas(), parts.roster().view(), this::lossCheck, scheduler);
+        scanner = new Scanner(parts.replicas(), parts.roster().view(), this::recheck, scheduler);
         watch = new CatalogWatch(parts, repair);
         waits = new WaitLog(scheduler);
         inspector = new Inspector(parts.rpc(), parts.roster().view(), volumes);
@@ -190,9 +190,9 @@ public final class InspectService {
         watch.whenCurrent(() -> scanner.assess(scenario, addUnseated, responder::busy));
     }
 
-    private LossCheck lossCheck(Assessment assessment) {
+    private Recheck recheck(Assessment assessment) {
         var seats = new SeatSearch(parts.rpc(), parts.roster().view(), parts.health());
-        return new LossCheck(parts.replicas(), parts.catalog().client(), seats, assessment);
+        return new Recheck(parts.replicas(), parts.catalog().client(), seats, assessment);
     }
 
     private Holding holding(long cell) {

@@ -37,7 +37,7 @@ final class Scanner implements Replicas.Listener {
     private final Replicas replicas;
     private final Trust trust;
     private final RosterView roster;
-    private final Function<Assessment, LossCheck> lossChecks;
+    private final Function<Assessment, Recheck> rechecks;
     private final Scheduler scheduler;
     private final Map<Scenario, ArrayDeque<Consumer<Impact>>> scans = new HashMap<>();
     private final ArrayDeque<Consumer<List<OldSeats>>> oldSeatWaiters = new ArrayDeque<>();
@@ -51,8 +51,8 @@ final class Scanner implements Replicas.Listener {
 
     private record Finished(Scenario scenario, long changes, Impact impact) {}
 
-    Scanner(Replicas replicas, RosterView roster, Function<Assessment, LossCheck> lossChecks, Scheduler scheduler) {
-        this.lossChecks = lossChecks;
+    Scanner(Replicas replicas, RosterView roster, Function<Assessment, Recheck> rechecks, Scheduler scheduler) {
+        this.rechecks = rechecks;
         this.self = replicas.node();
         this.replicas = replicas;
         this.trust = replicas.trust();
@@ -91,10 +91,10 @@ final class Scanner implements Replicas.Listener {
             pass(
                     0,
                     (state, seat) -> assessment.judge(asVotedFor(replicas, state)),
-                    () -> lossChecks.apply(assessment).run(() -> {
+                    () -> rechecks.apply(assessment).run(() -> {
                         scans.remove(scenario);
                         // What a stop would do depends on where the copies are, too, and a loss on the catalog.
-                        if (scenario.stopping().isEmpty() && assessment.seeminglyLost.isEmpty()) {
+                        if (scenario.stopping().isEmpty() && assessment.doubtful.isEmpty()) {
                             last = new Finished(scenario, changes, assessment.impact);
                         }
                         waiters.forEach(waiter -> waiter.accept(assessment.impact));

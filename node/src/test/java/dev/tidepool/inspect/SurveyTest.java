@@ -1,5 +1,7 @@
 package dev.tidepool.inspect;
 
+import java.util.function.Consumer;
+import java.util.TreeMap;
 import static dev.tidepool.env.Scheduler.MS;
 import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -18,8 +20,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A survey tells of one moment, and says which. */
 class SurveyTest {
     @ParameterizedTest
-    @ValueSource(ints = {2, 4, 5, 6})
-    void nothingIsLostAtAnyMomentAfterAPowerCut(int seed) {
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+    void afterAPowerCutNothingIsEverLostOrStuckAgain(int seed) {
         var pool = new Pool(seed, 12, 4, 1, 40);
         var random = new Random(seed);
         List<Integer> nodes = pool.infos.stream().map(NodeInfo::id).toList();
@@ -30,15 +32,20 @@ class SurveyTest {
                 .forEach(node -> pool.clock.after(random.nextLong(seed * SECOND), () -> pool.start(node)));
 
         var seen = new ArrayList<Sighting>();
+        var begunOnceAllCommitted = new ArrayList<Sighting>();
         Inspector inspector = inspection(pool, nodes.get(0)).inspector();
         for (int look = 0; look < 400; look++) {
-            inspector.survey(List.of(), seen::add);
+            boolean allCommitted = seen.stream().anyMatch(each -> each.impact().get(Count.STUCK_ALREADY) == 0);
+            Consumer<Sighting> note = seen::add;
+            inspector.survey(List.of(), allCommitted ? note.andThen(begunOnceAllCommitted::add) : note);
             pool.clock.runFor(30 * MS);
         }
         assertThat(seen).hasSizeGreaterThan(300);
         assertThat(seen.stream().map(each -> each.impact().get(Count.NEEDS_RECOVERY)))
                 .containsOnly(0L);
-        assertThat(seen.get(seen.size() - 1).impact().get(Count.STUCK_ALREADY)).isZero();
+        assertThat(begunOnceAllCommitted.stream().map(each -> each.impact().get(Count.STUCK_ALREADY)))
+                .as("cells that commit go on doing so, as nodes only return")
+                .containsOnly(0L);
     }
 
     @Test

@@ -1,5 +1,8 @@
 package dev.tidepool.inspect;
 
+import dev.tidepool.health.Prognosis;
+import java.util.EnumMap;
+import java.util.Map;
 import dev.tidepool.catalog.CatalogClient;
 import dev.tidepool.catalog.Entries;
 import dev.tidepool.catalog.Page;
@@ -16,11 +19,11 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Asks others before a cell is called lost. This member may have missed the renewal of the other seats, its own
+ * Asks others before a cell is called lost or stuck. This member may have missed the renewal of the other seats, its own
  * replacement, or the volume's deletion. And seats may have been renewed since the survey's first round.
  */
-final class LossCheck {
-    /** After so many true losses on one node, the rest are believed, as asking about all would outlast the survey. */
+final class Recheck {
+    /** After so many true findings of one kind on one node, the rest are believed, as asking about all would outlast the survey. */
     private static final int MOST_CONFIRMED = 32;
 
     private static final int CELLS_AT_ONCE = 128;
@@ -30,22 +33,22 @@ final class LossCheck {
     private final CatalogClient catalog;
     private final SeatSearch seats;
     private final Assessment assessment;
-    private int confirmed;
+    private final Map<Prognosis, Integer> confirmed = new EnumMap<>(Prognosis.class);
 
-    LossCheck(Replicas replicas, CatalogClient catalog, SeatSearch seats, Assessment assessment) {
+    Recheck(Replicas replicas, CatalogClient catalog, SeatSearch seats, Assessment assessment) {
         this.replicas = replicas;
         this.catalog = catalog;
         this.seats = seats;
         this.assessment = assessment;
     }
 
-    /** Counts each of the assessment's seemingly lost cells as what it turns out to be. */
+    /** Counts each of the assessment's doubtful cells as what it turns out to be. */
     void run(Runnable done) {
-        checkFrom(0, done);
+        BoundedWork.over(List.copyOf(assessment.doubtful.keySet()), 1, (seeming, next) -> check(seeming, 0, next), done);
     }
 
-    private void checkFrom(int from, Runnable done) {
-        List<Long> cells = assessment.seeminglyLost;
+    private void check(Prognosis seeming, int from, Runnable done) {
+        List<Long> cells = Objects.requireNonNull(assessment.doubtful.get(seeming));
         if (from >= cells.size()) {
             done.run();
             return;
@@ -55,8 +58,8 @@ final class LossCheck {
                 .filter(Objects::nonNull)
                 .map(state -> Scanner.asVotedFor(replicas, state))
                 .toList();
-        Runnable next = () -> checkFrom(from + CELLS_AT_ONCE, done);
-        boolean believed = confirmed >= MOST_CONFIRMED;
+        Runnable next = () -> check(seeming, from + CELLS_AT_ONCE, done);
+        boolean believed = isBelieved(seeming);
         if (believed) {
             batch.forEach(assessment::count);
         }
@@ -69,36 +72,41 @@ final class LossCheck {
                 wrecks -> BoundedWork.over(
                         doubted,
                         LOOK_UPS_AT_ONCE,
-                        (state, judged) -> judge(state, Objects.requireNonNull(wrecks.get(state.cell())), judged),
+                        (state, judged) -> judge(seeming, state, Objects.requireNonNull(wrecks.get(state.cell())), judged),
                         next));
     }
 
-    private void judge(CellState own, Wreck found, Runnable done) {
+    private void judge(Prognosis seeming, CellState own, Wreck found, Runnable done) {
         CellState newest = found.newest();
         CellState latest = newest != null && newest.generation() > own.generation() ? newest : own;
-        if (!assessment.isLost(latest, found.seated())) {
-            // The members that are level count a cell in which this one is behind.
-            if (latest.generation() == own.generation()) {
-                assessment.count(own, found.seated());
+        Prognosis truth = assessment.prognosis(latest, found.seated());
+        if (truth != seeming && truth != Prognosis.NEEDS_RECOVERY) {
+            // The members that are level count a cell in which this one is behind. Trouble is better counted twice than missed.
+            if (latest.generation() == own.generation() || truth != Prognosis.COMMITS) {
+                assessment.count(latest, found.seated());
             }
             done.run();
-        } else if (own.isSystem() || confirmed >= MOST_CONFIRMED) {
-            confirm(own);
+        } else if (truth != Prognosis.NEEDS_RECOVERY || own.isSystem() || isBelieved(seeming)) {
+            confirm(seeming, own);
             done.run();
         } else {
             catalog.lookUp(List.of(own.name()), true, Priority.BACKGROUND, Scheduler.SECOND, reply -> {
                 Entries entries = reply.answer();
                 if (entries == null || !isLeftOver(own, entries.first().location())) {
-                    confirm(own);
+                    confirm(seeming, own);
                 }
                 done.run();
             });
         }
     }
 
-    private void confirm(CellState lost) {
-        confirmed++;
-        assessment.count(lost);
+    private void confirm(Prognosis seeming, CellState state) {
+        confirmed.merge(seeming, 1, Integer::sum);
+        assessment.count(state);
+    }
+
+    private boolean isBelieved(Prognosis seeming) {
+        return confirmed.getOrDefault(seeming, 0) >= MOST_CONFIRMED;
     }
 
     private boolean isLeftOver(CellState state, @Nullable Location listed) {

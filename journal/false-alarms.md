@@ -31,7 +31,10 @@ six seats were of incarnations that no node held any more. The catalog could not
 | Give every node's incarnation to every node in the survey | 27 kB more in each of 3,000 requests, and it misses the member that is behind |
 | Report a loss only if two surveys agree | It is a guess at how long catching up takes, and a node with 5,000 seats on a busy machine takes long |
 | Ask about a sample of the seemingly lost cells | A real loss could hide among false ones |
-| **Ask the members of each, with the search that `recover` uses** | Chosen. It costs nothing unless a cell seems lost. After 32 true losses on a node the rest are believed, so a real disaster is still counted quickly |
+| **Ask the members of each, with the search that `recover` uses** | Chosen. It costs nothing unless a cell is in doubt. After 32 true losses on a node the rest are believed, so a real disaster is still counted quickly |
+
+Real nodes then showed a milder form: "1 cell cannot commit" with all nine up. A member that has missed only some renewals finds too few proven seats, and status may advise a vouch.
+That happened in 5 of 12 seeds, and in none once such cells were checked in the same way. Cells that merely wait for silent nodes are not checked, so an outage costs nothing more.
 
 The catalog was earlier asked about only the first 32 cells, so a node that had missed 33 deletions reported a loss. Now only true losses count toward that limit.
 

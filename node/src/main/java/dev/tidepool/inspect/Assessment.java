@@ -1,6 +1,5 @@
 package dev.tidepool.inspect;
 
-import java.util.EnumMap;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Standing;
@@ -13,6 +12,7 @@ import dev.tidepool.roster.RosterView;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.topology.Site;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -51,7 +51,8 @@ final class Assessment {
         }
         // Silence is in the scenario, but what a seat is worth also depends on this member being up to date.
         if (now.prognosis() == Prognosis.NEEDS_PROOF || (!now.commits() && now.count(Presence.LOST) > 0)) {
-            doubtful.computeIfAbsent(now.prognosis(), first -> new ArrayList<>()).add(state.cell());
+            doubtful.computeIfAbsent(now.prognosis(), first -> new ArrayList<>())
+                    .add(state.cell());
         } else {
             count(state);
         }

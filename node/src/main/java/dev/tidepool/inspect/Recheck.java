@@ -1,20 +1,20 @@
 package dev.tidepool.inspect;
 
-import dev.tidepool.health.Prognosis;
-import java.util.EnumMap;
-import java.util.Map;
 import dev.tidepool.catalog.CatalogClient;
 import dev.tidepool.catalog.Entries;
 import dev.tidepool.catalog.Page;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Location;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.health.Prognosis;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.recovery.SeatSearch;
 import dev.tidepool.recovery.Wreck;
 import dev.tidepool.rpc.BoundedWork;
 import dev.tidepool.rpc.Priority;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +44,8 @@ final class Recheck {
 
     /** Counts each of the assessment's doubtful cells as what it turns out to be. */
     void run(Runnable done) {
-        BoundedWork.over(List.copyOf(assessment.doubtful.keySet()), 1, (seeming, next) -> check(seeming, 0, next), done);
+        BoundedWork.over(
+                List.copyOf(assessment.doubtful.keySet()), 1, (seeming, next) -> check(seeming, 0, next), done);
     }
 
     private void check(Prognosis seeming, int from, Runnable done) {
@@ -72,7 +73,8 @@ final class Recheck {
                 wrecks -> BoundedWork.over(
                         doubted,
                         LOOK_UPS_AT_ONCE,
-                        (state, judged) -> judge(seeming, state, Objects.requireNonNull(wrecks.get(state.cell())), judged),
+                        (state, judged) ->
+                                judge(seeming, state, Objects.requireNonNull(wrecks.get(state.cell())), judged),
                         next));
     }
 
@@ -81,7 +83,8 @@ final class Recheck {
         CellState latest = newest != null && newest.generation() > own.generation() ? newest : own;
         Prognosis truth = assessment.prognosis(latest, found.seated());
         if (truth != seeming && truth != Prognosis.NEEDS_RECOVERY) {
-            // The members that are level count a cell in which this one is behind. Trouble is better counted twice than missed.
+            // The members that are level count a cell in which this one is behind. Trouble is better counted twice than
+            // missed.
             if (latest.generation() == own.generation() || truth != Prognosis.COMMITS) {
                 assessment.count(latest, found.seated());
             }

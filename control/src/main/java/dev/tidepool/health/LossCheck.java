@@ -16,27 +16,27 @@ import java.util.stream.IntStream;
  * operator who is cut off, alone or with a few nodes, hears the same silence as one who is right.
  */
 public final class LossCheck {
-    private static final int MAX_WITNESSES = 15;
-    /** Well below what a witness tries at once, so that its own inquiries still have room. */
+    private static final int MAX_PEERS = 15;
+    /** Well below what a peer tries at once, so that its own inquiries still have room. */
     private static final int SUSPECTS_AT_ONCE = 32;
-    /** A busy witness says nothing of a ping that it may have missed, so there is time for several. */
+    /** A busy peer says nothing of a ping that it may have missed, so there is time for several. */
     private static final long PATIENCE_NS = 10 * Scheduler.SECOND;
 
     private final Rpc rpc;
-    private final List<NodeInfo> witnesses;
+    private final List<NodeInfo> peers;
 
-    /** The nodes that stay must be in the order of their sites, so that the witnesses are spread over them. */
+    /** The nodes that stay must be in the order of their sites, so that the peers are spread over them. */
     public LossCheck(Rpc rpc, List<NodeInfo> staying) {
         this.rpc = rpc;
-        int count = Math.min(MAX_WITNESSES, staying.size());
-        witnesses = IntStream.range(0, count)
+        int count = Math.min(MAX_PEERS, staying.size());
+        peers = IntStream.range(0, count)
                 .mapToObj(i -> staying.get(i * staying.size() / count))
                 .toList();
     }
 
-    /** {@code done} hears an objection, unless most witnesses try each suspect and none reaches it. */
+    /** {@code done} hears an objection, unless most peers try each suspect and none reaches it. */
     public void examine(List<NodeInfo> suspects, Consumer<Optional<String>> done) {
-        if (suspects.isEmpty() || witnesses.isEmpty()) {
+        if (suspects.isEmpty() || peers.isEmpty()) {
             done.accept(suspects.isEmpty() ? Optional.empty() : Optional.of("no node would be left"));
             return;
         }
@@ -59,20 +59,20 @@ public final class LossCheck {
         Hearing(List<NodeInfo> suspects, Consumer<Optional<String>> done) {
             this.suspects = suspects;
             this.done = done;
-            awaited = suspects.size() * witnesses.size();
+            awaited = suspects.size() * peers.size();
         }
 
         void start() {
-            suspects.forEach(suspect -> witnesses.forEach(witness -> ask(witness, suspect)));
+            suspects.forEach(suspect -> peers.forEach(peer -> ask(peer, suspect)));
         }
 
-        private void ask(NodeInfo witness, NodeInfo suspect) {
+        private void ask(NodeInfo peer, NodeInfo suspect) {
             var question = new HealthMethods.Suspect(suspect.id());
-            rpc.ask(List.of(witness.id()), HealthMethods.PROBE, Priority.CLIENT, question, PATIENCE_NS, testimony -> {
+            rpc.ask(List.of(peer.id()), HealthMethods.PROBE, Priority.CLIENT, question, PATIENCE_NS, testimony -> {
                 if (testimony != null) {
                     testimonies.merge(suspect, 1, Integer::sum);
                     if (testimony.reached()) {
-                        reachedBy.put(suspect, witness);
+                        reachedBy.put(suspect, peer);
                     }
                 }
                 if (--awaited == 0) {
@@ -84,16 +84,16 @@ public final class LossCheck {
         }
 
         private Optional<String> objectionTo(NodeInfo suspect) {
-            NodeInfo witness = reachedBy.get(suspect);
-            if (witness != null) {
+            NodeInfo peer = reachedBy.get(suspect);
+            if (peer != null) {
                 return Optional.of(
-                        suspect.name() + " does not answer here, but it runs: " + witness.name() + " reaches it");
+                        suspect.name() + " does not answer here, but it runs: " + peer.name() + " reaches it");
             }
             int heard = testimonies.getOrDefault(suspect, 0);
-            return 2 * heard > witnesses.size()
+            return 2 * heard > peers.size()
                     ? Optional.empty()
                     : Optional.of(
-                            "only " + heard + " of " + witnesses.size()
+                            "only " + heard + " of " + peers.size()
                                     + " other nodes answer, so this machine may be cut off. If more are lost, name them all at once");
         }
     }

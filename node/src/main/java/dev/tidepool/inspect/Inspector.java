@@ -196,13 +196,13 @@ public final class Inspector {
 
     /** A node that is cut off holds every other, which tells nothing. */
     private void askOpinion(List<Vitals> vitals, Consumer<Opinion> done) {
-        List<Integer> witnesses =
+        List<Integer> peers =
                 vitals.stream().filter(own -> !own.cutOff()).map(Vitals::node).toList();
-        if (witnesses.isEmpty()) {
+        if (peers.isEmpty()) {
             done.accept(Opinion.NONE);
         } else {
             rpc.ask(
-                    witnesses,
+                    peers,
                     InspectMethods.OPINION,
                     Priority.CLIENT,
                     Nothing.NOTHING,

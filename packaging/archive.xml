@@ -60,9 +60,9 @@
     <fileSet>
       <directory>../deploy</directory>
       <outputDirectory>deploy</outputDirectory>
-      <includes>
-        <include>alerts.yml</include>
-      </includes>
+      <excludes>
+        <exclude>*-test.yml</exclude>
+      </excludes>
     </fileSet>
     <fileSet>
       <directory>../server/src/main/protobuf</directory>

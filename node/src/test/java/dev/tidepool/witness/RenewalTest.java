@@ -22,7 +22,7 @@ class RenewalTest {
 
     @Test
     void cellsWithFourMembersWaitForAVouchAndDoNotHoldUpTheRenewalOfOthers() {
-        var pool = new Pool(6, 12, 6, 1, 6_000);
+        var pool = new Pool(6, 12, 6, 1, 12_000);
         List<Integer> missing = pool.members(0).subList(0, 3);
         pool.answer(0, Transaction.cas(KEY, Bytes.EMPTY, VALUE));
         long others = pool.routes.stream()

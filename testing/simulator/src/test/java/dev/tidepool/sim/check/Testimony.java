@@ -5,6 +5,7 @@ import static dev.tidepool.workload.format.Outcome.OK;
 import static dev.tidepool.workload.format.Outcome.REFUSED;
 import static dev.tidepool.workload.format.Outcome.UNKNOWN;
 
+import dev.tidepool.cell.Action;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Result;
 import dev.tidepool.cell.Transaction;
@@ -99,8 +100,12 @@ public final class Testimony {
 
         private void answer(Outcome.Answered answered) {
             Result news = answered.result();
-            if (vetoes && news.verdict() == Verdict.REFUSED && !(question.action() instanceof Transaction)) {
-                news = new Result(Verdict.NO_SUCH_SERVER, news.record(), news.values());
+            boolean refusal = news.verdict() == Verdict.REFUSED || news.verdict() == Verdict.NO_SUCH_SERVER;
+            if (vetoes && refusal && !(question.action() instanceof Transaction)) {
+                // A veto explains a refusal only in the request's epoch, or of a promote's repeat in the next.
+                long since = news.record().epoch() - question.action().lastEpoch();
+                boolean byVeto = since == 0 || (since == 1 && question.action() instanceof Action.Promote);
+                news = new Result(byVeto ? Verdict.NO_SUCH_SERVER : Verdict.REFUSED, news.record(), news.values());
             }
             chronicle.witness(answered.state(), "a client");
             Violation.unless(

@@ -72,7 +72,7 @@ def print_profile(samples: list[Sample], wave: list[Row], symbols: int, kinds: l
     start = busy[max(range(len(busy)), key=lambda i: bisect.bisect(busy, busy[i] + length) - i)]
     within = [s for s in samples if start <= s.at < start + length and s.kind != "idle"]
     us = 1e6 / HERTZ / len(wave)
-    print(f" {length * 1e3:.0f} ms, {len(within) / HERTZ / length:.1f} cores; us a promote (of that, kernel):", *(
+    print(f" {length * 1e3:.0f} ms, {len(within) / HERTZ / length:.1f} cores; us for each (of that, kernel):", *(
         f"{kind} {count * us:.0f}({sum(s.in_kernel for s in within if s.kind == kind) * us:.0f})"
         for kind, count in collections.Counter(s.kind for s in within).most_common() if count * us >= 1))
     for kind in ("gen.loop", "node.loop"):
@@ -91,6 +91,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("checkout", type=Path)
     parser.add_argument("workload", type=Path)
+    parser.add_argument("--op", default="promote", help="the operation to describe")
     parser.add_argument("--perf", action="store_true")
     parser.add_argument("--symbols", type=int, default=0, help="how many of the hottest methods to name")
     parser.add_argument("--of", default="gen.loop,node.loop", help="in which threads")
@@ -106,7 +107,7 @@ def main() -> int:
         if options.perf:
             nodes = set(map(int, subprocess.check_output(["pgrep", "-x", "java", "-P", str(replay.pid)]).split()))
             with open(options.workload / "events.csv") as events:
-                seconds = max(float(r["at_ms"]) for r in csv.DictReader(events) if r["action"] == "promote") / 1e3 + 3
+                seconds = max(float(r["at_ms"]) for r in csv.DictReader(events) if r["action"] == options.op) / 1e3 + 2
             cores = ",".join(map(str, os.sched_getaffinity(0)))
             subprocess.run(["perf", "record", "-q", "-e", "cpu-clock", "-F", str(HERTZ), "-C", cores, "-o", data,
                             "sleep", str(seconds)], check=True)
@@ -121,8 +122,8 @@ def main() -> int:
         with open(history) as file:
             rows = sorted(csv.DictReader(file), key=lambda r: int(r["due_us"]))
         by_op = {op: [r for r in rows if r["op"] == op] for op in sorted({r["op"] for r in rows})}
-        print("PROMOTES", describe(by_op["promote"]))
-        waves = waves_of(by_op["promote"])
+        print(options.op, describe(by_op[options.op]))
+        waves = waves_of(by_op[options.op])
         for wave in waves if 1 < len(waves) < 8 else []:
             print("  ", describe(wave))
         print(" p99/max:", *(f"{op} {quantile(waits(r), .99):.0f}/{max(waits(r)):.0f}" for op, r in by_op.items()))

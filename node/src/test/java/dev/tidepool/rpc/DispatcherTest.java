@@ -31,8 +31,9 @@ class DispatcherTest {
         node.hear(BEGIN, Priority.CLIENT, 2, 3);
         node.hear(FINISH, Priority.CLIENT, 3, 2);
         node.hear(BEGIN, Priority.FAILOVER, 4, 1);
+        node.hear(FINISH, Priority.FAILOVER, 5, 0);
 
-        assertThat(node.serveAll()).containsExactly(1L, 2L, 3L, 4L);
+        assertThat(node.serveAll()).containsExactly(0L, 1L, 2L, 3L, 4L);
     }
 
     @Test

@@ -59,13 +59,16 @@ public final class Dispatcher {
     private final RequestCount.Counters unknownMethods = new RequestCount.Counters();
     private final Lane heartbeats = new Lane(MIB);
 
+    /** A promote that is half done is older than any that waits to begin, and would otherwise queue twice. */
+    private final Lane failoverSequels = new Lane(8 * MIB);
+
     /** Some 100,000 promotes: a storm is the job, and must queue. */
     private final Lane failovers = new Lane(32 * MIB);
 
     private final Lane sequels = new Lane(8 * MIB);
     private final Lane clients = new Lane(8 * MIB);
     private final Lane background = new Lane(8 * MIB);
-    private final Lane[] lanes = {heartbeats, failovers, sequels, clients, background};
+    private final Lane[] lanes = {heartbeats, failoverSequels, failovers, sequels, clients, background};
     private final WaveGauge waves;
     private final Admission admission = new Admission();
     private final Runnable drain = this::drain;
@@ -94,7 +97,7 @@ public final class Dispatcher {
         add(method, handler, Service.Kind.ABOUT_A_SUBJECT);
     }
 
-    /** Serves requests that finish work already begun. They go before new client work, and are not shed with it. */
+    /** Serves requests that finish work already begun. They go before new work of their priority, and are not shed with it. */
     public <Q extends Writable, R extends Writable> void serveSequels(
             Method<Q, R> method, BiConsumer<Q, Responder<R>> handler) {
         add(method, handler, Service.Kind.SEQUEL);
@@ -123,7 +126,7 @@ public final class Dispatcher {
 
     /** For work that no request starts, and that should make way all the same. */
     public boolean hasFailoversWaiting() {
-        return !failovers.isEmpty();
+        return !failovers.isEmpty() || !failoverSequels.isEmpty();
     }
 
     /** Since the start, for each method and priority that has been asked for. */
@@ -182,9 +185,7 @@ public final class Dispatcher {
     private <Q extends Writable, R extends Writable> void admit(
             Service<Q, R> service, Responder<R> responder, WireReader body, int sizeBytes) {
         long nowNs = scheduler.nowNs();
-        Lane lane = service.kind() == Service.Kind.SEQUEL && responder.priority() == Priority.CLIENT
-                ? sequels
-                : laneOf(responder.priority());
+        Lane lane = laneOf(responder.priority(), service.kind() == Service.Kind.SEQUEL);
         var job = new Job<>(service, body, responder, service.subjectOf(body), sizeBytes, nowNs);
         if (lane.holdsCopyOf(job)) {
             if (admission.mayTell(job)) {
@@ -207,18 +208,18 @@ public final class Dispatcher {
         }
     }
 
-    private Lane laneOf(Priority priority) {
+    private Lane laneOf(Priority priority, boolean sequel) {
         return switch (priority) {
             case HEARTBEAT -> heartbeats;
-            case FAILOVER -> failovers;
-            case CLIENT -> clients;
+            case FAILOVER -> sequel ? failoverSequels : failovers;
+            case CLIENT -> sequel ? sequels : clients;
             case BACKGROUND -> background;
         };
     }
 
     /** How long new work of this priority has been waiting. Every reply reports it. */
     int delayMs(Priority priority) {
-        Lane lane = laneOf(priority);
+        Lane lane = laneOf(priority, false);
         long delayNs = lane.isEmpty() ? 0 : lane.delayNs(scheduler.nowNs());
         return delayNs < Congestion.NOTICEABLE_NS ? 0 : (int) Math.min(delayNs / Scheduler.MS, MAX_HINT_MS);
     }

@@ -290,6 +290,7 @@ final class Proposer {
 
     /** Asks for votes in the slot after a state. */
     private void accept(CellState before, Vote vote, Priority urgency, boolean original) {
+        List<Integer> spared = phase instanceof Preparing first ? first.call().stragglersOfAWave() : List.of();
         endPhase();
         var call = new QuorumCall<>(
                 rpc,
@@ -299,7 +300,7 @@ final class Proposer {
                 carried -> new Accept(route.cell(), before.slot() + 1, vote, carried),
                 this);
         phase = new Accepting(call, before, vote, original);
-        call.start(List.of());
+        call.start(spared);
     }
 
     private void onAccepted(Accepting accepting, CellState state) {

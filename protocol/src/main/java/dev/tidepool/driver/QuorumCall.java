@@ -10,6 +10,7 @@ import dev.tidepool.rpc.Pacing;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.wire.Writable;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -98,6 +99,27 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
             behind += isBehind(member) ? 1 : 0;
         }
         return behind > 0 && behind + sends > Seat.PER_CELL - Seat.MAJORITY;
+    }
+
+    /**
+     * The members that a failover need not ask for their votes: those that have yet to reply, if the others replied from
+     * behind queues. That takes a sixth off a wave's work. See journal/full-machine.md.
+     */
+    List<Integer> stragglersOfAWave() {
+        boolean metQueue = false;
+        for (AskedMember member : members) {
+            metQueue |= member.reply != null && delayNs(member.node) > 0;
+        }
+        if (priority != Priority.FAILOVER || !metQueue || sends > 1) {
+            return List.of();
+        }
+        var stragglers = new ArrayList<Integer>(Seat.PER_CELL - Seat.MAJORITY);
+        for (AskedMember member : members) {
+            if (member.reply == null) {
+                stragglers.add(member.node);
+            }
+        }
+        return stragglers;
     }
 
     void close() {
@@ -221,6 +243,7 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
         }
         if (why == Denial.VETOED) {
             proposer.guard(proposer::onVeto);
+            proposer.guard(this::askSpared);
             return;
         }
         if (why == Denial.UNPROVEN) {
@@ -252,6 +275,7 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
     private void askAgain() {
         long dueNs = Math.max(QUEUE_MARGIN * likelyDelayNs(), patienceNs());
         if (priority == Priority.FAILOVER) {
+            askSpared(); // Votes pass the queues, so a missing one is more likely lost than late.
             dueNs = Math.max(dueNs, Math.min(SLOWER_THAN_OTHERS * slowestReplyNs(), 2 * SILENCE_NS));
         }
         long earlyNs = dueNs - (rpc.scheduler().nowNs() - sentNs);

@@ -107,7 +107,7 @@ def main() -> int:
         if options.perf:
             nodes = set(map(int, subprocess.check_output(["pgrep", "-x", "java", "-P", str(replay.pid)]).split()))
             with open(options.workload / "events.csv") as events:
-                seconds = max(float(r["at_ms"]) for r in csv.DictReader(events) if r["action"] == options.op) / 1e3 + 2
+                seconds = max(float(r["at_ms"]) for r in csv.DictReader(events) if r["action"] == options.op) / 1e3 + 1
             cores = ",".join(map(str, os.sched_getaffinity(0)))
             subprocess.run(["perf", "record", "-q", "-e", "cpu-clock", "-F", str(HERTZ), "-C", cores, "-o", data,
                             "sleep", str(seconds)], check=True)

@@ -30,10 +30,8 @@ import java.util.stream.IntStream;
  * of the network. They share only a few threads and sockets.
  */
 final class StorageServers implements AutoCloseable {
-    /** In a wave each loop competes with the nodes for its core, and with fewer loops promotes queue here. */
-    private static final int CORES_PER_LOOP = 2;
-
-    private static final int MAX_LOOPS = 16;
+    /** In a wave each loop competes with the nodes for its core, and with fewer loops than cores promotes queue here. */
+    private static final int MAX_LOOPS = 32;
     private static final Duration CREDENTIAL_LIFE = Duration.ofDays(30);
     private static final long READY_TIMEOUT_SECONDS = 60;
 
@@ -58,7 +56,7 @@ final class StorageServers implements AutoCloseable {
         try (var operator = new Operator(cluster)) {
             var issuer = new Issuer(operator);
             int cores = Runtime.getRuntime().availableProcessors();
-            for (int i = 0; i < Math.max(1, Math.min(MAX_LOOPS, cores / CORES_PER_LOOP)); i++) {
+            for (int i = 0; i < Math.min(MAX_LOOPS, cores); i++) {
                 servers.loops.add(ClientLoop.open(cluster));
             }
             for (Operation operation : workload.operations()) {

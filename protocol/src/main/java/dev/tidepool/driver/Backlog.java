@@ -10,12 +10,14 @@ import dev.tidepool.cell.Result;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.Verdict;
 import dev.tidepool.cell.VolumeRecord;
+import dev.tidepool.env.Claims;
 import dev.tidepool.env.Invariant;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.limits.Growth;
 import dev.tidepool.limits.Pressure;
 import dev.tidepool.limits.Shortages;
 import dev.tidepool.rpc.Priority;
+import dev.tidepool.rpc.Rpc;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -36,6 +38,7 @@ final class Backlog {
     /** For the actions of one slot and the values they read. The command that passes it is the last. */
     private static final int MAX_BATCH_BYTES = 8 * 1024;
 
+    private final Rpc rpc;
     private final Scheduler scheduler;
     private final Route route;
     private final Proposer proposer;
@@ -46,8 +49,9 @@ final class Backlog {
     /** A veto names no command, so after one that fits several, each gets a slot of its own. */
     private boolean oneChangeToASlot;
 
-    Backlog(Scheduler scheduler, Route route, Proposer proposer) {
-        this.scheduler = scheduler;
+    Backlog(Rpc rpc, Route route, Proposer proposer) {
+        this.rpc = rpc;
+        this.scheduler = rpc.scheduler();
         this.route = route;
         this.proposer = proposer;
     }
@@ -216,7 +220,7 @@ final class Backlog {
 
     /** Members promise nothing to a credential that the record does not name, so no slot can settle its writes. */
     private boolean settleAsOutsider(Operation operation, CellState state) {
-        if (operation.isProposed() || !operation.isFresh(state) || proposer.mayChange(state.record())) {
+        if (operation.isProposed() || !operation.isFresh(state) || mayChange(state.record())) {
             return false;
         }
         Effect effect = operation.action.applyTo(state);
@@ -226,6 +230,11 @@ final class Backlog {
             giveUp(operation, Outcome.Reason.FORBIDDEN);
         }
         return true;
+    }
+
+    private boolean mayChange(VolumeRecord record) {
+        Claims own = rpc.claims();
+        return own == null || own.isServer(record.primary()) || own.isServer(record.secondary());
     }
 
     /** Of an action that this state refuses: whether that binds the other tries of its key, as an epoch has one record. */

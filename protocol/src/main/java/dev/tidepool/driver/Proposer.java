@@ -4,15 +4,14 @@ import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Batch;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Location;
-import dev.tidepool.cell.Seat;
-import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.consensus.Accept;
 import dev.tidepool.consensus.AcceptorState;
 import dev.tidepool.consensus.Ballot;
 import dev.tidepool.consensus.Consensus;
 import dev.tidepool.consensus.Prepare;
 import dev.tidepool.consensus.Vote;
-import dev.tidepool.env.Claims;
+import dev.tidepool.driver.Phase.Accepting;
+import dev.tidepool.driver.Phase.Preparing;
 import dev.tidepool.env.Invariant;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.limits.Pressure;
@@ -26,9 +25,6 @@ import org.jspecify.annotations.Nullable;
  * {@link #accept} and {@link #onAccepted}. A read and a takeover end at the second step. See docs/protocol.md.
  */
 final class Proposer {
-    private static final long LEAST_GRACE_NS = 2 * Scheduler.MS;
-    private static final long LONGEST_GRACE_NS = 100 * Scheduler.MS;
-
     /** A reader that has helped one slot this often in vain finishes it with a ballot of its own. */
     private static final int MAX_FAILED_HELPS = 2;
 
@@ -40,6 +36,7 @@ final class Proposer {
     private final Backlog backlog;
     private final DuelBackoff duels;
     private final BallotCustody custody;
+    private final Fallback fallback = new Fallback(this);
 
     private Priority priority = Priority.BACKGROUND;
 
@@ -48,9 +45,6 @@ final class Proposer {
 
     /** Null while the round waits for admission. */
     private @Nullable Phase phase;
-
-    /** What to do if the phase, which has a majority's replies but not the ones it needs, gets no better ones. */
-    private Scheduler.@Nullable Timer fallback;
 
     private boolean urgent;
 
@@ -63,22 +57,11 @@ final class Proposer {
     private int failedHelps;
     private long nextLocateNs;
 
-    private sealed interface Phase {
-        QuorumCall<?> call();
-    }
-
-    /** A read, which with a ballot is also the first phase. Members past the last epoch promise nothing. */
-    private record Preparing(QuorumCall<Prepare> call, Ballot ballot, long lastEpoch, boolean recordOnly)
-            implements Phase {}
-
-    /** The second phase, for the slot after a state. The value is original if this proposer made it for this ballot. */
-    private record Accepting(QuorumCall<Accept> call, CellState before, Vote vote, boolean original) implements Phase {}
-
     Proposer(Driver driver, Route route) {
         this.driver = driver;
         this.rpc = driver.rpc;
         this.route = route;
-        this.backlog = new Backlog(rpc.scheduler(), route, this);
+        this.backlog = new Backlog(rpc, route, this);
         this.duels = new DuelBackoff(rpc.random(), driver.mode);
         this.custody = new BallotCustody(rpc.scheduler());
         this.nextLocateNs = rpc.scheduler().nowNs();
@@ -164,7 +147,7 @@ final class Proposer {
                 carried -> new Prepare(route.cell(), route.slot(), ballot, lastEpoch, claimant, carried, recordOnly),
                 this);
         phase = new Preparing(call, ballot, lastEpoch, recordOnly);
-        call.start(admission == null ? List.of() : rpc.congestion().spare(members(), Seat.MAJORITY, rpc.random()));
+        call.start(admission == null ? List.of() : admission.spared(rpc));
     }
 
     private Ballot nextBallot() {
@@ -258,8 +241,8 @@ final class Proposer {
     /** Any quorum of promises will do. If each has a voter for the value, it may be decided, and is soon tried again. */
     private boolean getsAround(Batch value, Tally tally, Ballot ballot) {
         tally.leaveOutVotersFor(value);
-        if (!tally.promised(ballot) && fallback == null) {
-            fallback = after(LONGEST_GRACE_NS, () -> {
+        if (!tally.promised(ballot)) {
+            fallback.set(QuorumCall.LONGEST_GRACE_NS, () -> {
                 vetoed = null;
                 nextRound();
             });
@@ -269,8 +252,8 @@ final class Proposer {
 
     /** The other members may still decide the value. Otherwise the slot is closed with another. */
     void onVeto() {
-        if (phase instanceof Accepting accepting && fallback == null) {
-            fallback = after(graceNs(accepting.call()), () -> {
+        if (phase instanceof Accepting accepting) {
+            fallback.set(accepting.call().graceNs(), () -> {
                 vetoed = accepting.vote().value();
                 if (accepting.original()) {
                     backlog.vetoProposed();
@@ -351,7 +334,7 @@ final class Proposer {
         failedHelps = 0;
         vetoed = null;
         duels.slotClosed();
-        cancelFallback();
+        fallback.cancel();
         if (route.location().generation() > generation && (mayWait || phase instanceof Preparing)) {
             followRoute(mayWait);
         }
@@ -360,35 +343,24 @@ final class Proposer {
 
     /** Repeating an accept that was sent before is always safe, and unlike a new ballot disturbs nobody. */
     private void helpOpenSlot(QuorumCall<?> call, CellState state, Vote open) {
-        if (fallback == null) {
-            fallback = after(graceNs(call), () -> {
-                failedHelps++;
-                accept(state, open, priorityToFinish(), false);
-            });
-        }
+        fallback.set(call.graceNs(), () -> {
+            failedHelps++;
+            accept(state, open, priorityToFinish(), false);
+        });
     }
 
     private void standBackIfOutbid(QuorumCall<?> call, Tally tally, Ballot own) {
         Ballot rival = tally.highestPromise();
-        if (rival.outranks(own) && fallback == null) {
+        if (rival.outranks(own) && !fallback.isSet()) {
+            boolean proposed = backlog.any(Operation::isProposed);
             long pauseNs = rival.equals(own.lifted())
-                    ? duels.lifted(rival, graceNs(call))
-                    : duels.outbidBy(
-                            rival,
-                            own,
-                            priority == Priority.FAILOVER,
-                            call.ageNs(),
-                            backlog.any(Operation::isProposed));
-            fallback = after(pauseNs, () -> {
+                    ? duels.lifted(rival, call.graceNs())
+                    : duels.outbidBy(rival, own, priority == Priority.FAILOVER, call.ageNs(), proposed);
+            fallback.set(pauseNs, () -> {
                 backlog.spendAttempt();
                 nextRound();
             });
         }
-    }
-
-    /** Time for the replies that are still on their way. */
-    private static long graceNs(QuorumCall<?> call) {
-        return LEAST_GRACE_NS + Math.min(call.ageNs(), LONGEST_GRACE_NS);
     }
 
     /** Nothing gets past a slot that has votes. Members with no room still vote for a failover, so it goes as one. */
@@ -397,11 +369,7 @@ final class Proposer {
     }
 
     private Pressure pressure() {
-        return rpc.shortages().worstAmong(members());
-    }
-
-    private List<Integer> members() {
-        return route.location().nodes();
+        return rpc.shortages().worstAmong(route.location().nodes());
     }
 
     void redirect(Location location) {
@@ -412,7 +380,7 @@ final class Proposer {
 
     private void followRoute(boolean mayWait) {
         backlog.spendRedirect();
-        if (mayWait && phase instanceof Preparing && admission != null && admission.place.endsAt(members())) {
+        if (mayWait && phase instanceof Preparing && admission != null && admission.place.endsAt(admission.members())) {
             nextRound();
         } else if (phase instanceof Accepting accepting && accepting.before().slot() < route.slot()) {
             nextRound();
@@ -456,11 +424,6 @@ final class Proposer {
         endIfIdle();
     }
 
-    boolean mayChange(VolumeRecord record) {
-        Claims own = rpc.claims();
-        return own == null || own.isServer(record.primary()) || own.isServer(record.secondary());
-    }
-
     boolean endIfIdle() {
         if (backlog.isEmpty()) {
             endRound();
@@ -478,17 +441,10 @@ final class Proposer {
     }
 
     private void endPhase() {
-        cancelFallback();
+        fallback.cancel();
         if (phase != null) {
             phase.call().close();
             phase = null;
-        }
-    }
-
-    private void cancelFallback() {
-        if (fallback != null) {
-            fallback.cancel();
-            fallback = null;
         }
     }
 }

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One phase's exchange with a cell's members: asks them, asks again, and carries state to those that are behind. */
 final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState> {
+    static final long LONGEST_GRACE_NS = 100 * Scheduler.MS;
+    private static final long LEAST_GRACE_NS = 2 * Scheduler.MS;
+
     /** After this many sends, silence may mean that the cell has moved, and a reply heard long ago is asked again. */
     private static final int PATIENCE = 3;
 
@@ -133,6 +136,11 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
 
     long ageNs() {
         return rpc.scheduler().nowNs() - startNs;
+    }
+
+    /** Time for the replies that are still on their way. */
+    long graceNs() {
+        return LEAST_GRACE_NS + Math.min(ageNs(), LONGEST_GRACE_NS);
     }
 
     /** Whether enough nodes answered that waiting for the others, who may be dead, is no plan. */

@@ -2,6 +2,7 @@ package dev.tidepool.driver;
 
 import dev.tidepool.cell.Seat;
 import dev.tidepool.limiter.ClientLimiter;
+import dev.tidepool.rpc.Rpc;
 import java.util.List;
 
 /** Stands in front of a proposer, and lets one ordinary round begin when the party's limiter has a place for it. */
@@ -16,6 +17,11 @@ final class RoundAdmission implements ClientLimiter.Round {
         this.route = route;
         this.backlog = backlog;
         this.place = limiter.enter(this);
+    }
+
+    /** The members with the longest queues, which the round's first phase can do without. */
+    List<Integer> spared(Rpc rpc) {
+        return rpc.congestion().spare(members(), Seat.MAJORITY, rpc.random());
     }
 
     @Override

@@ -32,6 +32,7 @@ import java.util.stream.IntStream;
 final class StorageServers implements AutoCloseable {
     /** In a wave each loop competes with the nodes for its core, and with fewer loops than cores promotes queue here. */
     private static final int MAX_LOOPS = 32;
+
     private static final Duration CREDENTIAL_LIFE = Duration.ofDays(30);
     private static final long READY_TIMEOUT_SECONDS = 60;
 

@@ -273,7 +273,7 @@ final class Proposer {
 
     /** Asks for votes in the slot after a state. */
     private void accept(CellState before, Vote vote, Priority urgency, boolean original) {
-        List<Integer> spared = phase instanceof Preparing first ? first.call().stragglersOfAWave() : List.of();
+        QuorumCall<?> first = phase == null ? null : phase.call();
         endPhase();
         var call = new QuorumCall<>(
                 rpc,
@@ -283,7 +283,7 @@ final class Proposer {
                 carried -> new Accept(route.cell(), before.slot() + 1, vote, carried),
                 this);
         phase = new Accepting(call, before, vote, original);
-        call.start(spared);
+        call.startAfter(first);
     }
 
     private void onAccepted(Accepting accepting, CellState state) {

@@ -59,6 +59,11 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
     private int sends;
     private boolean probing;
     private boolean closed;
+
+    /** Nodes serve a failover's second phase before the queue that they report, so it is no slower than the first. */
+    private boolean passesQueues;
+
+    private long silenceNs = SILENCE_NS;
     private @Nullable AttestationRelay relay;
 
     QuorumCall(
@@ -95,6 +100,39 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
         awaitReplies();
     }
 
+    /**
+     * Asks for votes. A failover whose promises came from behind queues asks only those who gave them, which takes a
+     * sixth off a wave's work. See journal/full-machine.md.
+     */
+    void startAfter(@Nullable QuorumCall<?> first) {
+        if (first == null || priority != Priority.FAILOVER) {
+            start(List.of());
+            return;
+        }
+        passesQueues = true;
+        silenceNs = Math.min(first.ageNs(), SILENCE_NS);
+        start(first.sends == 1 && first.metQueue() ? first.silentNodes() : List.of());
+    }
+
+    private boolean metQueue() {
+        for (AskedMember member : members) {
+            if (member.reply != null && delayNs(member.node) > 0) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private List<Integer> silentNodes() {
+        var silent = new ArrayList<Integer>(Seat.PER_CELL - Seat.MAJORITY);
+        for (AskedMember member : members) {
+            if (member.reply == null) {
+                silent.add(member.node);
+            }
+        }
+        return silent;
+    }
+
     /** Whether so many members are behind, or have been for so long, that a quorum may need one of them. */
     boolean needsThoseBehind() {
         int behind = 0;
@@ -102,27 +140,6 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
             behind += isBehind(member) ? 1 : 0;
         }
         return behind > 0 && behind + sends > Seat.PER_CELL - Seat.MAJORITY;
-    }
-
-    /**
-     * The members that a failover need not ask for their votes: those that have yet to reply, if the others replied from
-     * behind queues. That takes a sixth off a wave's work. See journal/full-machine.md.
-     */
-    List<Integer> stragglersOfAWave() {
-        boolean metQueue = false;
-        for (AskedMember member : members) {
-            metQueue |= member.reply != null && delayNs(member.node) > 0;
-        }
-        if (priority != Priority.FAILOVER || !metQueue || sends > 1) {
-            return List.of();
-        }
-        var stragglers = new ArrayList<Integer>(Seat.PER_CELL - Seat.MAJORITY);
-        for (AskedMember member : members) {
-            if (member.reply == null) {
-                stragglers.add(member.node);
-            }
-        }
-        return stragglers;
     }
 
     void close() {
@@ -281,13 +298,15 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
     }
 
     private void askAgain() {
-        long dueNs = Math.max(QUEUE_MARGIN * likelyDelayNs(), patienceNs());
+        long dueNs = Math.max(passesQueues ? 0 : QUEUE_MARGIN * likelyDelayNs(), patienceNs());
         if (priority == Priority.FAILOVER) {
-            askSpared(); // Votes pass the queues, so a missing one is more likely lost than late.
             dueNs = Math.max(dueNs, Math.min(SLOWER_THAN_OTHERS * slowestReplyNs(), 2 * SILENCE_NS));
         }
         long earlyNs = dueNs - (rpc.scheduler().nowNs() - sentNs);
         if (earlyNs > 0) {
+            if (passesQueues) {
+                askSpared();
+            }
             timer = proposer.after(Math.min(earlyNs, Pacing.pauseNs(PATIENCE, rpc.random())), this::askAgain);
             return;
         }
@@ -347,7 +366,7 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
 
     private long patienceNs() {
         int silences = priority == Priority.CLIENT ? Math.min(sends, MAX_SILENCES) : 1;
-        return heard() < FEW_REPLIES ? silences * SILENCE_NS : 0;
+        return heard() < FEW_REPLIES ? silences * silenceNs : 0;
     }
 
     /** Since the last send. A wait for a socket or a core is never reported, so this is the only sign of one. */

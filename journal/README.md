@@ -11,6 +11,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | [consensus](consensus.md) | A cell has no leader and no log, and whoever asks drives it | Current. Its rule for rebooted seats is refined by [five-until-renewed](five-until-renewed.md) |
 | [fast-path](fast-path.md) | Either copy's promote takes one sync | Current |
 | [fewer-rounds](fewer-rounds.md) | An attach takes one round, a promote fetches no keys, and writers take turns | Current |
+| [full-machine](full-machine.md) | Votes pass queued promotes, and behind queues only four are asked for them | Current |
 | [client-path](client-path.md) | A client touches fewer objects for a promote, and repeats it later | Current |
 | [who-drives](who-drives.md) | The client drives a round, and not a member | Current |
 | [reused-names](reused-names.md) | A deletion takes effect in the catalog, and a reused name skips an epoch | Current |

@@ -30,10 +30,12 @@ def waits(rows: list[Row], since: str = "due_us", until: str = "end_us") -> list
 
 def describe(rows: list[Row]) -> str:
     unsent, sent = waits(rows, until="start_us"), waits(rows, since="start_us")
-    return (f"{len(rows)} in {(int(rows[-1]['due_us']) - int(rows[0]['due_us'])) // 1000} ms:"
-            f" p50 {quantile(waits(rows), .5):.1f} p99 {quantile(waits(rows), .99):.1f} max {max(waits(rows)):.0f}"
-            f" unsent {quantile(unsent, .99):.0f} sent {quantile(sent, .99):.0f}"
-            f" tries {sum(int(r['attempts']) for r in rows) / len(rows):.2f}")
+    return (
+        f"{len(rows)} in {(int(rows[-1]['due_us']) - int(rows[0]['due_us'])) // 1000} ms:"
+        f" p50 {quantile(waits(rows), .5):.1f} p99 {quantile(waits(rows), .99):.1f} max {max(waits(rows)):.0f}"
+        f" unsent {quantile(unsent, .99):.0f} sent {quantile(sent, .99):.0f}"
+        f" tries {sum(int(r['attempts']) for r in rows) / len(rows):.2f}"
+    )
 
 
 def waves_of(promotes: list[Row]) -> list[list[Row]]:
@@ -48,33 +50,56 @@ def waves_of(promotes: list[Row]) -> list[list[Row]]:
 def kind_of(name: str, pid: int, replay: int, nodes: set[int]) -> str:
     if pid != replay and pid not in nodes:
         return "idle" if pid == 0 else "host"
-    roles = {"Compiler": "jit", "ZWorker": "gc", "GC Thr": "gc", "VM Thr": "gc", "repl": "replies", "sync": "sync",
-             "writ": "write", "node-": "loop", "tidepool-cli": "loop", "java": "main"}
+    roles = {
+        "Compiler": "jit",
+        "ZWorker": "gc",
+        "GC Thr": "gc",
+        "VM Thr": "gc",
+        "repl": "replies",
+        "sync": "sync",
+        "writ": "write",
+        "node-": "loop",
+        "tidepool-cli": "loop",
+        "java": "main",
+    }
     return ("gen." if pid == replay else "node.") + next((v for k, v in roles.items() if k in name), name[:13])
 
 
 def read_samples(data: Path, replay: int, nodes: set[int]) -> list[Sample]:
-    text = subprocess.run(["perf", "script", "-i", data, "-F", "comm,pid,tid,time,ip,sym"],
-                          capture_output=True, text=True, check=True).stdout
+    text = subprocess.run(
+        ["perf", "script", "-i", data, "-F", "comm,pid,tid,time,ip,sym"], capture_output=True, text=True, check=True
+    ).stdout
     samples = []
     for line in text.splitlines():
         ids, at, address, symbol = (line[16:].split(None, 3) + [""])[:4]
         pid, thread = map(int, ids.split("/"))
-        samples.append(Sample(float(at[:-1]), thread, kind_of(line[:16].strip(), pid, replay, nodes),
-                              address.startswith("ffff"), symbol))
+        samples.append(
+            Sample(
+                float(at[:-1]),
+                thread,
+                kind_of(line[:16].strip(), pid, replay, nodes),
+                address.startswith("ffff"),
+                symbol,
+            )
+        )
     return sorted(samples)
 
 
 def print_profile(samples: list[Sample], wave: list[Row], symbols: int, kinds: list[str]) -> None:
     """The wave is taken to be the stretch of its length in which the generator's loops ran most."""
-    length = (quantile([int(r["end_us"]) for r in wave], .99) - int(wave[0]["due_us"])) / 1e6
+    length = (quantile([int(r["end_us"]) for r in wave], 0.99) - int(wave[0]["due_us"])) / 1e6
     busy = [s.at for s in samples if s.kind == "gen.loop"]
     start = busy[max(range(len(busy)), key=lambda i: bisect.bisect(busy, busy[i] + length) - i)]
     within = [s for s in samples if start <= s.at < start + length and s.kind != "idle"]
     us = 1e6 / HERTZ / len(wave)
-    print(f" {length * 1e3:.0f} ms, {len(within) / HERTZ / length:.1f} cores; us for each (of that, kernel):", *(
-        f"{kind} {count * us:.0f}({sum(s.in_kernel for s in within if s.kind == kind) * us:.0f})"
-        for kind, count in collections.Counter(s.kind for s in within).most_common() if count * us >= 1))
+    print(
+        f" {length * 1e3:.0f} ms, {len(within) / HERTZ / length:.1f} cores; us for each (of that, kernel):",
+        *(
+            f"{kind} {count * us:.0f}({sum(s.in_kernel for s in within if s.kind == kind) * us:.0f})"
+            for kind, count in collections.Counter(s.kind for s in within).most_common()
+            if count * us >= 1
+        ),
+    )
     for kind in ("gen.loop", "node.loop"):
         threads = collections.Counter(s.thread for s in within if s.kind == kind)
         print(f" {kind} ms:", *(round(count * 1e3 / HERTZ) for _, count in threads.most_common()))
@@ -99,8 +124,12 @@ def main() -> int:
     launcher = options.checkout.resolve() / "tidepool"
     with tempfile.TemporaryDirectory() as folder:
         history, data = Path(folder, "history.csv"), Path(folder, "perf.data")
-        replay = subprocess.Popen([launcher, "replay", options.workload, "--history", history, "--scratch", folder],
-                                  stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True)
+        replay = subprocess.Popen(
+            [launcher, "replay", options.workload, "--history", history, "--scratch", folder],
+            stdout=subprocess.DEVNULL,
+            stderr=subprocess.PIPE,
+            text=True,
+        )
         notes = []
         while not notes or (notes[-1] and "playing " not in notes[-1]):
             notes.append(replay.stderr.readline())
@@ -109,11 +138,29 @@ def main() -> int:
             with open(options.workload / "events.csv") as events:
                 seconds = max(float(r["at_ms"]) for r in csv.DictReader(events) if r["action"] == options.op) / 1e3 + 1
             cores = ",".join(map(str, os.sched_getaffinity(0)))
-            subprocess.run(["perf", "record", "-q", "-e", "cpu-clock", "-F", str(HERTZ), "-C", cores, "-o", data,
-                            "sleep", str(seconds)], check=True)
+            subprocess.run(
+                [
+                    "perf",
+                    "record",
+                    "-q",
+                    "-e",
+                    "cpu-clock",
+                    "-F",
+                    str(HERTZ),
+                    "-C",
+                    cores,
+                    "-o",
+                    data,
+                    "sleep",
+                    str(seconds),
+                ],
+                check=True,
+            )
             if options.symbols:
-                for process in [subprocess.Popen(["jcmd", str(pid), "Compiler.perfmap"], stdout=subprocess.DEVNULL)
-                                for pid in nodes | {replay.pid}]:
+                for process in [
+                    subprocess.Popen(["jcmd", str(pid), "Compiler.perfmap"], stdout=subprocess.DEVNULL)
+                    for pid in nodes | {replay.pid}
+                ]:
                     process.wait()
         notes.append(replay.stderr.read())
         if replay.wait() != 0:
@@ -128,8 +175,12 @@ def main() -> int:
             print("  ", describe(wave))
         print(" p99/max:", *(f"{op} {quantile(waits(r), .99):.0f}/{max(waits(r)):.0f}" for op, r in by_op.items()))
         if options.perf:
-            print_profile(read_samples(data, replay.pid, nodes), max(waves, key=len), options.symbols,
-                          options.of.split(",") if options.symbols else [])
+            print_profile(
+                read_samples(data, replay.pid, nodes),
+                max(waves, key=len),
+                options.symbols,
+                options.of.split(",") if options.symbols else [],
+            )
         verdict = verifier.communicate()[0]
         print(" verified" if verifier.returncode == 0 else verdict)
         return verifier.returncode

@@ -187,7 +187,9 @@
               <include>src/*/java/**/*.java</include>
               <!-- These belong to no module, and are found from the root. -->
               <include>examples/first-client/src/**/*.java</include>
-              <include>testing/interop/**/*.java</include>
+              <include>experiments/**/*.java</include>
+              <include>testing/interop/mixed/*.java</include>
+              <include>testing/soak/*.java</include>
             </includes>
           </java>
         </configuration>
@@ -199,6 +201,9 @@
     <!-- The formatter and Error Prone on all code, and NullAway on the source. -->
     <profile>
       <id>lint</id>
+      <modules>
+        <module>testing/lint</module>
+      </modules>
       <build>
         <plugins>
           <plugin>

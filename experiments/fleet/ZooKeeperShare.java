@@ -25,7 +25,8 @@ public final class ZooKeeperShare {
     public static void main(String[] arguments) throws Exception {
         List<String[]> promotes = Files.readAllLines(Path.of(arguments[1], "events.csv")).stream()
                 .map(line -> line.split(","))
-                .filter(row -> row[1].equals("promote") && Double.parseDouble(row[0]) < Double.parseDouble(arguments[2]))
+                .filter(row ->
+                        row[1].equals("promote") && Double.parseDouble(row[0]) < Double.parseDouble(arguments[2]))
                 .toList();
         var connected = new CountDownLatch(1);
         var session = new ZooKeeper(arguments[0], 60_000, event -> connected.countDown());

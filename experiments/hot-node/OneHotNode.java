@@ -53,11 +53,20 @@ public class OneHotNode {
         static String summary(List<Figures> all) {
             double perUs = 1e3 * all.stream().mapToInt(Figures::requests).sum();
             String parts = Stream.of("loop", "sync", "jit", "gc", "rest")
-                    .map(kind -> "%s %4.1f".formatted(kind, all.stream().mapToLong(each -> each.cpuNs.getOrDefault(kind, 0L)).sum() / perUs))
+                    .map(kind -> "%s %4.1f"
+                            .formatted(
+                                    kind,
+                                    all.stream()
+                                                    .mapToLong(each -> each.cpuNs.getOrDefault(kind, 0L))
+                                                    .sum()
+                                            / perUs))
                     .collect(Collectors.joining(" "));
             all.sort(Comparator.comparing(each -> sum(each.cpuNs)));
-            return "%5.1f us a request (%s) %s".formatted(
-                    all.stream().mapToLong(each -> sum(each.cpuNs)).sum() / perUs, parts, all.get(all.size() / 2).waits);
+            return "%5.1f us a request (%s) %s"
+                    .formatted(
+                            all.stream().mapToLong(each -> sum(each.cpuNs)).sum() / perUs,
+                            parts,
+                            all.get(all.size() / 2).waits);
         }
     }
 
@@ -83,7 +92,10 @@ public class OneHotNode {
             System.out.printf("started and filled in %d ms%n", (System.nanoTime() - startNs) / 1_000_000);
             Thread.sleep(Integer.getInteger("settleMs", 2_000));
             for (Build build : builds) {
-                System.out.printf("%-30s start: %d ms of CPU%n", build.name, build.process.info().totalCpuDuration().orElseThrow().toMillis());
+                System.out.printf(
+                        "%-30s start: %d ms of CPU%n",
+                        build.name,
+                        build.process.info().totalCpuDuration().orElseThrow().toMillis());
             }
             for (String wave : args[3].split(",")) {
                 String[] parts = wave.split(":");
@@ -100,7 +112,9 @@ public class OneHotNode {
                 build.process.destroy();
                 build.process.waitFor();
             }
-            new ProcessBuilder("rm", "-r", marks.toString(), scratch.toString()).start().waitFor();
+            new ProcessBuilder("rm", "-r", marks.toString(), scratch.toString())
+                    .start()
+                    .waitFor();
         }
     }
 
@@ -127,13 +141,16 @@ public class OneHotNode {
         parts.stream().filter(part -> part.matches("-[^-].*")).forEach(command::add);
         command.addAll(List.of("-cp", lib + "/tidepool.jar", "dev.tidepool.cli.Tidepool", "node", "--no-api"));
         command.addAll(List.of("--name=hot", "--zone=z", "--rack=r", "--machine=m", "--address=" + address));
-        command.addAll(List.of("--cluster=" + file, "--data=" + scratch + "/" + number, "--marks=" + marks + "/" + number));
+        command.addAll(
+                List.of("--cluster=" + file, "--data=" + scratch + "/" + number, "--marks=" + marks + "/" + number));
         parts.stream().filter(part -> part.startsWith("--")).forEach(command::add);
         Process process = new ProcessBuilder(command)
                 .redirectErrorStream(true)
-                .redirectOutput(scratch.resolveSibling("node-" + number + ".log").toFile())
+                .redirectOutput(
+                        scratch.resolveSibling("node-" + number + ".log").toFile())
                 .start();
-        return new Build(build.replaceAll("[^,]*/|-XX:", ""), process, new InetSocketAddress("127.0.0.1", FIRST_PORT + number));
+        return new Build(
+                build.replaceAll("[^,]*/|-XX:", ""), process, new InetSocketAddress("127.0.0.1", FIRST_PORT + number));
     }
 
     void fill(Build build) throws IOException {
@@ -143,13 +160,16 @@ public class OneHotNode {
         IntStream.range(0, SPARES).forEach(spare -> roster.addServer("north-" + spare, new Site("z", "r")));
         var founded = new CompletableFuture<String>();
         ask(rpc, Consensus.OFFER, new Offer(List.of(), List.of()));
-        loop.execute(() -> new RosterEditor(rpc, List.of(NODE), node -> {}).found(roster, Protocol.LATEST, founded::complete));
+        loop.execute(() ->
+                new RosterEditor(rpc, List.of(NODE), node -> {}).found(roster, Protocol.LATEST, founded::complete));
         if (founded.join() != null) {
             throw new IOException(founded.join());
         }
         for (int from = 0; from < cells.length; from += 250) {
             List<Long> some = Arrays.stream(cells).skip(from).limit(250).boxed().toList();
-            Iterator<Optional<Seat>> granted = ask(rpc, Consensus.OFFER, new Offer(some, List.of())).seats().iterator();
+            Iterator<Optional<Seat>> granted = ask(rpc, Consensus.OFFER, new Offer(some, List.of()))
+                    .seats()
+                    .iterator();
             var states = new ArrayList<CellState>();
             for (int v = from; granted.hasNext(); v++) {
                 var seats = new ArrayList<Seat>();
@@ -157,7 +177,8 @@ public class OneHotNode {
                     seats.add(new Seat(other, 77_777 * other, v + 1));
                 }
                 seats.add(v % Seat.PER_CELL, granted.next().orElseThrow());
-                states.add(CellState.first(cells[v], seats, "volume-" + v, new VolumeRecord(1, "east-" + v, "west-" + v)));
+                states.add(
+                        CellState.first(cells[v], seats, "volume-" + v, new VolumeRecord(1, "east-" + v, "west-" + v)));
             }
             ask(rpc, Consensus.INSTALL, new Install(states));
         }
@@ -165,12 +186,15 @@ public class OneHotNode {
 
     <Q extends Writable, R extends Writable> R ask(Rpc rpc, Method<Q, R> method, Q request) {
         var reply = new CompletableFuture<R>();
-        loop.execute(() -> rpc.ask(List.of(NODE), method, Priority.BACKGROUND, request, 120 * Scheduler.SECOND, reply::complete));
+        loop.execute(() ->
+                rpc.ask(List.of(NODE), method, Priority.BACKGROUND, request, 120 * Scheduler.SECOND, reply::complete));
         return Objects.requireNonNull(reply.join());
     }
 
     Party server(String name) {
-        Party party = callers.client(null, Credential.issue(cluster, Role.SERVER, name, 0, Instant.now().plusSeconds(3_600)));
+        Party party = callers.client(
+                null,
+                Credential.issue(cluster, Role.SERVER, name, 0, Instant.now().plusSeconds(3_600)));
         party.onReply((node, reply) -> opened.add(new Opened(received(), reply)));
         return party;
     }
@@ -203,42 +227,67 @@ public class OneHotNode {
             packets.add(new Packet(turn, survivor, List.of(message(Consensus.PREPARE, Priority.FAILOVER, prepare))));
             if (!takeover) {
                 var accept = new Accept(cell, 1, new Vote(ballot, promote), null);
-                packets.add(new Packet(turn + 200.2, survivor, List.of(message(Consensus.ACCEPT, Priority.FAILOVER, accept))));
+                packets.add(new Packet(
+                        turn + 200.2, survivor, List.of(message(Consensus.ACCEPT, Priority.FAILOVER, accept))));
             }
             if (whole) {
-                packets.add(new Packet(turn + 400.4, survivor, List.of(
-                        message(Consensus.DECIDE, Priority.CLIENT, new Decision(cell, 1, promote)),
-                        message(Consensus.ACCEPT, Priority.CLIENT, new Accept(cell, 2, new Vote(Ballot.KEPT, attach), null)))));
-                packets.add(new Packet(turn + 600.6, survivor, List.of(message(Consensus.DECIDE, Priority.CLIENT, new Decision(cell, 2, attach)))));
+                packets.add(new Packet(
+                        turn + 400.4,
+                        survivor,
+                        List.of(
+                                message(Consensus.DECIDE, Priority.CLIENT, new Decision(cell, 1, promote)),
+                                message(
+                                        Consensus.ACCEPT,
+                                        Priority.CLIENT,
+                                        new Accept(cell, 2, new Vote(Ballot.KEPT, attach), null)))));
+                packets.add(new Packet(
+                        turn + 600.6,
+                        survivor,
+                        List.of(message(Consensus.DECIDE, Priority.CLIENT, new Decision(cell, 2, attach)))));
                 var read = new Prepare(cell, -1, Ballot.NONE, 1, null, null);
                 Party deposed = server((takeover ? "east-" : "west-") + v);
-                packets.add(new Packet(turn + 800.8, deposed, List.of(message(Consensus.PREPARE, Priority.CLIENT, read))));
+                packets.add(
+                        new Packet(turn + 800.8, deposed, List.of(message(Consensus.PREPARE, Priority.CLIENT, read))));
             }
         }
         return packets;
     }
 
     List<Packet> puts(int count) {
-        List<Party> writers = IntStream.range(0, WRITTEN_VOLUMES).mapToObj(v -> server("east-" + v)).toList();
+        List<Party> writers = IntStream.range(0, WRITTEN_VOLUMES)
+                .mapToObj(v -> server("east-" + v))
+                .toList();
         var packets = new ArrayList<Packet>();
         for (int turn = 0; turn < count; turn++, puts++) {
             int v = puts % WRITTEN_VOLUMES;
             long slot = puts / WRITTEN_VOLUMES + 1;
             Ballot ballot = Ballot.draw(slot, false, random);
-            Batch put = batch(slot, Transaction.put("east-" + v, 1, Bytes.utf8("k" + slot % 4), Bytes.utf8("value-" + puts)));
+            Batch put = batch(
+                    slot, Transaction.put("east-" + v, 1, Bytes.utf8("k" + slot % 4), Bytes.utf8("value-" + puts)));
             var prepare = new Prepare(cells[v], slot - 1, ballot, 1, null, null);
             var accept = new Accept(cells[v], slot, new Vote(ballot, put), null);
-            packets.add(new Packet(turn, writers.get(v), List.of(message(Consensus.PREPARE, Priority.CLIENT, prepare))));
-            packets.add(new Packet(turn + 100.3, writers.get(v), List.of(message(Consensus.ACCEPT, Priority.CLIENT, accept))));
-            packets.add(new Packet(turn + 200.6, writers.get(v), List.of(message(Consensus.DECIDE, Priority.CLIENT, new Decision(cells[v], slot, put)))));
+            packets.add(
+                    new Packet(turn, writers.get(v), List.of(message(Consensus.PREPARE, Priority.CLIENT, prepare))));
+            packets.add(new Packet(
+                    turn + 100.3, writers.get(v), List.of(message(Consensus.ACCEPT, Priority.CLIENT, accept))));
+            packets.add(new Packet(
+                    turn + 200.6,
+                    writers.get(v),
+                    List.of(message(Consensus.DECIDE, Priority.CLIENT, new Decision(cells[v], slot, put)))));
         }
         return packets;
     }
 
     /** Has the real transport seal packets of different callers, and takes them off the wire. */
     List<ByteBuffer> seal(List<Packet> packets) throws IOException {
-        loop.execute(() -> packets.forEach(packet -> packet.messages.forEach(each -> packet.from.send(NODE, new WireWriter()
-                .int8(each.method.code()).varint(each.priority.ordinal()).int64(each.exchange).value(each.body).toArray()))));
+        loop.execute(() -> packets.forEach(packet -> packet.messages.forEach(each -> packet.from.send(
+                NODE,
+                new WireWriter()
+                        .int8(each.method.code())
+                        .varint(each.priority.ordinal())
+                        .int64(each.exchange)
+                        .value(each.body)
+                        .toArray()))));
         var datagrams = new ArrayList<ByteBuffer>();
         while (datagrams.size() < packets.size()) {
             var datagram = ByteBuffer.allocate(320);
@@ -281,14 +330,18 @@ public class OneHotNode {
         }
 
         Figures on(Build build, List<ByteBuffer> datagrams) throws Exception {
-            Process profiler = System.getenv("PROFILE") == null ? null : new ProcessBuilder(System.getenv("PROFILE"), "" + build.process.pid(), build.name).start();
+            Process profiler = System.getenv("PROFILE") == null
+                    ? null
+                    : new ProcessBuilder(System.getenv("PROFILE"), "" + build.process.pid(), build.name).start();
             Thread.sleep(profiler == null ? 20 : 1_000);
             Map<String, Long> before = cpuNs(build.process);
             try (DatagramChannel socket = socket()) {
                 socket.configureBlocking(false);
                 long startNs = System.nanoTime();
                 int sent = 0;
-                for (long nowNs = 0, lastNs = 0; sent < packets.size() || nowNs - lastNs < 100_000_000; nowNs = System.nanoTime() - startNs) {
+                for (long nowNs = 0, lastNs = 0;
+                        sent < packets.size() || nowNs - lastNs < 100_000_000;
+                        nowNs = System.nanoTime() - startNs) {
                     if (sent < packets.size() && packets.get(sent).turn * nsPerTurn <= nowNs) {
                         socket.send(datagrams.get(sent++).rewind(), build.address);
                         lastNs = nowNs;
@@ -305,7 +358,10 @@ public class OneHotNode {
                 profiler.getOutputStream().close();
                 profiler.waitFor();
             }
-            return new Figures(used, packets.stream().mapToInt(packet -> packet.messages.size()).sum(), waits());
+            return new Figures(
+                    used,
+                    packets.stream().mapToInt(packet -> packet.messages.size()).sum(),
+                    waits());
         }
 
         String waits() throws Exception {
@@ -345,7 +401,8 @@ public class OneHotNode {
             var line = new StringBuilder("failed " + failed);
             waitsMs.forEach((priority, ms) -> {
                 Collections.sort(ms);
-                line.append(", %s p50 %.1f p99 %.1f".formatted(priority, ms.get(ms.size() / 2), ms.get(ms.size() * 99 / 100)));
+                line.append(", %s p50 %.1f p99 %.1f"
+                        .formatted(priority, ms.get(ms.size() / 2), ms.get(ms.size() * 99 / 100)));
             });
             return line.toString();
         }
@@ -353,7 +410,8 @@ public class OneHotNode {
 
     static boolean obeys(AcceptorState answer, Writable request) {
         return request instanceof Accept accept
-                ? answer.vote() != null && answer.vote().ballot().equals(accept.vote().ballot())
+                ? answer.vote() != null
+                        && answer.vote().ballot().equals(accept.vote().ballot())
                 : answer.seat() != null && !((Prepare) request).ballot().outranks(answer.promised());
     }
 
@@ -366,9 +424,16 @@ public class OneHotNode {
         try (Stream<Path> threads = Files.list(Path.of("/proc/" + process.pid() + "/task"))) {
             for (Path thread : threads.toList()) {
                 String name = Files.readString(thread.resolve("comm"));
-                String kind = name.startsWith("node-") ? "loop" : name.startsWith("tidepool-sync") ? "sync"
-                        : name.contains("Compiler") ? "jit" : name.startsWith("VM Thread") ? "gc" : "rest";
-                ns.merge(kind, Long.parseLong(Files.readString(thread.resolve("schedstat")).split(" ")[0]), Long::sum);
+                String kind = name.startsWith("node-")
+                        ? "loop"
+                        : name.startsWith("tidepool-sync")
+                                ? "sync"
+                                : name.contains("Compiler") ? "jit" : name.startsWith("VM Thread") ? "gc" : "rest";
+                ns.merge(
+                        kind,
+                        Long.parseLong(
+                                Files.readString(thread.resolve("schedstat")).split(" ")[0]),
+                        Long::sum);
             }
         }
         return ns;

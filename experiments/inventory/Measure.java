@@ -51,8 +51,11 @@ public final class Measure {
     private static void page(String what, InventoryClient inventory, VolumeQuery query) {
         long startNs = System.nanoTime();
         VolumePage page = inventory.list(query).join();
-        long read = page.volumes().stream().filter(volume -> volume.record() != null).count();
-        System.out.printf("%s: %d of %d read, complete %b, %d ms%n",
+        long read = page.volumes().stream()
+                .filter(volume -> volume.record() != null)
+                .count();
+        System.out.printf(
+                "%s: %d of %d read, complete %b, %d ms%n",
                 what, read, page.volumes().size(), page.complete(), (System.nanoTime() - startNs) / 1_000_000);
     }
 
@@ -61,12 +64,16 @@ public final class Measure {
         loops.forEach(loop -> loop.ready().join());
         var clients = new ArrayList<TidepoolClient>();
         for (int i = 0; i < CLIENTS; i++) {
-            clients.add(TidepoolClient.builder().rehearse(false).callbacksOn(Runnable::run).openOn(loops.get(i % loops.size())));
+            clients.add(TidepoolClient.builder()
+                    .rehearse(false)
+                    .callbacksOn(Runnable::run)
+                    .openOn(loops.get(i % loops.size())));
         }
         return clients;
     }
 
-    private static void storm(List<TidepoolClient> servers, List<TidepoolClient> hosts, int first, int count, int perSecond)
+    private static void storm(
+            List<TidepoolClient> servers, List<TidepoolClient> hosts, int first, int count, int perSecond)
             throws Exception {
         var records = new VolumeRecord[count];
         var heardNs = new AtomicLongArray(count);
@@ -102,17 +109,22 @@ public final class Measure {
             int at = i;
             long dueNs = startNs + i * 1_000_000_000L / perSecond;
             LockSupport.parkNanos(dueNs - System.nanoTime());
-            servers.get(i % CLIENTS).promote("v" + (first + i), records[i].secondary(), records[i].epoch()).thenAccept(reply -> {
-                grantedNs[at] = System.nanoTime();
-                waitsNs[at] = grantedNs[at] - dueNs;
-                granted[at] = reply instanceof Reply.Ok ok ? ok.record() : null;
-                ended.countDown();
-            });
+            servers.get(i % CLIENTS)
+                    .promote("v" + (first + i), records[i].secondary(), records[i].epoch())
+                    .thenAccept(reply -> {
+                        grantedNs[at] = System.nanoTime();
+                        waitsNs[at] = grantedNs[at] - dueNs;
+                        granted[at] = reply instanceof Reply.Ok ok ? ok.record() : null;
+                        ended.countDown();
+                    });
         }
         ended.await();
         Thread.sleep(3_000);
-        System.out.printf("%s: %d granted, waits %s", hosts.isEmpty() ? "unwatched" : "watched  ",
-                Arrays.stream(granted).filter(Objects::nonNull).count(), spread(waitsNs));
+        System.out.printf(
+                "%s: %d granted, waits %s",
+                hosts.isEmpty() ? "unwatched" : "watched  ",
+                Arrays.stream(granted).filter(Objects::nonNull).count(),
+                spread(waitsNs));
         if (!hosts.isEmpty()) {
             long[] lagsNs = java.util.stream.IntStream.range(0, count)
                     .filter(i -> heard.get(i).equals(granted[i]))
@@ -127,6 +139,7 @@ public final class Measure {
 
     private static String spread(long[] ns) {
         Arrays.sort(ns);
-        return "p50 %.1f, p99 %.1f, most %.1f ms".formatted(ns[ns.length / 2] / 1e6, ns[ns.length * 99 / 100] / 1e6, ns[ns.length - 1] / 1e6);
+        return "p50 %.1f, p99 %.1f, most %.1f ms"
+                .formatted(ns[ns.length / 2] / 1e6, ns[ns.length * 99 / 100] / 1e6, ns[ns.length - 1] / 1e6);
     }
 }

@@ -31,17 +31,25 @@ final class Failovers {
                 .thenCompose(read -> count(row, read) instanceof Reply.Ok ok
                         ? step(client, row, ok.record()).thenApply(reply -> count(row, reply))
                         : CompletableFuture.completedFuture(read))
-                .thenRunAsync(() -> turn(client, row), CompletableFuture.delayedExecutor(PAUSE_MS, TimeUnit.MILLISECONDS));
+                .thenRunAsync(
+                        () -> turn(client, row), CompletableFuture.delayedExecutor(PAUSE_MS, TimeUnit.MILLISECONDS));
     }
 
     private static CompletableFuture<Reply> step(TidepoolClient client, String[] row, VolumeRecord record) {
         return record.secondary() != null
                 ? client.promote(row[0], record.secondary(), record.epoch())
-                : client.attach(row[0], record.primary(), record.epoch(), record.primary().equals(row[1]) ? row[2] : row[1]);
+                : client.attach(
+                        row[0],
+                        record.primary(),
+                        record.epoch(),
+                        record.primary().equals(row[1]) ? row[2] : row[1]);
     }
 
     private static Reply count(String[] row, Reply reply) {
-        COUNTS.merge(reply instanceof Reply.Answered ? "answered" : "lost, of volumes on " + row[1] + " and " + row[2], 1L, Long::sum);
+        COUNTS.merge(
+                reply instanceof Reply.Answered ? "answered" : "lost, of volumes on " + row[1] + " and " + row[2],
+                1L,
+                Long::sum);
         return reply;
     }
 }

@@ -35,8 +35,12 @@ public final class StoreLoad implements Scheduler {
         LogStore first = nodes.get(0).store;
         System.out.printf(
                 "%s: open %d ms, load %d ms, %d rows each, heap %d bytes a row, log %d MiB each%n",
-                first.verdict(), (openedNs - startNs) / MS, (loadedNs - openedNs) / MS, first.size(Table.REPLICAS),
-                (heapBytes() - heapBefore) / ((long) rows * nodes.size()), first.logBytes() >> 20);
+                first.verdict(),
+                (openedNs - startNs) / MS,
+                (loadedNs - openedNs) / MS,
+                first.size(Table.REPLICAS),
+                (heapBytes() - heapBefore) / ((long) rows * nodes.size()),
+                first.logBytes() >> 20);
         System.exit(0);
     }
 

@@ -61,8 +61,12 @@ public final class SyncWays {
                 int size = waitsNs.size();
                 System.out.printf(
                         "%3s writers %-24s n %6d  p50 %.3f  p99 %.3f  max %.1f ms%n",
-                        count, way, size,
-                        waitsNs.get(size / 2) / 1e6, waitsNs.get(size * 99 / 100) / 1e6, waitsNs.get(size - 1) / 1e6);
+                        count,
+                        way,
+                        size,
+                        waitsNs.get(size / 2) / 1e6,
+                        waitsNs.get(size * 99 / 100) / 1e6,
+                        waitsNs.get(size - 1) / 1e6);
             }
         }
         threads.shutdown();
@@ -117,11 +121,15 @@ public final class SyncWays {
     }
 
     private static Callable<List<Long>> rocksWriter(Path path) throws Exception {
-        RocksDB database = RocksDB.open(new Options().setCreateIfMissing(true).setWriteBufferSize(4 << 20), path.toString());
+        RocksDB database =
+                RocksDB.open(new Options().setCreateIfMissing(true).setWriteBufferSize(4 << 20), path.toString());
         return () -> {
-            try (database; WriteOptions synced = new WriteOptions().setSync(true)) {
-                return time(record -> {}, record ->
-                        database.put(synced, ByteBuffer.allocate(8).putLong(record).array(), new byte[RECORD_BYTES]));
+            try (database;
+                    WriteOptions synced = new WriteOptions().setSync(true)) {
+                return time(
+                        record -> {},
+                        record -> database.put(
+                                synced, ByteBuffer.allocate(8).putLong(record).array(), new byte[RECORD_BYTES]));
             }
         };
     }

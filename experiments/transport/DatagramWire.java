@@ -23,7 +23,8 @@ final class DatagramWire implements Wire {
     DatagramWire(Path folder) throws IOException {
         Path file = folder.resolve("cluster");
         if (!Files.exists(file)) {
-            ClusterFile.generate(1, true, List.of(new ClusterFile.Seed("n", "127.0.0.1:1"))).write(file);
+            ClusterFile.generate(1, true, List.of(new ClusterFile.Seed("n", "127.0.0.1:1")))
+                    .write(file);
         }
         cluster = ClusterFile.read(file);
     }

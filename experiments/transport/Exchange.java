@@ -81,10 +81,20 @@ public final class Exchange {
         for (int member = 0; member < MEMBERS; member++) {
             // The heap is all resident from the start, so any growth of the process is outside it.
             members.add(new ProcessBuilder(
-                            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                            "-Xms256m", "-Xmx256m", "-XX:+AlwaysPreTouch", "-XX:+UseSerialGC", "-XX:MarkSweepDeadRatio=0",
-                            "-cp", System.getProperty("java.class.path"),
-                            "Exchange", args[0], args[1], "member", Integer.toString(member))
+                            Path.of(System.getProperty("java.home"), "bin", "java")
+                                    .toString(),
+                            "-Xms256m",
+                            "-Xmx256m",
+                            "-XX:+AlwaysPreTouch",
+                            "-XX:+UseSerialGC",
+                            "-XX:MarkSweepDeadRatio=0",
+                            "-cp",
+                            System.getProperty("java.class.path"),
+                            "Exchange",
+                            args[0],
+                            args[1],
+                            "member",
+                            Integer.toString(member))
                     .redirectError(ProcessBuilder.Redirect.INHERIT)
                     .start());
         }
@@ -128,9 +138,11 @@ public final class Exchange {
     private List<Wire.Client> connected(int count) {
         List<Wire.Client> clients = newClients(count);
         clients.stream()
-                .map(client -> CompletableFuture.supplyAsync(client::connect, client).thenCompose(done -> done))
+                .map(client ->
+                        CompletableFuture.supplyAsync(client::connect, client).thenCompose(done -> done))
                 .toList()
-                .forEach(done -> done.orTimeout(PATIENCE_SECONDS, TimeUnit.SECONDS).join());
+                .forEach(done ->
+                        done.orTimeout(PATIENCE_SECONDS, TimeUnit.SECONDS).join());
         return clients;
     }
 
@@ -141,7 +153,9 @@ public final class Exchange {
         for (Process member : members) {
             member.outputWriter().append('\n').flush();
             bytes[0] += Long.parseLong(member.inputReader().readLine());
-            bytes[1] += 4096 * Long.parseLong(Files.readString(Path.of("/proc/" + member.pid() + "/statm")).split(" ")[1]);
+            bytes[1] += 4096
+                    * Long.parseLong(Files.readString(Path.of("/proc/" + member.pid() + "/statm"))
+                            .split(" ")[1]);
         }
         return bytes;
     }
@@ -172,7 +186,8 @@ public final class Exchange {
             clients.forEach(client -> client.execute(client::close));
         }
         Thread.sleep(2 * QUIET_MS);
-        double[] sorted = waitsMs.stream().mapToDouble(CompletableFuture::join).sorted().toArray();
+        double[] sorted =
+                waitsMs.stream().mapToDouble(CompletableFuture::join).sorted().toArray();
         return String.format(
                 "%d/s, p50 %.2f ms, p99 %.2f ms, CPU for each exchange: members %.2f ms, client %.2f ms",
                 perSecond, sorted[count / 2], sorted[count * 99 / 100], memberNs / 1e6 / count, clientNs / 1e6 / count);

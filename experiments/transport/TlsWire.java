@@ -122,7 +122,10 @@ final class TlsWire implements Wire {
                             .connect(new InetSocketAddress("127.0.0.1", ports.get(channels.size())))
                             .channel();
                     var done = new CompletableFuture<Channel>();
-                    channel.pipeline().get(SslHandler.class).handshakeFuture().addListener(ended -> done.complete(channel));
+                    channel.pipeline()
+                            .get(SslHandler.class)
+                            .handshakeFuture()
+                            .addListener(ended -> done.complete(channel));
                     channels.add(channel);
                     secured.add(done);
                 }

@@ -59,19 +59,21 @@ final class JavaCaller {
             case "attach" -> client.attach(volume, server, epoch, call.get("secondary"));
             case "switchover" -> client.switchover(volume, server, epoch);
             case "put" -> client.put(volume, server, epoch, key, value);
-            case "cas" -> client.transact(
-                    volume,
-                    new Transaction(
-                            List.of(new Condition.PrimaryIs(server), new Condition.Holds(key, expected)),
-                            List.of(),
-                            List.of(new Transaction.Write(key, value))));
+            case "cas" ->
+                client.transact(
+                        volume,
+                        new Transaction(
+                                List.of(new Condition.PrimaryIs(server), new Condition.Holds(key, expected)),
+                                List.of(),
+                                List.of(new Transaction.Write(key, value))));
             case "read-both" -> client.transact(volume, new Transaction(List.of(), List.of(a, b), List.of()));
-            case "write-both" -> client.transact(
-                    volume,
-                    new Transaction(
-                            List.of(new Condition.PrimaryIs(server), new Condition.Holds(key, expected)),
-                            List.of(a, b),
-                            List.of(new Transaction.Write(a, value), new Transaction.Write(b, value))));
+            case "write-both" ->
+                client.transact(
+                        volume,
+                        new Transaction(
+                                List.of(new Condition.PrimaryIs(server), new Condition.Holds(key, expected)),
+                                List.of(a, b),
+                                List.of(new Transaction.Write(a, value), new Transaction.Write(b, value))));
             default -> throw new IllegalArgumentException(call.get("op"));
         };
     }
@@ -97,6 +99,7 @@ final class JavaCaller {
     }
 
     private static String outcome(String outcome, Enum<?> reason) {
-        return "\"outcome\": \"%s\", \"reason\": \"%s\"".formatted(outcome, reason.name().toLowerCase(Locale.ROOT));
+        return "\"outcome\": \"%s\", \"reason\": \"%s\""
+                .formatted(outcome, reason.name().toLowerCase(Locale.ROOT));
     }
 }

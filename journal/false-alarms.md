@@ -62,7 +62,7 @@ A bar is an operator's own act, so it makes a ticket after a day and no page.
 
 ## Causes against interfaces
 
-On seven real nodes, each cause was tried with a promote, a keyed put, a list and a watch, and over gRPC with a promote.
+On seven real nodes, each cause was tried with a promote, a keyed put, a list and a watch, and over gRPC with a promote. The first row was tried with the command and the agent, and rests on tests for the others.
 
 | cause | Java | command | agent | a node's gateway |
 | --- | --- | --- | --- | --- |

@@ -60,11 +60,20 @@ class Nemesis:
                 self.history.add("whole", seconds=self.history.now() - start, destroyed=self._destroyed)
                 self.history.note(f"whole after {self.history.now() - start:.0f} s")
                 self._destroyed = {}
+                self._require_complete_list()
                 return True
             time.sleep(1)
         text = f"not whole after {HEALING_SECONDS} s, with these disks destroyed: {self._destroyed}\n{self.cluster.command('status').stdout}"
         self.history.add("trouble", text=text)
         return False
+
+    def _require_complete_list(self) -> None:
+        deadline = self.history.now() + 15
+        while self.cluster.command("list", "--server", REVOKED).returncode:
+            if self.history.now() > deadline:
+                self.history.add("trouble", text=f"every cell is whole at {deadline:.0f} s, but no list is complete")
+                self.history.note("no list is complete")
+                return
 
     def _notice_exits(self) -> None:
         for party, process in list(self.cluster.running.items()):

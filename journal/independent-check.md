@@ -526,3 +526,67 @@ A node whose mark had shown its disk to be old went on to log that the disk was 
 | `StarvationTest` | No: 10 to 100 swaps in 20 s became at least one, and not all, in 10 s. It does require both gauges to have risen |
 | The simulator's second death | Yes. The same 15 pairs of role and step must be reached, now within batches |
 | The withdrawn planted bug, a ballot kept beside a secondary | Covered: with the rule removed in a copy, `RoundsTest` fails with the wrong primary. No random seed is known to catch it |
+
+# The seventh check, for 0.5.0
+
+Another model that had written none of the code tested `92c6cb0` and later commits. It wrote its own workload and its own judge, which are
+now `testing/soak`. Each cluster had 4 cores of a shared 32-core machine, at a load of up to 80, so no time below is a measure of speed.
+
+**The soaks had no wrong answer and lost no cell. Cases that were aimed at the manual's caveats found three wrong answers and two
+open doors under default settings.**
+
+## The soak
+
+Nine nodes run on ext4 images of their own. A power cut stops the file system without writing its journal, an old disk is an image of the
+blocks, and a clone boots such an image at the node's own path and address while the original is suspended. Earlier checks deleted
+the mark and copied files, which loses no unsynced write. nftables makes the cuts, one way or partial. Nodes are also killed, stopped, paused, wiped
+and drained, agents are killed and paused, and in each round a server is barred, let in again or revoked.
+
+About 40 callers use the Java client, agents over HTTP and gRPC, and nodes over both, each with its server's own credential or token. They
+promote, attach, switch over, write, watch, list, create and delete, on 60 hot volumes, a thousand cold ones and six reused names. They act on stale
+records, abandon tries after a few milliseconds, and send answered writes again.
+
+- The judge searches for an order of each volume's calls that explains every answer. A list's silence about a volume is an answer too.
+- At most three disks are destroyed between two moments at which every cell is whole, and only one is old. So no lost cell would be excused.
+- `judge_test.py` plants 21 faults in a history, and each is found. On 0.4.0, one old disk and one clone made 26 volumes' histories wrong, with epochs that went back.
+
+| Commit, seed | Minutes | Calls | Wiped; old; cloned | Result |
+| --- | --- | --- | --- | --- |
+| `92c6cb0`, 7002 | 30 | 266,008 | 27; 10; 5 | No wrong answer, in 59 rounds. For its last 440 s no list was complete, and so no `bar` succeeded |
+
+That run also counted four calls as stalls, which went to an agent that was still starting. A round now waits for the agents.
+
+One thing differs from the manual, harmlessly: an agent whose server has no copy cannot store a refusal, so a retry is refused with a later record than the first try.
+
+## Faults found
+
+| Story | What happened |
+| --- | --- |
+| Four members grant an epoch to a server. Three die and the fourth is wiped, while the other three hear no node for over 5 s | **The server's list was complete without that volume, `bar` succeeded, and the server stayed primary** |
+| Every folder is restored in place by `rsync -rc`, from a backup of any age | **One epoch went to two primaries.** That tool skips both notes. `rsync -a` was noticed |
+| One disk's image is from a time when the standing vouch was on. It boots, after that was turned off, where it reaches no other node | **One epoch went to two primaries** |
+| A server is revoked while its zone is cut off | **The command exited with 0, and the server's promote was granted 5 s later** |
+| A server is removed | **Its credential and token still read every volume** |
+
+The fourteen small cases that failed on 0.4.0 all pass. So do a promote after 70 puts and a power cut, `remove --lost` of nodes that cells need, and a vouch for a cell with four members.
+
+These caveats remain, and were judged by reading.
+
+- A zone that is restored from block snapshots, a node that is resumed from its memory, and a file backup from a node's last half second leave no evidence, and can give two primaries.
+- Expired credentials work again if most clocks are set back. Revoked ones do not.
+- On loopback a node takes tokens with no TLS, so a local user who takes a stopped node's port gets them.
+- A half-cast vote for a barred server, a cluster of seven with one node down, and a bar during an upgrade cost only availability.
+
+## Tests that had been changed
+
+| Test | As strict as before? |
+| --- | --- |
+| The simulator's `Chronicle` | Yes. Its "applied twice" was a false alarm: two forms of one request shared a slot, and each was credited with the one receipt. A second receipt, or a second slot, still fails |
+| `Testimony` | No: in runs with bars, no refusal of a promote or attach was judged. Now only those are excused that a veto can explain, and 5,000 new seeds pass |
+| `RenewalTest` | No: it had 6,000 cells where it had 12,000. It passes with 12,000, and has them again |
+| `RaceTest` | No: repair in a storm may take 15 s, where it had 3 and 4 s, since repair now waits for waves |
+| `Blackout`, `Audit`, `RebootTest`, `BatchingTest` | They follow the quorum of five. The main stories of four members still run, under the standing vouch |
+| `OldDiskTest`, `InventoryTest`, `CreationTest`, `RecoveryTest`, `StoredDataTest`, `ExpiryClockTest`, `FolderOriginTest`, `CredentialsTest`, `InboxTest` | Stricter |
+| `AgentTest`, `OutboxTest`, `RoundsTest`, `LogStoreTest`, `FullNodesTest` | Yes. The cases that went were of code that went |
+| `DispatcherTest` | Mixed. A queue's size has a wider range, but must now be in proportion to the heap |
+| The browser suite's list of metrics | It skips the agent's, which no node serves. No test names `tidepool_agent_credential_expiry_seconds` |

@@ -21,6 +21,9 @@ final class PendingMoves {
     /** A write puts the whole shard on 7 disks. At 25 KB a shard, this costs the average node 3.5 MB/s at most. */
     private static final long WRITE_EVERY_NS = 50 * Scheduler.MS;
 
+    /** Failovers wait for the same disks, and look-ups for the same shards. */
+    private static final long WRITE_EVERY_NS_IN_STORM = Scheduler.SECOND;
+
     /** Moves that are spread over all shards then make 250 writes a second, and not one for each move. */
     private static final long GATHER_NS_PER_SHARD = 4 * Scheduler.MS;
 
@@ -32,6 +35,7 @@ final class PendingMoves {
     private final Scheduler scheduler;
     private final LocalShards shards;
     private final ShardMap map;
+    private final WaveGauge waves;
     private final WavePause storm;
     private final Map<Integer, Map<String, Amendment.Move>> byShard = new LinkedHashMap<>();
     private final Map<Integer, Long> gatheringSinceNs = new HashMap<>();
@@ -39,6 +43,7 @@ final class PendingMoves {
     private boolean writeDue;
 
     PendingMoves(Scheduler scheduler, LocalShards shards, ShardMap map, WaveGauge waves) {
+        this.waves = waves;
         this.storm = WavePause.untilTheStormEnds(waves);
         this.map = map;
         this.scheduler = scheduler;
@@ -96,6 +101,6 @@ final class PendingMoves {
         if (shard != null && shard.state() != null) {
             shards.drive(shard, new Amend(batch), Priority.BACKGROUND, outcome -> {});
         }
-        scheduler.after(WRITE_EVERY_NS, this::writeOldest);
+        scheduler.after(waves.stormLeftNs() > 0 ? WRITE_EVERY_NS_IN_STORM : WRITE_EVERY_NS, this::writeOldest);
     }
 }

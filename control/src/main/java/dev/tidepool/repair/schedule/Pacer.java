@@ -31,20 +31,25 @@ public final class Pacer {
 
     private final Scheduler scheduler;
     private final LoadGauge load;
+    private final WaveGauge waves;
     private final WavePause mending;
     private final WavePause chores;
 
     public Pacer(Scheduler scheduler, LoadGauge load, WaveGauge waves) {
         this.scheduler = scheduler;
         this.load = load;
+        this.waves = waves;
         mending = WavePause.untilTheStormEnds(waves);
         chores = WavePause.untilAllIsCalm(waves);
     }
 
-    /** 1 on a calm node. It is steep, so that work settles at a short queue whatever the machine can do. */
+    /**
+     * 1 on a calm node. It is steep, so that work settles at a short queue whatever the machine can do. It is steeper
+     * still in a storm, where the work's turn should take only what clients leave idle.
+     */
     public double slowdown() {
         double excess = load.lateNs() / CALM_NS;
-        return Math.max(1, Math.min(excess * excess, MOST_SLOWDOWN));
+        return Math.max(1, Math.min(Math.pow(excess, waves.stormLeftNs() > 0 ? 4 : 2), MOST_SLOWDOWN));
     }
 
     /** How long the task, or the search for it, must now wait for waves of failovers to pass. */

@@ -1,5 +1,6 @@
 package dev.tidepool.antientropy;
 
+import java.util.function.IntConsumer;
 import dev.tidepool.antientropy.SyncRequest.Known;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
@@ -60,13 +61,13 @@ public final class PartnerSync {
     private LongConsumer onOpenSlot = cell -> {};
     private IntPredicate wanted = node -> true;
     private Scheduler.Timer nextRound = () -> {};
-    private long cursor;
+    private @Nullable Runnable heldSlice;
     private int queued;
     private int probes;
     private int requests;
     private boolean begun;
     private boolean scanned;
-    private boolean paused;
+    private boolean firstSlice;
     private boolean stopped;
 
     /** Whom a round asks, for what, and how fast. */
@@ -185,22 +186,41 @@ public final class PartnerSync {
     }
 
     private void scan() {
-        cursor = replicas.scan(cursor, SLICE_ROWS, (cell, bytes) -> {
-            ReplicaRow row = ReplicaRow.of(bytes, replicas.node());
-            if (row != null) {
-                var known = new Known(cell, row.slot());
-                for (int node : mode.partnersAmong(row.seats())) {
-                    if (wanted.test(node)) {
-                        enqueue(node, known);
-                    }
+        firstSlice = true;
+        replicas.pass(this::whenSliceIsDue, this::visit, this::endScan);
+    }
+
+    private void whenSliceIsDue(IntConsumer slice) {
+        Runnable next = () -> slice.accept(SLICE_ROWS);
+        if (firstSlice) {
+            firstSlice = false;
+            next.run();
+        } else if (stopped) {
+            endScan();
+        } else {
+            if (queued >= MOST_QUEUED) {
+                heldSlice = next;
+            } else {
+                mode.pause(next);
+            }
+            goOn();
+        }
+    }
+
+    private void visit(long cell, byte[] bytes) {
+        ReplicaRow row = ReplicaRow.of(bytes, replicas.node());
+        if (row != null) {
+            var known = new Known(cell, row.slot());
+            for (int node : mode.partnersAmong(row.seats())) {
+                if (wanted.test(node)) {
+                    enqueue(node, known);
                 }
             }
-        });
-        scanned = cursor == 0 || stopped;
-        paused = !scanned && queued >= MOST_QUEUED;
-        if (!scanned && !paused) {
-            mode.pause(this::scan);
         }
+    }
+
+    private void endScan() {
+        scanned = true;
         goOn();
     }
 
@@ -220,9 +240,9 @@ public final class PartnerSync {
     }
 
     private void finishIfDone() {
-        if (paused && queued < MOST_QUEUED / 2) {
-            paused = false;
-            mode.pause(this::scan);
+        if (heldSlice != null && queued < MOST_QUEUED / 2) {
+            mode.pause(heldSlice);
+            heldSlice = null;
         } else if (scanned && queued == 0) {
             endRound();
         }
@@ -260,7 +280,7 @@ public final class PartnerSync {
 
         /** The first request goes at once, so that all silent partners are waited for at the same time. */
         void ask() {
-            boolean worthIt = !heard || scanned || paused || questions.size() >= SyncRequest.MAX_CELLS;
+            boolean worthIt = !heard || scanned || heldSlice != null || questions.size() >= SyncRequest.MAX_CELLS;
             if (asked || questions.isEmpty() || !worthIt || requests == mode.mostRequests()) {
                 return;
             }

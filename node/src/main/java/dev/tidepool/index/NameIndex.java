@@ -1,5 +1,6 @@
 package dev.tidepool.index;
 
+import dev.tidepool.member.PassPace;
 import dev.tidepool.catalog.CatalogClient;
 import dev.tidepool.catalog.Entries;
 import dev.tidepool.catalog.Shards;
@@ -55,7 +56,7 @@ public final class NameIndex implements Replicas.Listener {
         this.catalog = catalog;
         this.scheduler = scheduler;
         replicas.listen(this);
-        scan(0);
+        scan();
     }
 
     /** Where a cell is that has had this name. Like any cached location, it may be stale. */
@@ -90,17 +91,16 @@ public final class NameIndex implements Replicas.Listener {
     }
 
     /** Nothing is asked until the end, so that each shard is asked about all its cells at once. */
-    private void scan(long cursor) {
+    private void scan() {
         if (Shards.count(roster) == 0) {
-            scheduler.after(CLAIM_NS, () -> scan(cursor));
+            scheduler.after(CLAIM_NS, this::scan);
             return;
         }
-        long next = replicas.scan(cursor, ROWS_PER_SCAN, (cell, row) -> enqueue(new Unconfirmed(cell, 0)));
-        scanning = next != 0;
-        if (scanning) {
-            scheduler.after(PAUSE_NS, () -> scan(next));
-        }
-        askMore();
+        PassPace pace = PassPace.steady(scheduler, ROWS_PER_SCAN, PAUSE_NS);
+        replicas.pass(pace, (cell, row) -> enqueue(new Unconfirmed(cell, 0)), () -> {
+            scanning = false;
+            askMore();
+        });
     }
 
     private void confirmLater(List<Unconfirmed> cells) {

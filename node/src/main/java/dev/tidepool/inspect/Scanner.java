@@ -1,5 +1,7 @@
 package dev.tidepool.inspect;
 
+import dev.tidepool.store.Store;
+import dev.tidepool.member.PassPace;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Vote;
@@ -89,7 +91,6 @@ final class Scanner implements Replicas.Listener {
             scans.put(scenario, waiters);
             var assessment = new Assessment(self, roster, scenario);
             pass(
-                    0,
                     (state, seat) -> assessment.judge(asVotedFor(replicas, state)),
                     () -> rechecks.apply(assessment).run(() -> {
                         scans.remove(scenario);
@@ -122,7 +123,7 @@ final class Scanner implements Replicas.Listener {
         }
         long startedAt = reseatings;
         var counts = new TreeMap<Integer, Long>();
-        pass(0, (state, seat) -> counts.merge(seat.incarnation(), 1L, Long::sum), () -> {
+        pass((state, seat) -> counts.merge(seat.incarnation(), 1L, Long::sum), () -> {
             countedIn = trust.incarnation();
             seatsByIncarnation = counts;
             oldSeatsCountedAt = startedAt;
@@ -147,21 +148,15 @@ final class Scanner implements Replicas.Listener {
         waiters.add(waiter);
     }
 
-    private void pass(long cursor, BiConsumer<CellState, Seat> visitor, Runnable done) {
-        scheduler.after(SLICE_PAUSE_NS, () -> {
-            long next = replicas.scan(cursor, SLICE_ROWS, (cell, row) -> {
-                Replica replica = Replica.decode(row);
-                CellState state = replica.state();
-                Seat seat = replica.seat(self);
-                if (state != null && seat != null && !state.deleted()) {
-                    visitor.accept(state, seat);
-                }
-            });
-            if (next == 0) {
-                done.run();
-            } else {
-                pass(next, visitor, done);
+    private void pass(BiConsumer<CellState, Seat> visitor, Runnable done) {
+        Store.Visitor seated = (cell, row) -> {
+            Replica replica = Replica.decode(row);
+            CellState state = replica.state();
+            Seat seat = replica.seat(self);
+            if (state != null && seat != null && !state.deleted()) {
+                visitor.accept(state, seat);
             }
-        });
+        };
+        replicas.pass(PassPace.steady(scheduler, SLICE_ROWS, SLICE_PAUSE_NS), seated, done);
     }
 }

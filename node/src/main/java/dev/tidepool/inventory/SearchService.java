@@ -1,5 +1,6 @@
 package dev.tidepool.inventory;
 
+import dev.tidepool.member.PassPace;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.consensus.Vote;
 import dev.tidepool.env.Claims;
@@ -77,7 +78,7 @@ public final class SearchService {
         var pass = new Pass(search, responder);
         waiting.put(search.id(), pass);
         if (waiting.size() == 1) {
-            pass.scanVotes(0);
+            pass.start();
         }
     }
 
@@ -93,9 +94,9 @@ public final class SearchService {
             this.responder = responder;
         }
 
-        void scanVotes(long cursor) {
-            long next = replicas.scanPledges(cursor, VOTES_PER_SLICE, (cell, row) -> visitVote(cell));
-            scheduler.after(0, next == 0 ? () -> scanStates(0) : () -> scanVotes(next));
+        void start() {
+            replicas.passOverPledges(
+                    PassPace.steady(scheduler, VOTES_PER_SLICE, 0), (cell, row) -> visitVote(cell), this::visitStates);
         }
 
         /** A change that was granted may be no more than a vote on every member. */
@@ -108,15 +109,14 @@ public final class SearchService {
             }
         }
 
-        private void scanStates(long cursor) {
-            long next = replicas.scan(cursor, ROWS_PER_SLICE, (cell, row) -> filter.visit(row));
-            if (next != 0) {
-                scheduler.after(0, () -> scanStates(next));
-                return;
-            }
+        private void visitStates() {
+            replicas.pass(PassPace.steady(scheduler, ROWS_PER_SLICE, 0), (cell, row) -> filter.visit(row), this::end);
+        }
+
+        private void end() {
             responder.answer(filter.candidates());
             waiting.remove(id);
-            waiting.values().stream().findFirst().ifPresent(following -> following.scanVotes(0));
+            waiting.values().stream().findFirst().ifPresent(Pass::start);
         }
     }
 }

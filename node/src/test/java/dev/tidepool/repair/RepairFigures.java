@@ -20,7 +20,7 @@ final class RepairFigures {
                 numbers[i] = Integer.parseInt(words[i]);
             }
             CrowdedPool crowd = new CrowdedPool(numbers[6], numbers[1], numbers[2], numbers[3], numbers[4] * 1_000L)
-                    .slowOneCore(words[0].startsWith("slow") ? 6 : 1)
+                    .slowOneCore(words[0].startsWith("slow") ? 6 : words[0].equals("sluggish") ? 4 : 1)
                     .serve(numbers[5]);
             print(run, crowd, play(words[0], crowd));
         }
@@ -30,7 +30,7 @@ final class RepairFigures {
         return switch (name) {
             case "death", "slow-death" -> crowd.kill(1, 0, LIMIT_NS);
             case "deaths" -> crowd.kill(3, 3 * SECOND, LIMIT_NS);
-            case "power", "slow" -> crowd.rebootAZone(LIMIT_NS);
+            case "power", "slow", "sluggish" -> crowd.rebootAZone(LIMIT_NS);
             case "felt" -> crowd.rebootAZone(200, LIMIT_NS);
             case "drain" -> crowd.drainHalfAZone(LIMIT_NS);
             default -> throw new IllegalArgumentException("there is no case " + name);

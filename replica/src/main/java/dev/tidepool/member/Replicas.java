@@ -101,17 +101,28 @@ public final class Replicas {
         return row == null ? null : Replica.decode(row);
     }
 
-    /** As {@link Store#scan}. A row at which the visitor throws is quarantined, and the pass goes on. */
-    public long scan(long cursor, int count, Store.Visitor visitor) {
-        return scan(Table.REPLICAS, cursor, count, visitor);
+    /**
+     * Visits every row, a slice at a time, with the guarantees of {@link Store#scan}. A row at which the visitor throws
+     * is quarantined, and the pass goes on.
+     */
+    public void pass(PassPace pace, Store.Visitor visitor, Runnable done) {
+        passFrom(0, Table.REPLICAS, pace, visitor, done);
     }
 
-    public long scanPledges(long cursor, int count, Store.Visitor visitor) {
-        return scan(Table.PLEDGES, cursor, count, visitor);
+    public void passOverPledges(PassPace pace, Store.Visitor visitor, Runnable done) {
+        passFrom(0, Table.PLEDGES, pace, visitor, done);
     }
 
-    private long scan(Table table, long cursor, int count, Store.Visitor visitor) {
-        return store.scan(table, cursor, count, (cell, row) -> quarantine.run(cell, () -> visitor.visit(cell, row)));
+    private void passFrom(long cursor, Table table, PassPace pace, Store.Visitor visitor, Runnable done) {
+        pace.whenDue(rows -> {
+            long next = store.scan(
+                    table, cursor, rows, (cell, row) -> quarantine.run(cell, () -> visitor.visit(cell, row)));
+            if (next == 0) {
+                done.run();
+            } else {
+                passFrom(next, table, pace, visitor, done);
+            }
+        });
     }
 
     private void probe(long cell) {

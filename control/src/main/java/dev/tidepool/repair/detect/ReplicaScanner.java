@@ -1,5 +1,7 @@
 package dev.tidepool.repair.detect;
 
+import dev.tidepool.member.PassPace;
+import java.util.function.IntConsumer;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.env.Scheduler;
@@ -106,7 +108,7 @@ public final class ReplicaScanner implements Replicas.Listener {
             boolean moves = movesWanted && upToDate();
             pass = new Pass(new RowCounts(self, cluster.now()), moves);
             passWanted = movesWanted = movesWanted && !moves;
-            scheduler.after(SLICE_PAUSE_NS, pass::slice);
+            replicas.pass(pass, pass::visit, pass::end);
         }
     }
 
@@ -148,11 +150,11 @@ public final class ReplicaScanner implements Replicas.Listener {
     }
 
     /** Counts each row as it was when the pass began, and each change since on top, so the order does not matter. */
-    private final class Pass {
+    private final class Pass implements PassPace {
         private final RowCounts next;
         private boolean lookForMoves;
         private final Map<Long, Replica> atStart = new HashMap<>();
-        private long cursor;
+        private boolean begun;
         private Scheduler.@Nullable Timer afterWaves;
 
         Pass(RowCounts next, boolean lookForMoves) {
@@ -168,7 +170,23 @@ public final class ReplicaScanner implements Replicas.Listener {
             passWanted |= after.state() == null && before.seat(self) != null && !isDeleted(before);
         }
 
-        void slice() {
+        @Override
+        public void whenDue(IntConsumer slice) {
+            Runnable go = () -> goUnlessWaves(slice);
+            long gentleNs = GENTLE_PASS_NS * sliceRows() / tableRows();
+            long wantedNs = lookForMoves ? SLOW_SLICE_PAUSE_NS : isGentle() ? gentleNs : 0;
+            long calmNs = Math.max(SLICE_PAUSE_NS, Math.min(SLOW_SLICE_PAUSE_NS, wantedNs));
+            if (!begun) {
+                begun = true;
+                scheduler.after(SLICE_PAUSE_NS, go);
+            } else if (mayWaitForWaves) {
+                pacer.pause(calmNs, SLICE_COST_NS, go);
+            } else {
+                pacer.pauseBriefly(calmNs, SLICE_COST_NS, go);
+            }
+        }
+
+        private void goUnlessWaves(IntConsumer slice) {
             if (lookForMoves && !next.view.equals(cluster.now())) {
                 lookForMoves = false; // The next pass may find cells in need, and must not wait for this one.
                 movesWanted = true;
@@ -176,24 +194,13 @@ public final class ReplicaScanner implements Replicas.Listener {
             // A pass for moves stands in the way of one that is wanted after it.
             RepairTask sought = lookForMoves && !passWanted ? RepairTask.REBALANCE : RepairTask.MEND_ONE;
             long waitNs = mayWaitForWaves ? pacer.waitForWavesNs(sought) : 0;
-            afterWaves = waitNs > 0 ? scheduler.after(waitNs, this::slice) : null;
-            if (afterWaves != null) {
-                return;
+            afterWaves = waitNs > 0 ? scheduler.after(waitNs, () -> goUnlessWaves(slice)) : null;
+            if (afterWaves == null) {
+                slice.accept(sliceRows());
             }
-            long size = Math.max(1, store.size(Table.REPLICAS));
-            boolean gentle = !swapsExpected && counts.inNeed() == 0 && next.inNeed() == 0;
-            int rows = gentle ? gentleSliceRows(size) : SLICE_ROWS;
-            cursor = replicas.scan(cursor, rows, this::visit);
-            if (cursor != 0) {
-                long wantedNs = lookForMoves ? SLOW_SLICE_PAUSE_NS : gentle ? GENTLE_PASS_NS * rows / size : 0;
-                long calmNs = Math.max(SLICE_PAUSE_NS, Math.min(SLOW_SLICE_PAUSE_NS, wantedNs));
-                if (mayWaitForWaves) {
-                    pacer.pause(calmNs, SLICE_COST_NS, this::slice);
-                } else {
-                    pacer.pauseBriefly(calmNs, SLICE_COST_NS, this::slice);
-                }
-                return;
-            }
+        }
+
+        private void end() {
             counts = next;
             pass = null;
             if (passWanted) {
@@ -201,9 +208,17 @@ public final class ReplicaScanner implements Replicas.Listener {
             }
         }
 
-        private static int gentleSliceRows(long tableRows) {
-            long rows = tableRows * SLOW_SLICE_PAUSE_NS / GENTLE_PASS_NS;
+        private boolean isGentle() {
+            return !swapsExpected && counts.inNeed() == 0 && next.inNeed() == 0;
+        }
+
+        private int sliceRows() {
+            long rows = isGentle() ? tableRows() * SLOW_SLICE_PAUSE_NS / GENTLE_PASS_NS : SLICE_ROWS;
             return (int) Math.max(LEAST_SLICE_ROWS, Math.min(SLICE_ROWS, rows));
+        }
+
+        private long tableRows() {
+            return Math.max(1, store.size(Table.REPLICAS));
         }
 
         private void visit(long cell, byte[] bytes) {

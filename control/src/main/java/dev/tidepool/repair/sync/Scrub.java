@@ -1,5 +1,6 @@
 package dev.tidepool.repair.sync;
 
+import java.util.function.IntConsumer;
 import dev.tidepool.catalog.Entries;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Location;
@@ -49,7 +50,6 @@ public final class Scrub {
     private final RepairQueue queue;
     private Consumer<String> alarm = message -> {};
     private long divergent;
-    private long cursor;
     private long passes;
 
     public Scrub(
@@ -70,14 +70,22 @@ public final class Scrub {
     }
 
     public void start(long periodNs) {
+        parts.replicas().pass(slice -> awaitTick(periodNs, slice), this::consider, () -> {
+            passes++;
+            start(periodNs);
+        });
+    }
+
+    private void awaitTick(long periodNs, IntConsumer slice) {
         long tickNs = Math.max(MIN_TICK_NS, periodNs / TICKS_PER_PERIOD);
-        parts.rpc().scheduler().after(tickNs, () -> start(periodNs));
-        if (queue.count(task -> task == RepairTask.SCRUB) >= MAX_WAITING) {
-            return;
-        }
-        long rows = Math.max(MIN_ROWS_PER_TICK, 1 + parts.store().size(Table.REPLICAS) * tickNs / periodNs);
-        cursor = parts.replicas().scan(cursor, (int) rows, this::consider);
-        passes += cursor == 0 ? 1 : 0;
+        parts.rpc().scheduler().after(tickNs, () -> {
+            if (queue.count(task -> task == RepairTask.SCRUB) >= MAX_WAITING) {
+                awaitTick(periodNs, slice);
+            } else {
+                long rows = 1 + parts.store().size(Table.REPLICAS) * tickNs / periodNs;
+                slice.accept((int) Math.max(MIN_ROWS_PER_TICK, rows));
+            }
+        });
     }
 
     public void onDivergence(Consumer<String> listener) {

@@ -1,0 +1,16 @@
+package dev.tidepool.member;
+
+import dev.tidepool.env.Scheduler;
+import java.util.function.IntConsumer;
+
+/** How fast a {@linkplain Replicas#pass pass over a node's rows} goes. Background work takes its pace from repair's pacer. */
+@FunctionalInterface
+public interface PassPace {
+    /** Calls {@code slice} with a number of rows, when the pass may go on by so many. If it never does, the pass ends. */
+    void whenDue(IntConsumer slice);
+
+    /** For a pass that a caller waits for, which goes on whatever the load. */
+    static PassPace steady(Scheduler scheduler, int rows, long pauseNs) {
+        return slice -> scheduler.after(pauseNs, () -> slice.accept(rows));
+    }
+}

@@ -4,35 +4,62 @@ import static dev.tidepool.env.Scheduler.MS;
 import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidepool.testing.SimCore;
 import dev.tidepool.testing.SimHost;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** Repair on a node that gets a core only now and then. */
+/** Repair on a node that gets a core only now and then. All times are simulated. */
 class StarvationTest {
     private final Pool pool = new Pool(1, 7, 7, 1, 2_000);
     private final int starved = pool.id(3);
 
     @Test
-    void aStarvedNodeIsRenewedSlowlyAndThenAtFullSpeed() {
+    void clientsDoNotWaitForAStarvedNodesRenewalWhichEndsOnceItHasACore() {
+        var clients = new ClientLoad(pool, 200);
+        pool.clock.runFor(5 * SECOND);
+        ClientLoad.Waits calm = clients.take();
         pool.losePowerOutOfTouch(List.of(starved));
         pool.start(starved);
         starveFor(5 * SECOND);
         long before = pool.census().swapped();
-        starveFor(10 * SECOND);
-        assertThat(pool.census().swapped()).isGreaterThan(before).isLessThan(pool.cells());
-        assertThat(pool.at(pool.id(0)).node().repair().pace().slowNodes()).isOne();
-        assertThat(pool.at(starved).node().repair().pace().slowdown()).isGreaterThan(10);
+        starveFor(20 * SECOND);
+        ClientLoad.Waits busy = clients.take();
+        System.out.println("XX1 " + calm + busy + (pool.census().swapped() - before));
+        assertThat(pool.census().swapped() - before).isGreaterThanOrEqualTo(10);
+        assertThat(busy.unanswered()).isZero();
+        assertThat(busy.longerNs()).isLessThan(2 * calm.longerNs());
         pool.becomesWholeWithin(15 * SECOND);
     }
 
+    /** Two nodes are dead and one has rebooted, so no client and no swap has a quorum without the starved one. */
     @Test
-    void onePauseIsNotStarvation() {
+    void repairLeavesAStarvedNodeToTheClientsThatNeedIt() {
+        pool.kill(pool.id(0));
+        pool.kill(pool.id(1));
+        pool.losePower(pool.id(2));
+        pool.at(starved).host().runOn(new SimCore(pool.clock, 5 * MS));
+        var clients = new ClientLoad(pool, 20);
+        pool.clock.runFor(10 * SECOND);
+        clients.take();
+        pool.clock.runFor(20 * SECOND);
+        ClientLoad.Waits calm = clients.take();
+        pool.start(pool.id(2));
+        pool.clock.runFor(20 * SECOND);
+        ClientLoad.Waits busy = clients.take();
+        System.out.println("XX2 " + calm + busy + pool.census().swapped());
+        assertThat(pool.census().swapped()).isGreaterThanOrEqualTo(10);
+        assertThat(busy.unanswered()).isZero();
+    }
+
+    @Test
+    void onePauseDoesNotSlowTheNextRepair() {
         pool.at(starved).host().pause();
         pool.clock.runFor(10 * SECOND);
         pool.at(starved).host().resume();
-        pool.clock.runFor(3 * SECOND);
-        assertThat(pool.at(starved).node().repair().pace().slowdown()).isOne();
+        pool.losePower(pool.id(0));
+        pool.start(pool.id(0));
+        pool.becomesWholeWithin(5 * SECOND);
     }
 
     private void starveFor(long durationNs) {

@@ -1,6 +1,5 @@
 package dev.tidepool.antientropy;
 
-import java.util.function.IntConsumer;
 import dev.tidepool.antientropy.SyncRequest.Known;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
@@ -22,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;

@@ -107,6 +107,11 @@ public final class Health {
         return judge.cutOff();
     }
 
+    /** Whether this node was cut off a moment ago. It then hears that its neighbours were silent before it hears of their return. */
+    public boolean rejoining() {
+        return judge.rejoining();
+    }
+
     public LoadGauge load() {
         return load;
     }

@@ -38,6 +38,7 @@ final class Judge {
     private Ring ring = new Ring(List.of());
     private long cutOffUntilNs;
     private long spreadingUntilNs;
+    private long rejoiningUntilNs;
     private long reviewedAtNs;
     private boolean cutOff;
     private boolean reviewDue;
@@ -47,7 +48,7 @@ final class Judge {
         this.scheduler = scheduler;
         this.settings = settings;
         this.onChange = onChange;
-        cutOffUntilNs = spreadingUntilNs = reviewedAtNs = scheduler.nowNs();
+        cutOffUntilNs = spreadingUntilNs = rejoiningUntilNs = reviewedAtNs = scheduler.nowNs();
     }
 
     void use(Ring next) {
@@ -61,6 +62,10 @@ final class Judge {
 
     boolean cutOff() {
         return cutOff;
+    }
+
+    boolean rejoining() {
+        return rejoiningUntilNs - scheduler.nowNs() > 0;
     }
 
     Diagnosis diagnosis(int node) {
@@ -156,6 +161,7 @@ final class Judge {
         });
         boolean wasCutOff = cutOff;
         cutOff = cutOffUntilNs - nowNs > 0 || tally.cluster.covers(ring.size(), 2);
+        rejoiningUntilNs = wasCutOff && !cutOff ? nowNs + SETTLE_NS : rejoiningUntilNs;
         long holdNs = failures.isEmpty() ? 0 : holdNs();
         var changed = new ArrayList<Integer>();
         failures.forEach((id, failure) -> {

@@ -3,6 +3,7 @@ package dev.tidepool.repair;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.health.Health;
 import dev.tidepool.member.Replica;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.repair.batch.Links;
@@ -47,6 +48,7 @@ public final class Repair {
     private final Scheduler scheduler;
     private final Replicas replicas;
     private final RosterView roster;
+    private final Health health;
     private final ClusterViewTracker cluster;
     private final RepairQueue queue;
     private final WaveGauge waves;
@@ -82,6 +84,7 @@ public final class Repair {
         scheduler = rpc.scheduler();
         replicas = parts.replicas();
         roster = parts.roster().view();
+        health = parts.health();
         cluster = new ClusterViewTracker(parts.roster(), parts.health(), replicas.trust(), scheduler);
         waves = parts.dispatcher().waves();
         queue = new RepairQueue(scheduler, settings);
@@ -172,7 +175,7 @@ public final class Repair {
         RowCounts counts = scanner.counts();
         return new Census(
                 counts.seats() + drain.looseEnds(),
-                counts.cellsByHealthyMembers(),
+                counts.cellsByHealthyMembers(health.rejoining() ? Seat.MAJORITY : 0),
                 !scanner.upToDate() || (catchUp.behind() && !cluster.now().cutOff()),
                 queue.count(RepairTask::changesSeats) + tasks.open(),
                 reconfigurer.swapped(),

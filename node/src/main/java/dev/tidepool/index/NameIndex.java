@@ -1,12 +1,12 @@
 package dev.tidepool.index;
 
-import dev.tidepool.member.PassPace;
 import dev.tidepool.catalog.CatalogClient;
 import dev.tidepool.catalog.Entries;
 import dev.tidepool.catalog.Shards;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Location;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.member.PassPace;
 import dev.tidepool.member.Replica;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.roster.RosterView;
@@ -21,7 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Asks the catalog about each of a node's cells once, in the background, and remembers those that it names. */
 public final class NameIndex implements Replicas.Listener {
-    private static final int ROWS_PER_SCAN = 256;
     private static final int NAMES_PER_LOOK_UP = 64;
 
     /** Several, so that a silent shard does not hold the others up. */
@@ -29,7 +28,7 @@ public final class NameIndex implements Replicas.Listener {
 
     private static final long LOOK_UP_NS = Scheduler.SECOND;
 
-    /** Between scans, and after each look-up. */
+    /** After each look-up. */
     private static final long PAUSE_NS = 5 * Scheduler.MS;
 
     /** A creator claims the name just after its cell's members have the state. The wait doubles with each try. */
@@ -42,6 +41,7 @@ public final class NameIndex implements Replicas.Listener {
     private final RosterView roster;
     private final CatalogClient catalog;
     private final Scheduler scheduler;
+    private final PassPace pace;
     private final CellsByName named = new CellsByName();
     private final Map<Integer, List<Unconfirmed>> byShard = new LinkedHashMap<>();
     private boolean scanning = true;
@@ -49,12 +49,19 @@ public final class NameIndex implements Replicas.Listener {
 
     private record Unconfirmed(long cell, int tries) {}
 
-    public NameIndex(Store store, Replicas replicas, RosterView roster, CatalogClient catalog, Scheduler scheduler) {
+    public NameIndex(
+            Store store,
+            Replicas replicas,
+            RosterView roster,
+            CatalogClient catalog,
+            Scheduler scheduler,
+            PassPace pace) {
         this.store = store;
         this.replicas = replicas;
         this.roster = roster;
         this.catalog = catalog;
         this.scheduler = scheduler;
+        this.pace = pace;
         replicas.listen(this);
         scan();
     }
@@ -96,7 +103,6 @@ public final class NameIndex implements Replicas.Listener {
             scheduler.after(CLAIM_NS, this::scan);
             return;
         }
-        PassPace pace = PassPace.steady(scheduler, ROWS_PER_SCAN, PAUSE_NS);
         replicas.pass(pace, (cell, row) -> enqueue(new Unconfirmed(cell, 0)), () -> {
             scanning = false;
             askMore();

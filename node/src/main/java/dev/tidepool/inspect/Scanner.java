@@ -1,14 +1,14 @@
 package dev.tidepool.inspect;
 
-import dev.tidepool.store.Store;
-import dev.tidepool.member.PassPace;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Vote;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.member.PassPace;
 import dev.tidepool.member.Replica;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.roster.RosterView;
+import dev.tidepool.store.Store;
 import dev.tidepool.store.Trust;
 import java.util.ArrayDeque;
 import java.util.HashMap;

@@ -1,10 +1,10 @@
 package dev.tidepool.inventory;
 
-import dev.tidepool.member.PassPace;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.consensus.Vote;
 import dev.tidepool.env.Claims;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.member.PassPace;
 import dev.tidepool.member.Replica;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.roster.Roster;

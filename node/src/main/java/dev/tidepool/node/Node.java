@@ -215,7 +215,13 @@ public final class Node {
 
     /** Starts to learn its own cells' names. Only a node that serves thin clients gains from that. */
     public NameIndex indexNames() {
-        names = new NameIndex(store, replicas, roster.view(), catalog.client(), rpc.scheduler());
+        names = new NameIndex(
+                store,
+                replicas,
+                roster.view(),
+                catalog.client(),
+                rpc.scheduler(),
+                repair.pacer().inBackground());
         return names;
     }
 

@@ -49,9 +49,11 @@ class CrowdingTest {
 
     @Test
     void aRebootedZoneIsNotSwampedAndItsWeakestCellsAreNotLast() {
-        CrowdedPool.Course course = new CrowdedPool(1, 96, 8_000, 4, SLOW_MESSAGE_NS).rebootAZone(40 * SECOND);
+        CrowdedPool.Course course = new CrowdedPool(1, 96, 8_000, 4, SLOW_MESSAGE_NS).rebootAZone(200, 40 * SECOND);
         assertThat(course.ended()).isTrue();
         assertThat(course.takenForDead()).isZero();
+        assertThat(course.busy().unanswered()).isZero();
+        assertThat(course.busy().longerNs()).as("two round trips of 250 ms").isLessThan(SECOND / 2);
         Census whenNearlyDone = course.censuses().get(course.lastStepWithoutMajority(80));
         assertThat(whenNearlyDone.cellsWithAtMost(6)).isGreaterThan(240);
     }

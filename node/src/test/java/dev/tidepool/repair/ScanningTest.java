@@ -4,6 +4,7 @@ import static dev.tidepool.env.Scheduler.MS;
 import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidepool.topology.NodeInfo;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -32,6 +33,21 @@ class ScanningTest {
         pool.network.heal();
         assertThat(nextCountNs()).isBetween(SECOND / 2, 3 * SECOND);
         assertThat(pool.census().swapped()).isZero();
+    }
+
+    @Test
+    void aZoneThatReturnsFromACutReportsNoCellWithoutAQuorum() {
+        var zones = new Pool(1, 48, 12, 3, 600);
+        List<Integer> zone = zones.infos.stream()
+                .filter(node -> node.site().zone().equals("z1"))
+                .map(NodeInfo::id)
+                .toList();
+        zones.network.isolate(zone::contains);
+        zones.clock.runFor(20 * SECOND);
+        zones.network.heal();
+        assertThat(zones.clock.runUntil(() -> zones.census().cellsWithAtMost(3) > 0, 8 * SECOND))
+                .isFalse();
+        assertThat(zones.census().cellsWith(7)).isEqualTo(zones.cells());
     }
 
     @Test

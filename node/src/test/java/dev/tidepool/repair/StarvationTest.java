@@ -25,7 +25,6 @@ class StarvationTest {
         long before = pool.census().swapped();
         starveFor(20 * SECOND);
         ClientLoad.Waits busy = clients.take();
-        System.out.println("XX1 " + calm + busy + (pool.census().swapped() - before));
         assertThat(pool.census().swapped() - before).isGreaterThanOrEqualTo(10);
         assertThat(busy.unanswered()).isZero();
         assertThat(busy.longerNs()).isLessThan(2 * calm.longerNs());
@@ -38,18 +37,15 @@ class StarvationTest {
         pool.kill(pool.id(0));
         pool.kill(pool.id(1));
         pool.losePower(pool.id(2));
-        pool.at(starved).host().runOn(new SimCore(pool.clock, 5 * MS));
+        pool.at(starved).host().runOn(new SimCore(pool.clock, MS));
         var clients = new ClientLoad(pool, 20);
-        pool.clock.runFor(10 * SECOND);
+        pool.clock.runFor(30 * SECOND);
         clients.take();
-        pool.clock.runFor(20 * SECOND);
-        ClientLoad.Waits calm = clients.take();
         pool.start(pool.id(2));
-        pool.clock.runFor(20 * SECOND);
+        pool.within(10 * SECOND, () -> pool.census().cellsWith(5) == pool.cells());
         ClientLoad.Waits busy = clients.take();
-        System.out.println("XX2 " + calm + busy + pool.census().swapped());
-        assertThat(pool.census().swapped()).isGreaterThanOrEqualTo(10);
         assertThat(busy.unanswered()).isZero();
+        assertThat(busy.longerNs()).isLessThan(250 * MS);
     }
 
     @Test

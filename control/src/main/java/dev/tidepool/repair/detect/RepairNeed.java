@@ -1,5 +1,6 @@
 package dev.tidepool.repair.detect;
 
+import java.util.stream.IntStream;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.health.CellHealth;
@@ -9,6 +10,7 @@ import dev.tidepool.repair.schedule.RepairTask;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The condition of one cell's seats, what that calls for, and whose turn it is. */
@@ -37,9 +39,30 @@ public final class RepairNeed {
         return new CellHealth(Arrays.asList(members));
     }
 
+    /** Whether a swap is worth trying with these members alone. What a cell in doubt needs is unknown, so any four are. */
+    public boolean hasQuorumAmong(IntPredicate reachable) {
+        CellHealth all = health();
+        var left = new ArrayList<>(all.members());
+        int reached = 0;
+        for (int i = 0; i < seats.size(); i++) {
+            if (reachable.test(seats.get(i).node())) {
+                reached++;
+            } else {
+                left.set(i, Presence.ABSENT);
+            }
+        }
+        return all.commits() ? new CellHealth(left).commits() : reached >= Seat.MAJORITY;
+    }
+
     /** As {@link CellHealth#healthyMembers}, by which a stale seat counts for what its disk is worth. */
     public int healthy() {
         return count(SeatHealth.STALE) > 0 ? health().healthyMembers() : sound();
+    }
+
+    /** Whether a seat that still votes is from before its node's reboot. */
+    public boolean hasRebootedSeats() {
+        return IntStream.range(0, seats.size())
+                .anyMatch(i -> conditions[i] == SeatHealth.STALE && view.presenceOf(seats.get(i)) != Presence.LOST);
     }
 
     /** The seats that need no swap. */

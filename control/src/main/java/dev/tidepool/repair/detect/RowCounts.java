@@ -6,8 +6,8 @@ import dev.tidepool.health.CellHealth;
 import dev.tidepool.health.Prognosis;
 import dev.tidepool.member.Replica;
 import dev.tidepool.repair.schedule.RepairTask;
-import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Counts of a node's rows, all judged by one {@link ClusterView}. */
 public final class RowCounts {
@@ -79,10 +79,10 @@ public final class RowCounts {
         return mayNeedSwaps && mostMissing + now.nodesWorsenedSince(view) >= fullSlack;
     }
 
-    public List<Long> cellsByHealthyMembers() {
-        return Arrays.stream(cellsByHealthyMembers)
-                .map(cells -> Math.max(0, cells))
-                .boxed()
+    /** Those with fewer healthy members than {@code least} are left out. */
+    public List<Long> cellsByHealthyMembers(int least) {
+        return IntStream.rangeClosed(0, Seat.PER_CELL)
+                .mapToObj(healthy -> healthy < least ? 0 : Math.max(0, cellsByHealthyMembers[healthy]))
                 .toList();
     }
 }

@@ -82,13 +82,14 @@ final class Reconfiguration {
         custody = new BallotCustody(rpc.scheduler());
     }
 
-    void start() {
+    /** A seat from before a reboot promises no light ballot, so a cell with one would always need a second. */
+    void start(boolean hasRebootedSeats) {
         offers = new StepCall(
                 new Step.OfferSeat(state, hasNoSlack),
                 hasNoSlack,
                 (node, answer) -> guard(() -> onOfferAnswered(node, answer)));
         offersAwaited = links.send(plan.asked(), offers);
-        prepare(Ballot.NONE);
+        prepare(hasRebootedSeats ? Ballot.TOP_LIGHT : Ballot.NONE);
     }
 
     /** A fault ends this swap alone. One in what follows its end is no longer the cell's. */
@@ -174,7 +175,10 @@ final class Reconfiguration {
         }
         if (counted.awaited == 0) {
             missedQuorum(counted);
-        } else if (counted.timer == null && counted.replies().size() >= Seat.MAJORITY && mayDoBetter(counted, tally)) {
+        } else if (counted.timer == null
+                && counted.replies().size() >= Seat.MAJORITY
+                && !counted.mayYetBeVotedIn()
+                && mayDoBetter(counted, tally)) {
             counted.timer = rpc.scheduler().after(GRACE_NS, () -> guard(() -> missedQuorum(counted)));
         }
     }
@@ -295,6 +299,15 @@ final class Reconfiguration {
                 }
             }
             return replies;
+        }
+
+        /** A new ballot would meet this one's votes, and leave the cell to the driver, which shares no messages. */
+        boolean mayYetBeVotedIn() {
+            long votes = replies().stream()
+                    .filter(reply ->
+                            reply.vote() != null && reply.vote().ballot().equals(ballot))
+                    .count();
+            return value != null && votes + awaited >= Seat.MAJORITY;
         }
 
         private MemberReply member(int node) {

@@ -1,7 +1,6 @@
 package dev.tidepool.repair.reconfigure;
 
 import dev.tidepool.cell.CellState;
-import dev.tidepool.cell.Seat;
 import dev.tidepool.limits.Pressure;
 import dev.tidepool.repair.batch.Links;
 import dev.tidepool.repair.detect.ClusterViewTracker;
@@ -124,7 +123,7 @@ public final class Reconfigurer {
     private boolean swap(CellState state, RepairNeed needs, @Nullable Plan whole, Runnable done, Runnable again) {
         boolean urgent = needs.task() == RepairTask.MEND_NO_SLACK;
         Plan plan = whole == null ? null : withoutWaiting(whole, urgent);
-        if (plan == null || !canReachMajority(state, urgent)) {
+        if (plan == null || !needs.hasQuorumAmong(node -> links.haveRoomFor(node, urgent))) {
             again.run();
             return false;
         }
@@ -136,7 +135,7 @@ public final class Reconfigurer {
                 install(state, plan, next, urgent, done);
             }
         };
-        new Reconfiguration(rpc, links, driver, state, plan, urgent, decided).start();
+        new Reconfiguration(rpc, links, driver, state, plan, urgent, decided).start(needs.hasRebootedSeats());
         return true;
     }
 
@@ -144,14 +143,6 @@ public final class Reconfigurer {
     private @Nullable Plan withoutWaiting(Plan whole, boolean urgent) {
         Plan quick = whole.askingOnly(node -> !links.isSlow(node));
         return quick != null ? quick : whole.askingOnly(node -> links.haveRoomFor(node, urgent));
-    }
-
-    private boolean canReachMajority(CellState state, boolean urgent) {
-        int reachable = 0;
-        for (Seat seat : state.membership().seats()) {
-            reachable += links.haveRoomFor(seat.node(), urgent) ? 1 : 0;
-        }
-        return reachable >= Seat.MAJORITY;
     }
 
     private void install(CellState before, Plan plan, CellState next, boolean urgent, Runnable done) {

@@ -2,6 +2,7 @@ package dev.tidepool.repair.schedule;
 
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.health.LoadGauge;
+import dev.tidepool.member.PassPace;
 import dev.tidepool.rpc.WaveGauge;
 import dev.tidepool.rpc.WavePause;
 
@@ -28,6 +29,10 @@ public final class Pacer {
      * member get less, by their weight.
      */
     private static final double SPREAD_NS = 1.5 * Scheduler.SECOND;
+
+    private static final int PASS_SLICE_ROWS = 256;
+    private static final long PASS_SLICE_COST_NS = Scheduler.MS / 2;
+    private static final long PASS_PAUSE_NS = 5 * Scheduler.MS;
 
     private final Scheduler scheduler;
     private final LoadGauge load;
@@ -69,6 +74,11 @@ public final class Pacer {
     /** The same for a search that may find cells with no slack. */
     public void pauseBriefly(long leastNs, long costNs, Runnable next) {
         after(Math.max(leastNs, (long) (costNs * Math.min(slowdown(), MOST_SLOWDOWN_IF_AT_RISK))), next);
+    }
+
+    /** For a pass that nobody waits for, but that helps in a storm. It takes about a tenth of a calm loop. */
+    public PassPace inBackground() {
+        return slice -> pauseBriefly(PASS_PAUSE_NS, PASS_SLICE_COST_NS, () -> slice.accept(PASS_SLICE_ROWS));
     }
 
     /** Runs the task now, or once repair has sat out the storm. */

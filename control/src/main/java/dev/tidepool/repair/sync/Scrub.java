@@ -1,6 +1,5 @@
 package dev.tidepool.repair.sync;
 
-import java.util.function.IntConsumer;
 import dev.tidepool.catalog.Entries;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Location;
@@ -23,6 +22,7 @@ import dev.tidepool.store.Table;
 import dev.tidepool.topology.NodeInfo;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 
 /** Slowly visits every cell, to find what no event announced: an open slot, a member behind or gone, a stale catalog. */
 public final class Scrub {

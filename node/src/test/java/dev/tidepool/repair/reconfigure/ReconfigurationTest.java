@@ -56,7 +56,7 @@ class ReconfigurationTest {
                         Plan.sameSeats(state),
                         false,
                         next -> decided.add(next != null))
-                .start();
+                .start(false);
         pool.clock.runFor(100 * MS);
         pool.at(driver).host().pause();
         pool.at(pool.id(3)).host().resume();

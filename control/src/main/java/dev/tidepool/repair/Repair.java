@@ -66,6 +66,7 @@ public final class Repair {
     private final RepairScheduler tasks;
     private Scheduler.Timer rebalanceTimer = () -> {};
     private Scheduler.Timer stepInTimer = () -> {};
+    private boolean sawNoNeed;
 
     /**
      * What holds a node's repair back.
@@ -113,6 +114,12 @@ public final class Repair {
 
         replicas.listen(scanner);
         replicas.listen(locations);
+        // A newcomer may be next in line in a cell that its swap mended only in part.
+        replicas.listen((before, after) -> {
+            if (sawNoNeed && cellsInNeed() > 0) {
+                watchDrivers();
+            }
+        });
         cluster.onChange(this::nodesChanged);
         queue.onRoomAgain(task -> {
             if (task != RepairTask.LOOK_UP) {
@@ -184,18 +191,24 @@ public final class Repair {
 
     private void nodesChanged(ClusterView before, ClusterView after) {
         scanner.request(false);
-        selector.standBack();
-        stepInTimer.cancel();
-        stepInTimer = scheduler.after(STEP_IN_CHECK_NS, this::stepInIfStalled);
+        watchDrivers();
         if (!after.sameUsableAs(before)) {
             rebalanceTimer.cancel();
             rebalanceTimer = scheduler.after(settings.rebalanceNs(), () -> scanner.request(true));
         }
     }
 
+    private void watchDrivers() {
+        sawNoNeed = false;
+        selector.standBack();
+        stepInTimer.cancel();
+        stepInTimer = scheduler.after(STEP_IN_CHECK_NS, this::stepInIfStalled);
+    }
+
     /** A first driver may be up, and yet unable to reach the others, or behind, or without its row. */
     private void stepInIfStalled() {
         if (scanner.upToDate() && scanner.counts().inNeed() == 0) {
+            sawNoNeed = true;
             selector.standBack();
             return;
         }

@@ -72,6 +72,7 @@ def main():
         folder = Path(scratch) / "workload"
         subprocess.run([launcher, "workload", name, folder, *options], check=True, stdout=subprocess.DEVNULL)
         report(folder, replay(launcher, folder), int(step_s))
+        subprocess.run([launcher, "verify", folder, folder / "run.csv"], check=True, stdout=subprocess.DEVNULL)
 
 
 if __name__ == "__main__":

@@ -1,6 +1,5 @@
 package dev.tidepool.repair.detect;
 
-import java.util.stream.IntStream;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.health.CellHealth;
@@ -11,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The condition of one cell's seats, what that calls for, and whose turn it is. */

@@ -1,7 +1,9 @@
 package dev.tidepool.repair;
 
+import dev.tidepool.catalog.Catalog;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
+import dev.tidepool.driver.Driver;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.health.Health;
 import dev.tidepool.member.Replica;
@@ -26,8 +28,10 @@ import dev.tidepool.repair.schedule.RepairScheduler;
 import dev.tidepool.repair.schedule.RepairTask;
 import dev.tidepool.repair.sync.CatchUp;
 import dev.tidepool.repair.sync.Scrub;
+import dev.tidepool.roster.Roster;
 import dev.tidepool.roster.RosterListener;
 import dev.tidepool.roster.RosterView;
+import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.rpc.WaveGauge;
 import dev.tidepool.store.Store;
@@ -78,38 +82,49 @@ public final class Repair {
      */
     public record Pace(double slowdown, boolean inStorm, long slowNodes, int underWay) {}
 
-    public Repair(Parts parts, RepairSettings settings) {
+    public Repair(
+            Store store,
+            Replicas replicas,
+            Rpc rpc,
+            Dispatcher dispatcher,
+            Driver shared,
+            Roster ownRoster,
+            Health health,
+            Catalog catalog,
+            RepairSettings settings) {
         this.settings = settings;
-        Rpc rpc = parts.rpc();
-        Store store = parts.store();
         scheduler = rpc.scheduler();
-        replicas = parts.replicas();
-        roster = parts.roster().view();
-        health = parts.health();
-        cluster = new ClusterViewTracker(parts.roster(), parts.health(), replicas.trust(), scheduler);
-        waves = parts.dispatcher().waves();
+        this.replicas = replicas;
+        roster = ownRoster.view();
+        this.health = health;
+        cluster = new ClusterViewTracker(ownRoster, health, replicas.trust(), scheduler);
+        waves = dispatcher.waves();
         queue = new RepairQueue(scheduler, settings);
-        pacer = new Pacer(scheduler, parts.health().load(), waves);
-        links = new Links(rpc, roster, parts.health(), replicas, waves);
+        pacer = new Pacer(scheduler, health.load(), waves);
+        links = new Links(rpc, roster, health, replicas, waves);
         var planner = new Planner(roster);
-        var driver = new CellDriver(parts.driver(), replicas);
-        var locations = new LocationPublisher(replicas.node(), parts.catalog(), scheduler, cluster, queue);
+        var driver = new CellDriver(shared, replicas);
+        var locations = new LocationPublisher(replicas.node(), catalog, scheduler, cluster, queue);
         selector = new TaskSelector(replicas, scheduler, cluster, planner, queue);
         scanner = new ReplicaScanner(replicas, store, scheduler, cluster, pacer, selector);
         drain = new DrainTracker(replicas.node(), roster, locations, scanner);
         reconfigurer = new Reconfigurer(rpc, cluster, planner, queue, links, driver, locations);
-        replicaGc = new ReplicaGc(
+        replicaGc = new ReplicaGc(replicas, driver, links, reconfigurer, locations, queue, catalog.client());
+        orphans = new OrphanSeatGc(replicas, rpc, ownRoster);
+        leftovers = new Leftovers(catalog.client(), driver, cluster, scanner, queue);
+        scrub = new Scrub(
+                store,
                 replicas,
+                scheduler,
+                roster,
+                catalog.client(),
                 driver,
                 links,
-                reconfigurer,
                 locations,
-                queue,
-                parts.catalog().client());
-        orphans = new OrphanSeatGc(replicas, rpc, parts.roster());
-        leftovers = new Leftovers(parts.catalog().client(), driver, cluster, scanner, queue);
-        scrub = new Scrub(parts, driver, links, locations, cluster, selector, queue);
-        catchUp = new CatchUp(store, replicas, rpc, parts.roster(), parts.health(), cluster, pacer);
+                cluster,
+                selector,
+                queue);
+        catchUp = new CatchUp(store, replicas, rpc, ownRoster, health, cluster, pacer);
         tasks = new RepairScheduler(scheduler, rpc.random(), queue, pacer, new Tasks());
 
         replicas.listen(scanner);
@@ -132,7 +147,7 @@ public final class Repair {
                 tasks.resume();
             }
         });
-        parts.dispatcher().serve(Census.METHOD, (nothing, responder) -> responder.answer(census()));
+        dispatcher.serve(Census.METHOD, (nothing, responder) -> responder.answer(census()));
         scrub.start(settings.scrubNs());
         scheduler.after(SHORTCUTS_AFTER_NS, () -> {
             selector.restoreShortcuts();

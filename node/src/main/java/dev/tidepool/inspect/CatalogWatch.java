@@ -4,15 +4,18 @@ import dev.tidepool.catalog.Page;
 import dev.tidepool.catalog.Shards;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Location;
+import dev.tidepool.driver.Driver;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.health.Health;
 import dev.tidepool.inspect.Impact.Count;
 import dev.tidepool.member.Replica;
+import dev.tidepool.member.Replicas;
 import dev.tidepool.recovery.SeatSearch;
 import dev.tidepool.recovery.SeatSearch.Unseated;
-import dev.tidepool.repair.Parts;
 import dev.tidepool.repair.Repair;
 import dev.tidepool.roster.RosterListener;
 import dev.tidepool.roster.RosterView;
+import dev.tidepool.rpc.Rpc;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -58,7 +61,10 @@ final class CatalogWatch {
     /** Shards that need no audit, passed over in one turn of the loop. */
     private static final int SLICE_SHARDS = 128;
 
-    private final Parts parts;
+    private final Replicas replicas;
+    private final Rpc rpc;
+    private final Driver driver;
+    private final Health health;
     private final Repair repair;
     private final RosterView roster;
     private final Scheduler scheduler;
@@ -71,12 +77,15 @@ final class CatalogWatch {
     private boolean passPlanned;
     private boolean recheckPlanned;
 
-    CatalogWatch(Parts parts, Repair repair) {
-        this.parts = parts;
+    CatalogWatch(Replicas replicas, Rpc rpc, Driver driver, RosterView roster, Health health, Repair repair) {
+        this.replicas = replicas;
+        this.rpc = rpc;
+        this.driver = driver;
+        this.health = health;
         this.repair = repair;
-        roster = parts.roster().view();
-        scheduler = parts.rpc().scheduler();
-        parts.health().onChange(node -> {
+        this.roster = roster;
+        scheduler = rpc.scheduler();
+        health.onChange(node -> {
             changedNodes.add(node);
             outdate();
         });
@@ -86,12 +95,12 @@ final class CatalogWatch {
                 Location location = Objects.requireNonNull(roster.shard(shard));
                 if (audited.get(shard)
                         || unseatedByShard.containsKey(shard)
-                        || location.nodes().contains(parts.replicas().node())) {
+                        || location.nodes().contains(replicas.node())) {
                     outdate();
                 }
             }
         });
-        parts.replicas().listen(this::learned);
+        replicas.listen(this::learned);
         auditWhole();
     }
 
@@ -150,9 +159,7 @@ final class CatalogWatch {
         outdated = true;
         if (!passPlanned) {
             passPlanned = true;
-            int turn = Math.max(
-                    0,
-                    Collections.binarySearch(roster.nodeIds(), parts.replicas().node()));
+            int turn = Math.max(0, Collections.binarySearch(roster.nodeIds(), replicas.node()));
             scheduler.after(
                     DELAY_NS + turn * STAGGER_NS_PER_NODE,
                     () -> repair.whenSettled(MAX_REPAIR_WAIT_NS, () -> {
@@ -174,7 +181,7 @@ final class CatalogWatch {
     private final class Pass {
         final ArrayDeque<Runnable> waiters = new ArrayDeque<>(awaitingNextPass);
         private final Set<Integer> changed = new HashSet<>(changedNodes);
-        private final SeatSearch seats = new SeatSearch(parts.rpc(), roster, parts.health());
+        private final SeatSearch seats = new SeatSearch(rpc, roster, health);
         private int next;
 
         Pass() {
@@ -198,8 +205,9 @@ final class CatalogWatch {
 
         /** False if there is nothing to do. */
         private boolean audit(int shard) {
-            Location location = parts.health().cutOff() ? null : roster.shard(shard);
-            ShardAudit audit = location == null ? null : new ShardAudit(parts, seats, shard, location);
+            Location location = health.cutOff() ? null : roster.shard(shard);
+            ShardAudit audit =
+                    location == null ? null : new ShardAudit(replicas, roster, health, driver, seats, shard, location);
             if (audit == null || !audit.isMine()) {
                 audited.clear(shard);
                 unseatedByShard.remove(shard);

@@ -1,20 +1,24 @@
 package dev.tidepool.inspect;
 
+import dev.tidepool.catalog.CatalogClient;
 import dev.tidepool.consensus.Consensus;
 import dev.tidepool.consensus.Standing;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.health.Health;
 import dev.tidepool.inspect.InspectMethods.Vouch;
 import dev.tidepool.member.Replica;
+import dev.tidepool.member.Replicas;
 import dev.tidepool.recovery.SeatSearch;
-import dev.tidepool.repair.Parts;
 import dev.tidepool.repair.Repair;
 import dev.tidepool.roster.NodeVersion;
+import dev.tidepool.roster.Roster;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Nothing;
 import dev.tidepool.rpc.PathProbe;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.RequestCount;
 import dev.tidepool.rpc.Responder;
+import dev.tidepool.rpc.Rpc;
 import dev.tidepool.store.Store;
 import dev.tidepool.volumes.Volumes;
 import dev.tidepool.volumes.WaitReporter;
@@ -40,7 +44,13 @@ public final class InspectService {
 
     private static final long FIRST_COUNT_WITHIN_NS = 60 * Scheduler.SECOND;
 
-    private final Parts parts;
+    private final Store store;
+    private final Replicas replicas;
+    private final Rpc rpc;
+    private final Dispatcher dispatcher;
+    private final Roster roster;
+    private final Health health;
+    private final CatalogClient catalog;
     private final Repair repair;
     private final DiskCheck diskCheck;
     private final Scheduler scheduler;
@@ -54,29 +64,44 @@ public final class InspectService {
     private long keptAtNs;
     private Runnable onVouch = () -> {};
 
-    public InspectService(Parts parts, Repair repair, Volumes volumes, DiskCheck diskCheck) {
+    public InspectService(
+            Store store,
+            Replicas replicas,
+            Rpc rpc,
+            Dispatcher dispatcher,
+            Roster roster,
+            Health health,
+            CatalogClient catalog,
+            Repair repair,
+            Volumes volumes,
+            DiskCheck diskCheck) {
         this.diskCheck = diskCheck;
-        this.parts = parts;
+        this.store = store;
+        this.replicas = replicas;
+        this.rpc = rpc;
+        this.dispatcher = dispatcher;
+        this.roster = roster;
+        this.health = health;
+        this.catalog = catalog;
         this.repair = repair;
-        scheduler = parts.rpc().scheduler();
-        scanner = new Scanner(parts.replicas(), parts.roster().view(), this::recheck, scheduler);
-        watch = new CatalogWatch(parts, repair);
+        scheduler = rpc.scheduler();
+        scanner = new Scanner(replicas, roster.view(), this::recheck, scheduler);
+        watch = new CatalogWatch(replicas, rpc, volumes.driver(), roster.view(), health, repair);
         waits = new WaitLog(scheduler);
-        inspector = new Inspector(parts.rpc(), parts.roster().view(), volumes);
-        parts.replicas().listen(scanner);
+        inspector = new Inspector(rpc, roster.view(), volumes);
+        replicas.listen(scanner);
         volumes.onFailover(waits::record);
         // Left to the first survey, this pass over a large table would outlast the asker's patience.
         repair.whenSettled(FIRST_COUNT_WITHIN_NS, () -> scanner.countOldSeats(oldSeats -> {}));
 
         report(Fact.DISK, this::diskFinding);
         report(Fact.HOLD_LEFT, this::holdLeftSeconds);
-        report(Fact.TWIN, parts.roster().own()::recentTwin);
+        report(Fact.TWIN, roster.own()::recentTwin);
         report(Fact.ASKED, () -> clientRounds(RequestCount::received));
         report(Fact.ANSWERED, () -> clientRounds(RequestCount::answered));
-        Dispatcher dispatcher = parts.dispatcher();
         dispatcher.serve(InspectMethods.VITALS, (nothing, responder) -> vitals(responder::answer));
         dispatcher.serve(InspectMethods.OPINION, (nothing, responder) -> responder.answer(opinion()));
-        var shards = new ShardCounter(parts);
+        var shards = new ShardCounter(store, replicas, roster.view(), scheduler);
         dispatcher.serve(InspectMethods.SHARD_SIZES, (nothing, responder) -> shards.count(responder::answer));
         dispatcher.serve(InspectMethods.SCAN, this::count);
         dispatcher.serve(InspectMethods.HOLDING, (id, responder) -> responder.answer(holding(id.cell())));
@@ -108,16 +133,15 @@ public final class InspectService {
     }
 
     public Opinion opinion() {
-        return Opinion.of(parts.health(), parts.roster().view().nodeIds());
+        return Opinion.of(health, roster.view().nodeIds());
     }
 
     public void vitals(Consumer<Vitals> done) {
-        Store store = parts.store();
         scanner.countOldSeats(oldSeats -> done.accept(new Vitals(
-                parts.replicas().node(),
+                replicas.node(),
                 store.incarnation(),
                 store.fault(),
-                parts.health().cutOff(),
+                health.cutOff(),
                 oldSeats,
                 repair.census(),
                 waits.recent(),
@@ -136,13 +160,13 @@ public final class InspectService {
 
     /** The clock of a hold stands still on a node that is cut off. */
     private @Nullable Long holdLeftSeconds() {
-        long seconds = parts.health().holdLeftNs() / Scheduler.SECOND;
-        return seconds == 0 || parts.health().cutOff() ? null : seconds;
+        long seconds = health.holdLeftNs() / Scheduler.SECOND;
+        return seconds == 0 || health.cutOff() ? null : seconds;
     }
 
     private long clientRounds(ToLongFunction<RequestCount> which) {
         List<String> methods = List.of(Consensus.PREPARE.name(), Consensus.ACCEPT.name());
-        return parts.dispatcher().counts().stream()
+        return dispatcher.counts().stream()
                 .filter(count -> methods.contains(count.method()) && count.priority() != Priority.BACKGROUND)
                 .mapToLong(which)
                 .sum();
@@ -191,24 +215,23 @@ public final class InspectService {
     }
 
     private Recheck recheck(Assessment assessment) {
-        var seats = new SeatSearch(parts.rpc(), parts.roster().view(), parts.health());
-        return new Recheck(parts.replicas(), parts.catalog().client(), seats, assessment);
+        var seats = new SeatSearch(rpc, roster.view(), health);
+        return new Recheck(replicas, catalog, seats, assessment);
     }
 
     private Holding holding(long cell) {
-        Replica replica = Objects.requireNonNullElse(parts.replicas().get(cell), Replica.NOTHING);
-        if (parts.replicas().quarantine().holds(cell)) {
+        Replica replica = Objects.requireNonNullElse(replicas.get(cell), Replica.NOTHING);
+        if (replicas.quarantine().holds(cell)) {
             return Holding.QUARANTINED;
         }
         List<Standing> standings = replica.grants().stream()
-                .map(grant -> parts.replicas().trust().standing(grant.incarnation(), grant.serial()))
+                .map(grant -> replicas.trust().standing(grant.incarnation(), grant.serial()))
                 .toList();
-        return new Holding(replica, standings, parts.store().fault());
+        return new Holding(replica, standings, store.fault());
     }
 
     /** Every reboot draws a new incarnation, so a late or replayed request cannot vouch for a boot that came after it. */
     private void vouch(Vouch word, Responder<Inspector.Vouched> responder) {
-        Store store = parts.store();
         if (word.incarnation() != store.incarnation()) {
             responder.answer(Inspector.Vouched.RESTARTED);
         } else if (diskCheck.finding() == DiskCheck.Finding.OLD) {
@@ -216,7 +239,7 @@ public final class InspectService {
         } else if (diskCheck.isUnconfirmedCopy() && !word.evenIfCopied()) {
             responder.answer(Inspector.Vouched.COPIED);
         } else if (store.fault() == null) {
-            parts.replicas().trust().vouch();
+            replicas.trust().vouch();
             store.whenDurable(() -> {
                 onVouch.run();
                 responder.answer(Inspector.Vouched.DONE);

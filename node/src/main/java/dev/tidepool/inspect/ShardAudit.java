@@ -7,14 +7,17 @@ import dev.tidepool.cell.Location;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.consensus.Standing;
+import dev.tidepool.driver.Driver;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
+import dev.tidepool.health.Health;
 import dev.tidepool.health.NodeState;
 import dev.tidepool.member.Replica;
+import dev.tidepool.member.Replicas;
 import dev.tidepool.recovery.SeatSearch;
 import dev.tidepool.recovery.SeatSearch.Unseated;
-import dev.tidepool.repair.Parts;
+import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Priority;
 import java.util.List;
 import java.util.Set;
@@ -25,14 +28,27 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the cells that one catalog shard lists and that no node holds, or finds that none holds the shard itself. */
 final class ShardAudit {
-    private final Parts parts;
+    private final Replicas replicas;
+    private final RosterView roster;
+    private final Health health;
+    private final Driver driver;
     private final SeatSearch seats;
     private final int shard;
     private final Location location;
     private final @Nullable CellState state;
 
-    ShardAudit(Parts parts, SeatSearch seats, int shard, Location location) {
-        this.parts = parts;
+    ShardAudit(
+            Replicas replicas,
+            RosterView roster,
+            Health health,
+            Driver driver,
+            SeatSearch seats,
+            int shard,
+            Location location) {
+        this.replicas = replicas;
+        this.roster = roster;
+        this.health = health;
+        this.driver = driver;
         this.seats = seats;
         this.shard = shard;
         this.location = location;
@@ -47,7 +63,7 @@ final class ShardAudit {
                 return node == self();
             }
         }
-        List<Integer> all = parts.roster().view().nodeIds();
+        List<Integer> all = roster.nodeIds();
         for (int i = 0; i < all.size(); i++) {
             int node = all.get((shard + i) % all.size());
             if (isUp(node)) {
@@ -64,7 +80,7 @@ final class ShardAudit {
 
     /** Whether the shard has been written since this audit took its entries. */
     boolean isOvertaken() {
-        CellState now = parts.replicas().state(location.cell());
+        CellState now = replicas.state(location.cell());
         return state != null && now != null && now.slot() > state.slot();
     }
 
@@ -88,7 +104,7 @@ final class ShardAudit {
     /** This member may have missed a deletion, a move or a recovery. */
     private void confirm(CellState own, Set<String> names, Consumer<@Nullable List<Unseated>> done) {
         var read = new Request(Transaction.READ, Priority.BACKGROUND, Inspector.PATIENCE_NS);
-        parts.driver().submit(new Route(own), read, outcome -> {
+        driver.submit(new Route(own), read, outcome -> {
             if (outcome instanceof Outcome.Answered fresh) {
                 search(fresh.state(), volume -> names.contains(volume.name()), found -> conclude(found, done));
             } else {
@@ -115,27 +131,25 @@ final class ShardAudit {
 
     private List<Integer> fitMembers(CellState cell) {
         return cell.membership().seats().stream()
-                .filter(seat -> isUp(seat.node()) && parts.health().incarnation(seat.node()) == seat.incarnation())
+                .filter(seat -> isUp(seat.node()) && health.incarnation(seat.node()) == seat.incarnation())
                 .map(Seat::node)
                 .toList();
     }
 
     private @Nullable CellState stateIfSeated(long cell) {
-        Replica replica = parts.replicas().get(cell);
+        Replica replica = replicas.get(cell);
         if (replica == null) {
             return null;
         }
         Seat seat = replica.seat(self());
-        return seat == null || parts.replicas().trust().standing(seat.incarnation()) == Standing.VOID
-                ? null
-                : replica.state();
+        return seat == null || replicas.trust().standing(seat.incarnation()) == Standing.VOID ? null : replica.state();
     }
 
     private boolean isUp(int node) {
-        return parts.health().state(node) == NodeState.UP;
+        return health.state(node) == NodeState.UP;
     }
 
     private int self() {
-        return parts.replicas().node();
+        return replicas.node();
     }
 }

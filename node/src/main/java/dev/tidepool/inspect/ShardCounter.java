@@ -6,8 +6,9 @@ import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Location;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.inspect.ShardSizes.Size;
-import dev.tidepool.repair.Parts;
+import dev.tidepool.member.Replicas;
 import dev.tidepool.roster.RosterView;
+import dev.tidepool.store.Store;
 import dev.tidepool.store.Table;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -23,17 +24,21 @@ final class ShardCounter {
     /** About a millisecond of the loop. */
     private static final int SLICE_SHARDS = 8;
 
-    private final Parts parts;
+    private final Store store;
+    private final Replicas replicas;
+    private final Scheduler scheduler;
     private final RosterView roster;
     private final Map<Long, Counted> byCell = new HashMap<>();
     private final ArrayDeque<Consumer<ShardSizes>> waiters = new ArrayDeque<>();
 
     private record Counted(int pledgeHash, Size size) {}
 
-    ShardCounter(Parts parts) {
-        this.parts = parts;
-        roster = parts.roster().view();
-        parts.replicas().listen((before, after) -> {
+    ShardCounter(Store store, Replicas replicas, RosterView roster, Scheduler scheduler) {
+        this.store = store;
+        this.replicas = replicas;
+        this.scheduler = scheduler;
+        this.roster = roster;
+        replicas.listen((before, after) -> {
             if (after.state() != null && after.state().isSystem()) {
                 byCell.remove(after.state().cell());
             }
@@ -52,9 +57,9 @@ final class ShardCounter {
         int shard = first;
         for (int read = 0; shard < shards && read < SLICE_SHARDS; shard++) {
             Location location = roster.shard(shard);
-            if (location != null && location.nodes().contains(parts.replicas().node())) {
+            if (location != null && location.nodes().contains(replicas.node())) {
                 Counted before = byCell.get(location.cell());
-                int pledgeHash = Arrays.hashCode(parts.store().get(Table.PLEDGES, location.cell()));
+                int pledgeHash = Arrays.hashCode(store.get(Table.PLEDGES, location.cell()));
                 boolean known = before != null && before.pledgeHash() == pledgeHash;
                 Size size = before != null && known ? before.size() : read(shard, location.cell(), pledgeHash);
                 read += known ? 0 : 1;
@@ -65,7 +70,7 @@ final class ShardCounter {
         }
         if (shard < shards) {
             int next = shard;
-            parts.rpc().scheduler().after(Scheduler.MS, () -> countFrom(next, sizes));
+            scheduler.after(Scheduler.MS, () -> countFrom(next, sizes));
         } else {
             var found = new ShardSizes(sizes);
             while (!waiters.isEmpty()) {
@@ -75,15 +80,15 @@ final class ShardCounter {
     }
 
     private @Nullable Size read(int shard, long cell, int pledgeHash) {
-        return parts.replicas().quarantine().callOrNull(cell, () -> measure(shard, cell, pledgeHash));
+        return replicas.quarantine().callOrNull(cell, () -> measure(shard, cell, pledgeHash));
     }
 
     private @Nullable Size measure(int shard, long cell, int pledgeHash) {
-        CellState decided = parts.replicas().state(cell);
+        CellState decided = replicas.state(cell);
         if (decided == null) {
             return null;
         }
-        CellState state = Scanner.asVotedFor(parts.replicas(), decided);
+        CellState state = Scanner.asVotedFor(replicas, decided);
         var size = new Size(
                 shard,
                 state.generation(),

@@ -30,7 +30,6 @@ import dev.tidepool.member.Replicas;
 import dev.tidepool.member.Seating;
 import dev.tidepool.recovery.RemnantService;
 import dev.tidepool.recovery.Turnstile;
-import dev.tidepool.repair.Parts;
 import dev.tidepool.repair.Repair;
 import dev.tidepool.repair.RepairSettings;
 import dev.tidepool.repair.batch.StepService;
@@ -128,9 +127,10 @@ public final class Node {
                 dispatcher,
                 new Permissions(replicas, access, access::nowSeconds, new SlotFinisher(replicas, driver(), rpc)));
         catalog = new Catalog(roster, replicas, volumes.driver(), rpc, dispatcher);
-        var parts = new Parts(store, replicas, rpc, dispatcher, volumes.driver(), roster, health, catalog);
-        repair = new Repair(parts, config.repair());
-        inspection = new InspectService(parts, repair, volumes, diskCheck);
+
+        repair = new Repair(store, replicas, rpc, dispatcher, driver(), roster, health, catalog, config.repair());
+        inspection = new InspectService(
+                store, replicas, rpc, dispatcher, roster, health, catalog.client(), repair, volumes, diskCheck);
         inspection.report(Fact.REFUSED, access.refusals()::recent);
         inspection.report(Fact.LAST_REFUSED, access.refusals()::example);
         inspection.report(Fact.LAST_TURNED_AWAY, access.refusals()::otherExample);

@@ -1,5 +1,6 @@
 package dev.tidepool.repair.sync;
 
+import dev.tidepool.catalog.CatalogClient;
 import dev.tidepool.catalog.Entries;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Location;
@@ -8,7 +9,7 @@ import dev.tidepool.consensus.Install.Holding;
 import dev.tidepool.driver.Route;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.member.Replica;
-import dev.tidepool.repair.Parts;
+import dev.tidepool.member.Replicas;
 import dev.tidepool.repair.batch.Links;
 import dev.tidepool.repair.detect.ClusterViewTracker;
 import dev.tidepool.repair.detect.RepairNeed;
@@ -17,7 +18,9 @@ import dev.tidepool.repair.reconfigure.CellDriver;
 import dev.tidepool.repair.reconfigure.LocationPublisher;
 import dev.tidepool.repair.schedule.RepairQueue;
 import dev.tidepool.repair.schedule.RepairTask;
+import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Priority;
+import dev.tidepool.store.Store;
 import dev.tidepool.store.Table;
 import dev.tidepool.topology.NodeInfo;
 import java.util.List;
@@ -41,7 +44,11 @@ public final class Scrub {
     /** While this many wait, as on a loaded node, the scrub does not go on. */
     private static final int MAX_WAITING = 256;
 
-    private final Parts parts;
+    private final Store store;
+    private final Replicas replicas;
+    private final Scheduler scheduler;
+    private final RosterView roster;
+    private final CatalogClient catalog;
     private final CellDriver driver;
     private final Links links;
     private final LocationPublisher locations;
@@ -53,14 +60,22 @@ public final class Scrub {
     private long passes;
 
     public Scrub(
-            Parts parts,
+            Store store,
+            Replicas replicas,
+            Scheduler scheduler,
+            RosterView roster,
+            CatalogClient catalog,
             CellDriver driver,
             Links links,
             LocationPublisher locations,
             ClusterViewTracker cluster,
             TaskSelector selector,
             RepairQueue queue) {
-        this.parts = parts;
+        this.store = store;
+        this.replicas = replicas;
+        this.scheduler = scheduler;
+        this.roster = roster;
+        this.catalog = catalog;
         this.driver = driver;
         this.links = links;
         this.locations = locations;
@@ -70,7 +85,7 @@ public final class Scrub {
     }
 
     public void start(long periodNs) {
-        parts.replicas().pass(slice -> awaitTick(periodNs, slice), this::consider, () -> {
+        replicas.pass(slice -> awaitTick(periodNs, slice), this::consider, () -> {
             passes++;
             start(periodNs);
         });
@@ -78,11 +93,11 @@ public final class Scrub {
 
     private void awaitTick(long periodNs, IntConsumer slice) {
         long tickNs = Math.max(MIN_TICK_NS, periodNs / TICKS_PER_PERIOD);
-        parts.rpc().scheduler().after(tickNs, () -> {
+        scheduler.after(tickNs, () -> {
             if (queue.count(task -> task == RepairTask.SCRUB) >= MAX_WAITING) {
                 awaitTick(periodNs, slice);
             } else {
-                long rows = 1 + parts.store().size(Table.REPLICAS) * tickNs / periodNs;
+                long rows = 1 + store.size(Table.REPLICAS) * tickNs / periodNs;
                 slice.accept((int) Math.max(MIN_ROWS_PER_TICK, rows));
             }
         });
@@ -99,7 +114,7 @@ public final class Scrub {
     private void consider(long cell, byte[] row) {
         Replica replica = Replica.decode(row);
         CellState state = replica.state();
-        int self = parts.replicas().node();
+        int self = replicas.node();
         Seat seat = replica.seat(self);
         if (state == null || seat == null) {
             queue.add(RepairTask.RETIRE, cell);
@@ -116,7 +131,7 @@ public final class Scrub {
             level(known, done);
             return true;
         }
-        parts.catalog().client().lookUp(List.of(known.name()), false, Priority.BACKGROUND, CATALOG_NS, reply -> {
+        catalog.lookUp(List.of(known.name()), false, Priority.BACKGROUND, CATALOG_NS, reply -> {
             Entries entries = reply.answer();
             Location listed = entries == null ? null : entries.first().location();
             if (entries != null && (known.deleted() || listed == null || listed.cell() != known.cell())) {
@@ -143,7 +158,7 @@ public final class Scrub {
             }
             if (needs.task() != null) {
                 queue.add(RepairTask.MEND_IN_DOUBT, state.cell());
-            } else if (needs.turnOf(parts.replicas().node()) == 0) {
+            } else if (needs.turnOf(replicas.node()) == 0) {
                 queue.add(RepairTask.FOLLOW, state.cell());
             }
             links.install(
@@ -158,7 +173,7 @@ public final class Scrub {
     private void judge(CellState state, int node, Holding holding) {
         if (holding == Holding.DIVERGED) {
             divergent++;
-            NodeInfo other = parts.roster().view().node(node);
+            NodeInfo other = roster.node(node);
             alarm.accept("node " + (other == null ? Integer.toString(node) : other.name())
                     + " holds another state for slot " + state.slot() + " of cell " + Long.toHexString(state.cell())
                     + " (" + state.name().replace("\0", "") + ")");

@@ -5,7 +5,7 @@
 In 0.4.0 one module of 33,000 lines held the protocol, the replica, the control plane and the node, and a storage server's
 client brought all of it. Every node's jar also held the load generator and the verifier. `Node` did not build all of a
 node: the server added `NameIndex` and `ClusterClock`, so the simulator ran neither. We also wanted 0.5.0 to have about as
-many lines as 0.4.0. **That last aim is missed by 9%.**
+many lines as 0.4.0. **That last aim is missed by 10%.**
 
 ## Two jars
 
@@ -26,6 +26,8 @@ Java packages kept their names, except for the nine classes in `csv`.
 
 `Node` now builds the cluster clock. It builds the name index when it is asked to, which the gateway and the fleet simulator
 do. A node with no API has no use for the index, which would cost it a look-up for each of its cells.
+
+`Parts`, a record of eight parts of a node, let any class of repair or inspection reach all of them. Each now takes what it uses, which costs 60 lines.
 
 `Freezer` makes discovery stale for tests. It could not leave the node's jar, because a replay's nodes are the real program.
 It is now attached from outside, and only where there is a fault board. Before, every node ran its listener on each decision.
@@ -63,16 +65,16 @@ There seemed to be four ways, of which one would do. There are three jobs, so th
 
 These are the lines of Java under `src/main`, without the benchmark and the examples.
 
-| modules | 0.4.0 (`5428508`) | 0.5.0 at `f218ff1` |
+| modules | 0.4.0 (`5428508`) | 0.5.0, once `Parts` had gone |
 | --- | --- | --- |
-| `core`, now `protocol`, `replica`, `control` and `node` | 33,267 | 35,352 |
+| `core`, now `protocol`, `replica`, `control` and `node` | 33,267 | 35,636 |
 | `transport` | 3,043 | 3,961 |
 | `client` | 1,736 | 2,107 |
 | `server` | 7,216 | 8,262 |
-| `cli` and `workload`, now also `csv` and `replay` | 14,675 | 15,706 |
-| all | 59,937 | 65,388 |
-| in a node's jar | 59,937 | 58,186 |
-| with the client | 38,046 | 21,103 |
+| `cli` and `workload`, now also `csv` and `replay` | 14,675 | 15,705 |
+| all | 59,937 | 65,671 |
+| in a node's jar | 59,937 | 58,470 |
+| with the client | 38,046 | 21,177 |
 
 The most came with the staged rollout (700 lines), the calls into C libraries (690), `rpc` (410), the gateway (360) and the client (360).
 The code for 0.3.0 programs had gone already, and the warm-ups stay because [paired runs](cheap-node.md) show their gain.
@@ -84,7 +86,7 @@ We guessed that much more was dead or stood twice, and looked in two ways:
 - **Repeated code.** A search for runs of three or more equal lines found little logic. What it found was merged: the options of 30
   commands (about 230 lines) and eleven ways to make a daemon thread.
 
-These merges took out about 250 lines, and the changes above put about 90 in. `Compare` and two fields for 0.4.0 peers can go in the next release.
+These merges took out about 250 lines, and the changes above put about 150 in. `Compare` and two fields for 0.4.0 peers can go in the next release.
 To save thousands we would have to drop a feature, such as listings by server, request keys or the rollout.
 
 ## Words

@@ -110,7 +110,11 @@ export async function start(work, old, manner) {
       return stopped && (await statusOf(node)).condition === "DOWN" && (await status()).repair.cells_short === 0;
     });
     await up();
-    await until("the cluster is healthy", async () => (await status()).healthy);
+    // The revoked server's refusals keep a whole cluster from being called healthy for 5 minutes.
+    await until("the cluster is whole", async () => {
+      const { healthy, headline } = await status();
+      return healthy || headline === "Every cell is whole, but callers are refused";
+    });
   }
 
   async function allAtOnce() {

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,8 @@ import org.jspecify.annotations.Nullable;
 final class Checks {
     /** Each has other partners, so that one node's trouble is not blamed on another. */
     private static final int CANARY_TRIES = 2;
+
+    private static final int PARTNERS = Seat.PER_CELL / 2;
 
     private final Lookout lookout;
     private final Canary canary;
@@ -39,13 +42,15 @@ final class Checks {
         this.release = release;
     }
 
+    /** Any of the {@code nodes} may be the cause: the one that was tested, or a partner. */
+    record Failure(String reason, Set<String> nodes) {}
+
     /**
      * Returns when each of the step's nodes has started.
      *
      * @param step as it was before its command
-     * @param changed the nodes that had the command earlier
      */
-    Map<String, Long> after(List<Unit> step, Set<String> changed) throws Halt, InterruptedException {
+    Map<String, Long> awaitRestart(List<Unit> step) throws Halt, InterruptedException {
         List<NodeStatus> before =
                 step.stream().flatMap(unit -> unit.nodes().stream()).toList();
         Map<String, NodeStatus> now = awaitReturn(before);
@@ -55,12 +60,6 @@ final class Checks {
                     node.node(),
                     Objects.requireNonNullElse(
                             Objects.requireNonNull(now.get(node.node())).startedMs(), 0L));
-        }
-        for (String node : started.keySet()) {
-            String failure = whyOperationsFail(node, started.keySet(), changed, now);
-            if (failure != null) {
-                throw new Halt(failure);
-            }
         }
         return started;
     }
@@ -100,28 +99,60 @@ final class Checks {
         return isFit(now) ? null : "is " + conditionOf(now);
     }
 
-    /** Partners that have the change already come first, since some faults need a whole quorum of it. */
+    /**
+     * Tests each node with three partners, all of which must answer.
+     *
+     * @param preferred those that have the change already, since some faults need a whole quorum of it
+     * @param doubted those that may still run a bad release. They are no partners, or they would keep a good one out, and
+     *     so a node goes untested while nearly all others are doubted
+     */
     @Nullable
-    String whyOperationsFail(String node, Set<String> step, Set<String> changed, Map<String, NodeStatus> nodes) {
-        var others = new ArrayList<>(nodes.values());
-        others.removeIf(other -> other.node().equals(node));
-        if (others.size() < Seat.PER_CELL - 1) {
-            return "the cluster has too few nodes for a cell";
+    Failure whyOperationsFail(Set<String> tested, Set<String> preferred, Set<String> doubted) {
+        Map<String, NodeStatus> nodes = nodes();
+        for (String node : tested) {
+            var others = new ArrayList<>(nodes.values());
+            others.removeIf(other -> other.node().equals(node));
+            if (others.size() < Seat.PER_CELL - 1) {
+                return new Failure("the cluster has too few nodes for a cell", Set.of());
+            }
+            long sound = others.stream()
+                    .filter(other -> isFit(other) && !doubted.contains(other.node()))
+                    .count();
+            if (sound < PARTNERS && !doubted.isEmpty()) {
+                continue;
+            }
+            Failure failure = whyCanaryFails(
+                    node,
+                    others,
+                    Comparator.comparing((NodeStatus other) -> !isFit(other))
+                            .thenComparing(other -> doubted.contains(other.node()))
+                            .thenComparing(other -> !preferred.contains(other.node()))
+                            .thenComparing(other -> tested.contains(other.node())));
+            if (failure != null) {
+                return failure;
+            }
         }
+        return null;
+    }
+
+    private @Nullable Failure whyCanaryFails(String node, List<NodeStatus> others, Comparator<NodeStatus> bestFirst) {
+        var involved = new TreeSet<String>();
         Optional<String> failure = Optional.empty();
         for (int tries = 0; tries < CANARY_TRIES; tries++) {
             Collections.shuffle(others);
-            others.sort(Comparator.comparing((NodeStatus other) -> !isFit(other))
-                    .thenComparing(other -> step.contains(other.node()))
-                    .thenComparing(other -> !changed.contains(other.node())));
+            others.sort(bestFirst);
+            List<String> names = others.stream().map(NodeStatus::node).toList();
             failure = canary.test(
-                    NodeInfo.idOf(node),
-                    others.stream().map(other -> NodeInfo.idOf(other.node())).toList());
+                    NodeInfo.idOf(node), names.stream().map(NodeInfo::idOf).toList());
             if (failure.isEmpty()) {
                 return null;
             }
+            involved.addAll(names.subList(0, PARTNERS));
         }
-        return node + " fails real operations: " + failure.orElseThrow();
+        String reason =
+                node + " fails real operations with " + String.join(", ", involved) + ": " + failure.orElseThrow();
+        involved.add(node);
+        return new Failure(reason, involved);
     }
 
     /** How the first of these nodes has failed since it returned, or null if none has. */

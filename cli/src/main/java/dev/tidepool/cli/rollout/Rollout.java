@@ -11,6 +11,7 @@ import dev.tidepool.topology.Words;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -127,7 +128,9 @@ public final class Rollout {
         notes.accept("Step " + ++taken + ", with " + toGo + " to go: " + Words.some(names));
         file.begin(names);
         command.run(names, false, settings.timeout());
-        file.pass(names, checks.after(step, file.started().keySet()));
+        Map<String, Long> started = checks.awaitRestart(step);
+        watch.test(step, units);
+        file.pass(names, started);
         watch.keep(settings.soak(), units);
     }
 

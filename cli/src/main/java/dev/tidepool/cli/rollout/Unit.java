@@ -57,6 +57,13 @@ public record Unit(Scope scope, List<NodeStatus> nodes) {
         return units.stream().flatMap(unit -> unit.ids().stream()).collect(Collectors.toSet());
     }
 
+    static Set<String> nodeNamesOf(List<Unit> units) {
+        return units.stream()
+                .flatMap(unit -> unit.nodes.stream())
+                .map(NodeStatus::node)
+                .collect(Collectors.toSet());
+    }
+
     static List<String> names(List<Unit> units) {
         return units.stream().map(Unit::name).toList();
     }

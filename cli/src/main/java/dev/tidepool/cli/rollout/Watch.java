@@ -1,15 +1,15 @@
 package dev.tidepool.cli.rollout;
 
 import dev.tidepool.cli.admin.Lookout;
-import dev.tidepool.inspect.StatusReport.NodeStatus;
 import dev.tidepool.topology.Site;
 import dev.tidepool.topology.Words;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -80,21 +80,30 @@ final class Watch {
     Share clear(Stage stage, Duration duration, List<Unit> units) throws Halt, IOException, InterruptedException {
         keep(duration, units);
         List<Unit> passed = passedIn(stage);
-        Map<String, NodeStatus> nodes = checks.nodes();
-        Set<String> changed = file.started().keySet();
-        for (Unit unit : passed) {
-            for (NodeStatus node : unit.nodes()) {
-                String failure = checks.whyOperationsFail(node.node(), Set.of(), changed, nodes);
-                if (failure != null) {
-                    file.blame(unit, stage);
-                    throw halt(failure);
-                }
-            }
-        }
+        test(passed, units);
         Share served = traffic.sum(Unit.idsOf(passed)).requests();
         traffic.forget();
         file.clear(stage);
         return served;
+    }
+
+    /** A failure takes the pass from the partners too, as one of them may have gone bad since its own test. */
+    void test(List<Unit> tested, List<Unit> units) throws Halt, IOException {
+        Set<String> names = Unit.nodeNamesOf(tested);
+        var doubted = new HashSet<>(Unit.nodeNamesOf(units.stream()
+                .filter(unit -> file.isTouched(unit) && !file.hasPassed(unit))
+                .toList()));
+        doubted.removeAll(names);
+        Checks.Failure failure = checks.whyOperationsFail(
+                names, Unit.nodeNamesOf(units.stream().filter(file::hasPassed).toList()), doubted);
+        if (failure != null) {
+            for (Stage stage : Stage.of(units, firstRacks)) {
+                passedIn(stage).stream()
+                        .filter(unit -> !Collections.disjoint(Unit.nodeNamesOf(List.of(unit)), failure.nodes()))
+                        .forEach(unit -> file.blame(unit, stage));
+            }
+            throw halt(failure.reason());
+        }
     }
 
     void count(List<Unit> units) {

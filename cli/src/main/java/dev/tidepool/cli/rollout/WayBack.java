@@ -7,6 +7,7 @@ import dev.tidepool.topology.Words;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -106,7 +107,15 @@ public final class WayBack {
         notes.accept("Step " + ++taken + ": " + Words.some(names));
         file.begin(names);
         command.run(names, true, settings.timeout());
-        returned.putAll(checks.after(step, returned.keySet()));
+        Map<String, Long> started = checks.awaitRestart(step);
+        var doubted = new HashSet<>(
+                Unit.nodeNamesOf(steps.units().stream().filter(file::isTouched).toList()));
+        doubted.removeAll(started.keySet());
+        Checks.Failure failure = checks.whyOperationsFail(started.keySet(), returned.keySet(), doubted);
+        if (failure != null) {
+            throw new Halt(failure.reason());
+        }
+        returned.putAll(started);
         file.undo(names);
     }
 

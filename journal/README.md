@@ -80,6 +80,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | [recovery](recovery.md) | A lost cell is replaced, in an epoch from the clock | Current, with the corrections in [operator-mistakes](operator-mistakes.md) and [clocks](clocks.md) |
 | [operator-mistakes](operator-mistakes.md) | A recovery may be suspended, `explain` reads the cell, and `attach` checks its server | Current |
 | [rollout](rollout.md) | A rollout plans its steps from the real cells, and cells have no colours | Current |
+| [staged-rollout](staged-rollout.md) | A release goes to two racks, their zone and each other zone, and is judged by real traffic | Current |
 
 ## Checks and measurements
 

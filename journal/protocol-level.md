@@ -68,8 +68,40 @@ It had 4 or 5 cores of a machine whose load average was about 75, so its waits s
 In both, 0.3.0 then refused a node's folder, which 0.4.0 opened again with its seats. Started on an empty folder, 0.3.0 was shown as
 outdated with no cell short of members within 22 and 29 s of the node's stop. All idle volumes were read back.
 
-## A failure that is not explained
+## An outdated node that kept its seats
 
-At 920828e, `interop/upgrade rolling` upgraded 9 nodes, took four back, and switched the new forms on. Its last step starts 0.3.0 on an empty folder, and waits until that node is
-outdated, has no seat, and no cell is short. That never came, so the run's history was not verified. The logs were erased with the cluster, and the cause is not known. An earlier run on the same
-day had passed with 104,650 operations.
+At 920828e, the last step of `interop/upgrade rolling` waited in vain until an old program on an empty folder had no seat. Creators went on placing cells on that node,
+and repair never told it to drop them. Creators now skip an outdated node, and repair sends it the state that unseats it.
+
+## Level 3, and the end of level 1
+
+0.5.0 upgrades only from a finished 0.4.0, so the code for programs of 0.3.0 is gone: the second form of the vitals, the random question, and the branches for level 1.
+A data folder at level 1 must still open. With those branches gone, a node on one would store ticks and propose fences beside nodes that cannot read them.
+
+| option | verdict |
+| --- | --- |
+| Refuse every folder at level 1 | Stored data would need an old program to be read |
+| Raise the level to 2 at the start | One wrong restart would close the way back for the whole cluster, and have its other nodes count as outdated |
+| **Ask every node first** | Chosen. Any earlier release, or a hold, stops this node. Otherwise the level rises to 2 once a majority has answered, so that one dead machine does not block it |
+
+Until then the roster is not ready, which keeps ticks out of the folder. `UnfinishedUpgradeTest` has each case.
+A node of 0.3.0 that is silent during the question and returns later is no longer noticed.
+
+Unlike 0.3.0, the release 0.4.0 opens its log, and writes to it, before it reads the level. So the check no longer asks that a refused folder keeps its bytes.
+It asks that the new program finds the log whole, and that neither release ever takes the other's folder for a copy.
+
+`testing/interop/upgrade rolling` from `5428508` passed on 2 cores: 156,754 operations were verified, over HTTP, gRPC, Java clients of both releases
+and agents of 0.4.0. Every call of a Java client or an agent on the lasting volumes was answered, and all 3,000 idle volumes were read back.
+
+## Bars and revocations before the level rises
+
+Nodes of 0.4.0 veto nothing for a barred server, and take a revoked server's tokens.
+
+| option for `bar` | verdict |
+| --- | --- |
+| Succeed if every cell has four upgraded members | This was built first. Repair may seat an old node afterwards, and any node may go back |
+| Succeed if every node is upgraded | A held upgrade can still go back |
+| **Hand the volumes over, and report unknown until level 3** | Chosen. Its cost is that a wiped server stays out until the upgrade is finished |
+
+`credential revoke server` exits with 4 for the same time. A Java client of 0.5.0 does not learn the level, and leaves the check of the attach after a failover to the
+members. So clients are upgraded last. Keyed attaches, which are all those of gateways and agents, still look the server up first.

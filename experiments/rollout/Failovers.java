@@ -3,6 +3,7 @@ import dev.tidepool.client.Reply;
 import dev.tidepool.client.TidepoolClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -46,6 +47,9 @@ final class Failovers {
     }
 
     private static Reply count(String[] row, Reply reply) {
+        if (!(reply instanceof Reply.Answered)) {
+            System.err.println(Instant.now() + " " + row[0] + ": " + reply);
+        }
         COUNTS.merge(
                 reply instanceof Reply.Answered ? "answered" : "lost, of volumes on " + row[1] + " and " + row[2],
                 1L,

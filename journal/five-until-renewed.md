@@ -77,4 +77,17 @@ existing files within the minute changed nothing at all.
 | A note that is a link | `cp -a` and `tar` cannot write into a link, and make a new one. So they are seen with no window at all |
 | The link alone | Tools that copy only regular files would never be seen. So there are two notes |
 
-What is left is a tool that leaves the link alone, with a backup from the last half second. To the file system that is the same as a `chmod`.
+I thought that this left only a backup from the last half second. The independent check then restored seven folders with `rsync -rc --delete`, from a backup of any age,
+and got two primaries. That tool skips links, and an empty file never differs.
+
+| option | outcome |
+| --- | --- |
+| A counter in the note's name | A backup of a running node lists the note, copies the log, and finds the note gone. Restored without `--delete`, it leaves the node's own note standing |
+| Contents that differ | ext4 writes out a file's data when it is renamed over another. That is two more writes a second, and a stall there spoils the change time |
+| A length that differs, all of it a hole | Chosen. It lives in the inode with the times, and shows to tools that compare sizes too |
+
+A backup from just before a crash still has the same notes as the folder, so the log's files have to tell. A tool that replaces one changes its inode, which `store.inodes` shows.
+A tool that sets its time back leaves a change time that is later than both that time and the note's, where a `chown -R` would have changed the note too. No power cut does either.
+
+What is left is such a backup, with a tool that skips the notes, writes in place and sets no times. Its only trace is a log that was written long after the notes.
+A power cut can leave that too, after a pause or on a file system that syncs one file alone. To tell them apart, each vote would have to sync a new note.

@@ -19,6 +19,8 @@ public final class LogStore implements Store {
     /** Written once, when a log is begun. */
     public static final String IDENTITY_FILE = Identity.FILE;
 
+    public static final String SEGMENT_PREFIX = "segment-";
+
     private final Tables tables;
     private final DiskVerdict verdict;
     private final Segments segments;

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The files of the log: those in use, and pre-written spares, which sync faster because they need not grow. */
 final class Segments {
-    private static final String PREFIX = "segment-";
+    private static final String PREFIX = LogStore.SEGMENT_PREFIX;
 
     /** One spare is kept for every 4 segments' worth of rows, up to this many: enough for a storm of failovers. */
     private static final int MOST_SPARES_PREPARED = 16;

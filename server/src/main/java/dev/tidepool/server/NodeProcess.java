@@ -221,6 +221,7 @@ public final class NodeProcess implements AutoCloseable {
         int id = self.id();
         FaultBoard board = faults;
         Party party = socket.node(id, board == null ? null : board.filterOf(id));
+        boolean looksCopied = origin.isCopy();
         disk = DiskStore.open(
                 config.dataDir(),
                 config.markDir(),
@@ -234,7 +235,7 @@ public final class NodeProcess implements AutoCloseable {
                 self.name(),
                 config.dataDir(),
                 disk.store().verdict().explanation());
-        boolean copied = disk.store().verdict().keepsData() && origin.isCopy();
+        boolean copied = disk.store().verdict().keepsData() && looksCopied;
         if (copied) {
             LOG.info("{} was copied, restored or moved here", config.dataDir());
         }

@@ -84,6 +84,7 @@ class BlockingCallsTest {
                         "KeptCredential",
                         "KeyWatcher",
                         "LocationsSaver",
+                        "SegmentList",
                         "SetAside",
                         "WriteQueue")
                 .contains("FileDisk");

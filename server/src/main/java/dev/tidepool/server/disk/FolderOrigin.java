@@ -5,6 +5,7 @@ import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import dev.tidepool.store.LogStore;
 import dev.tidepool.transport.Daemons;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,6 +16,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.LoggerFactory;
 
@@ -23,8 +25,11 @@ import org.slf4j.LoggerFactory;
  * which no copy keeps, as no tool can set a birth time. A snapshot of a whole disk is not noticed.
  *
  * <p>One note is a link, which {@code cp} and {@code tar} make anew even in a restore over the existing files. The other
- * is an empty file, for tools that skip links or unchanged files, and so both are replaced twice a second. They have no
- * contents, so a power cut leaves them valid with no sync. See journal/five-until-renewed.md.
+ * is a file, for tools that skip links. Both are replaced twice a second, and the file has another length each time, so
+ * that no tool skips it as unchanged. It is all one hole, so a power cut leaves both valid with no sync.
+ *
+ * <p>A backup from just before a crash has the very notes that the folder has. Then the log's files show the restore.
+ * See journal/five-until-renewed.md.
  */
 public final class FolderOrigin implements AutoCloseable {
     private static final String FILE_NOTE = "store.made";
@@ -45,6 +50,10 @@ public final class FolderOrigin implements AutoCloseable {
     private static final Duration EARLIEST = Duration.ofSeconds(-1);
 
     private static final int RENEW_EVERY_MS = 500;
+
+    /** A length comes round again after 9 hours, and then for one note. */
+    private static final int LONGEST_NOTE = 1 << 16;
+
     private static final int CLOSE_WITHIN_SECONDS = 2;
     private static final String UNKNOWN = "-";
 
@@ -52,6 +61,8 @@ public final class FolderOrigin implements AutoCloseable {
     private final String birthAttribute;
     private final ScheduledExecutorService renewer =
             Executors.newSingleThreadScheduledExecutor(Daemons.named("folder-origin"));
+    private final SegmentList segments;
+    private int noteLength = ThreadLocalRandom.current().nextInt(LONGEST_NOTE);
     private volatile boolean started;
 
     public FolderOrigin(Path folder) {
@@ -62,16 +73,20 @@ public final class FolderOrigin implements AutoCloseable {
     FolderOrigin(Path folder, String birthAttribute) {
         this.folder = folder;
         this.birthAttribute = birthAttribute;
+        segments = new SegmentList(folder);
     }
 
-    /** Whether the files are not those that the node last ran in. It reads the disk. */
+    /** Whether the files are not those that the node last ran in. Ask before the log is opened. */
     public boolean isCopy() {
         try {
             if (has(NOTE_OF_0_4) && !isOriginalOf04()) {
                 return true;
             }
             if (has(FILE_NOTE)) {
-                return !isOriginal(FILE_NOTE) || (has(LINK_NOTE) && !isOriginal(LINK_NOTE));
+                return !isOriginal(FILE_NOTE)
+                        || (has(LINK_NOTE) && !isOriginal(LINK_NOTE))
+                        || segments.anyWasReplaced()
+                        || anySegmentWasBackdated();
             }
             return !has(NOTE_OF_0_4) && !(has(NOTE_OF_0_3) && isOriginalOf03());
         } catch (IOException failure) {
@@ -105,11 +120,16 @@ public final class FolderOrigin implements AutoCloseable {
         Path next = folder.resolve(FILE_NOTE + ".new");
         try {
             Files.deleteIfExists(next);
-            install(Files.createFile(next), FILE_NOTE);
+            noteLength = noteLength % LONGEST_NOTE + 1;
+            try (var note = new RandomAccessFile(next.toFile(), "rw")) {
+                note.setLength(noteLength);
+            }
+            install(next, FILE_NOTE);
             install(Files.createSymbolicLink(next, Path.of(LogStore.IDENTITY_FILE)), LINK_NOTE);
             if (has(NOTE_OF_0_4) && !isOriginalOf04()) {
                 Files.delete(folder.resolve(NOTE_OF_0_4));
             }
+            segments.renew();
             if (sync) {
                 FileDisk.syncFolder(folder);
             }
@@ -131,8 +151,28 @@ public final class FolderOrigin implements AutoCloseable {
         Path note = folder.resolve(name);
         Instant modified = time(note, "lastModifiedTime");
         Instant born = time(note, birthAttribute);
-        Duration off =
-                Duration.between(modified.plus(BACKDATED), born.equals(modified) ? time(note, "unix:ctime") : born);
+        return isStampOf(modified, born.equals(modified) ? time(note, "unix:ctime") : born);
+    }
+
+    /** A node's write moves both of a file's times, and a {@code chown} of the whole folder changes the note too. */
+    private boolean anySegmentWasBackdated() throws IOException {
+        Path note = folder.resolve(FILE_NOTE);
+        Instant noted = time(note, "unix:ctime");
+        if (!isStampOf(time(note, "lastModifiedTime"), noted)) {
+            return false;
+        }
+        for (Path segment : segments.segments()) {
+            Instant changed = time(segment, "unix:ctime");
+            if (changed.isAfter(noted)
+                    && changed.isAfter(time(segment, "lastModifiedTime").plus(LATEST))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static boolean isStampOf(Instant stamp, Instant time) {
+        Duration off = Duration.between(stamp.plus(BACKDATED), time);
         return off.compareTo(EARLIEST) >= 0 && off.compareTo(LATEST) <= 0;
     }
 
@@ -160,7 +200,7 @@ public final class FolderOrigin implements AutoCloseable {
         return ((FileTime) Files.getAttribute(file, attribute, NOFOLLOW_LINKS)).toInstant();
     }
 
-    private static String inodeOf(Path file) throws IOException {
+    static String inodeOf(Path file) throws IOException {
         return Files.getAttribute(file, "unix:ino").toString();
     }
 

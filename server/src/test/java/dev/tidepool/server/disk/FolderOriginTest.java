@@ -26,6 +26,7 @@ class FolderOriginTest {
     void makeFolder() throws IOException {
         data = Files.createDirectory(root.resolve("data"));
         Files.createFile(data.resolve("store.id"));
+        Files.writeString(data.resolve("segment-1"), "epoch 1");
     }
 
     @Test
@@ -74,6 +75,47 @@ class FolderOriginTest {
         }
         later("cp -p started data/store.made");
         assertCopy(true);
+    }
+
+    /** Such a tool writes only the files whose contents differ, in place, and knows nothing of links or times. */
+    @Test
+    void aRestoreThatComparesContentsIsNoticed() throws Exception {
+        try (var origin = new FolderOrigin(data)) {
+            origin.start();
+            later(
+                    "until [ -e data/store.made ]; do sleep 0.1; done; mkdir backup; cp data/{store.made,segment-1} backup");
+            Files.writeString(data.resolve("segment-1"), "epoch 2");
+        }
+        later("cd backup; for f in *; do cmp -s $f ../data/$f || cat $f >../data/$f; done");
+        assertCopy(true);
+    }
+
+    /** The node crashed right after the backup and one more write, so the tool skips the notes. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "cp -p backup/segment-1 data/",
+                "cp backup/segment-1 data/part && mv data/part data/segment-1",
+                "cp -p backup/segment-1 data/part && mv data/part data/segment-1"
+            })
+    void aRestoreOfTheLogAloneIsNoticed(String restore) throws Exception {
+        run();
+        later("cp -a data backup && echo 'epoch 2' >data/segment-1");
+        assertCopy(false);
+        later(restore);
+        assertCopy(true);
+        run();
+        assertCopy(false);
+    }
+
+    /** The log went on long after the last notes that reached the disk. The list of its files is whole, cut or lost. */
+    @ParameterizedTest
+    @ValueSource(strings = {"true", "truncate -s -3", "truncate -s 0", "shred -x", "rm"})
+    void aPowerCutMakesNoCopy(String loss) throws Exception {
+        later("touch data/segment-2 && chmod -R g+rw data");
+        run();
+        later("cd data && echo 'epoch 2' >segment-2 && touch segment-3 && rm segment-1 && " + loss + " store.inodes");
+        assertCopy(false);
     }
 
     @Test

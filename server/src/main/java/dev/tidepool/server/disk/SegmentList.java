@@ -1,0 +1,75 @@
+package dev.tidepool.server.disk;
+
+import dev.tidepool.store.LogStore;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * A file that gives the inode of each file of the log. A node writes its log in place, so another inode under the same
+ * name is a tool's work. The list may lag or be lost in a power cut, and then only says less.
+ */
+final class SegmentList {
+    private static final String FILE = "store.inodes";
+
+    private final Path folder;
+    private Set<Path> listed = Set.of();
+
+    SegmentList(Path folder) {
+        this.folder = folder;
+    }
+
+    Set<Path> segments() throws IOException {
+        var found = new TreeSet<Path>();
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(folder, LogStore.SEGMENT_PREFIX + "*")) {
+            files.forEach(found::add);
+        }
+        return found;
+    }
+
+    /** Writes only if files have come or gone. */
+    void renew() throws IOException {
+        Set<Path> segments = segments();
+        if (segments.equals(listed)) {
+            return;
+        }
+        Path next = folder.resolve(FILE + ".new");
+        Files.deleteIfExists(next);
+        var lines = new ArrayList<>(List.of(FolderOrigin.inodeOf(Files.createFile(next))));
+        for (Path segment : segments) {
+            lines.add(segment.getFileName() + " " + FolderOrigin.inodeOf(segment));
+        }
+        Files.move(Files.write(next, lines), folder.resolve(FILE), StandardCopyOption.ATOMIC_MOVE);
+        listed = segments;
+    }
+
+    boolean anyWasReplaced() throws IOException {
+        Path file = folder.resolve(FILE);
+        List<String> lines;
+        try {
+            lines = Files.readAllLines(file, StandardCharsets.ISO_8859_1);
+        } catch (NoSuchFileException none) {
+            return false;
+        }
+        // It begins with its own inode, or it is torn, or the file system numbers its files anew at each mount.
+        if (lines.isEmpty() || !lines.get(0).equals(FolderOrigin.inodeOf(file))) {
+            return false;
+        }
+        for (Path segment : segments()) {
+            String name = segment.getFileName() + " ";
+            String now = name + FolderOrigin.inodeOf(segment);
+            if (lines.stream().anyMatch(line -> line.startsWith(name) && !now.startsWith(line))) {
+                return true;
+            }
+        }
+        return false;
+    }
+}

@@ -49,8 +49,46 @@ A keyed attach still looks first, as its refusal would bind its later tries.
 ## Complete lists
 
 A member now judges each of its cells by the rule for a quorum, with the silent nodes left out and each other seat at its standing in the roster. The catalog's
-members do the same for locations, which finds a cell that has no running member. A node with a new disk or boot stays silent for 5 s, so that the others know of it first.
-That rests on gossip's speed. Comparing the answers' views of the roster would not, but any restart among 2,800 nodes would then spoil a search.
+members do the same for locations, which finds a cell that has no running member.
+
+That judgment goes by the member's own roster and rows, and both can be out of date. Each gave a fault.
+
+### A wipe that the others had not heard of
+
+A node with a new disk or boot first stayed silent for 5 s, so that the others would know of it. We knew that this rested on gossip's speed, and accepted it. That was wrong.
+With the three members that were behind cut off one way for longer, the list was complete without the volume, `bar` succeeded, and the barred server stayed primary.
+
+| Option | Trouble |
+| --- | --- |
+| A longer silence | A cut can outlast any |
+| Answers carry a digest of the roster, and must agree | Any restart among 2,800 nodes spoils a search |
+| The search carries every node's incarnation | By estimate 25 kB to each of 2,800 nodes, and a round before it |
+| Answers carry all that they assumed | By estimate 3 kB from each, in every search |
+| **The same, but only for cells that lack a member** | Chosen |
+
+Seven answers are a quorum whichever three disks are lost or old, so a whole cell assumes nothing, and a healthy cluster's answers grow by about 12 bytes.
+Each answer also says what its node's own seats are worth, by its disk. The asker counts a node as silent if that does not bear out what others assumed, and searches again. The timer is gone.
+
+Two more faults of this kind came out of reading, and tests confirmed both. Nodes that the asker did not know of were neither asked nor counted as silent, so the search now carries a sum of the
+ids that it goes to. And a former member's empty answer counted for the seat that it had given up, so forwarding pointers are judged too.
+
+The search has a new method, as 0.4.0 reads no added field. A node of 0.4.0 is asked in the old form, and counts only while every node answers. A client of 0.4.0 confirms nothing, so it is told
+that a search is incomplete whenever something was assumed.
+
+### A row that no volume uses
+
+In a soak no list was complete for the last 440 s, and all 9 bars ended as unknown, though the cluster was whole 12 times. One row is enough for that: its cell lost a race, was deleted or went on
+without this member, and four of the seats that it names have been wiped since. Tests show that for each of the three. The soak had not logged which row it was.
+
+| Option | Trouble |
+| --- | --- |
+| Drop such rows sooner | A recovery may need them, and every list would still wait for the drop |
+| Skip the rows that repair has set aside | Only a cell's first driver looks it up, after 20 s, and not while repair is stopped |
+| Count the node that has the row as silent | Four nodes can have it |
+| **The node names the volume, and the asker reads it** | Chosen |
+
+A read needs no member's word. If it is answered, or the volume is gone, the row does not matter. `bar` also requires that at most three of the cell's present members missed the bar.
+The first read that fails ends the others. A node with over 1,000 such volumes names none, and the list is incomplete.
 
 ## Revocation
 

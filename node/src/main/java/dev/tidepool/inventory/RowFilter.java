@@ -21,13 +21,13 @@ final class RowFilter {
     private final TreeSet<Bytes> names = new TreeSet<>();
     private byte @Nullable [] last;
 
-    RowFilter(Candidates.Search search, RosterView roster) {
-        this.search = search;
+    RowFilter(Findings.Inquiry inquiry, RosterView roster) {
+        search = inquiry.search();
         prefix = search.prefix().toArray();
         server = search.server().toArray();
         oneCopy = search.oneCopy();
         after = search.after().toArray();
-        coverage = new Coverage(roster, search.silent());
+        coverage = new Coverage(roster, inquiry);
     }
 
     /** Follows the layout of {@link Replica}. A {@link WireReader} took twice as long: see journal/listing.md. */
@@ -37,7 +37,7 @@ final class RowFilter {
         for (int i = 0; i < grants; i++) {
             at = afterNumber(row, afterNumber(row, at + Integer.BYTES));
         }
-        if (grants == 0 || row[at] == 0) {
+        if (row[at] == 0) {
             return;
         }
         at = afterNumber(row, afterNumber(row, at + 1 + Long.BYTES)); // The cell, the slot and the generation.
@@ -48,12 +48,18 @@ final class RowFilter {
         int nameAt = afterNumber(row, at);
         int nameEnd = nameAt + number(row, at);
         if (row[nameAt] == 0) {
-            coverage.visitShard(row);
+            if (grants > 0) {
+                coverage.visitShard(row);
+            }
             return;
         }
         var seats = new WireReader(row);
         seats.skip(seatsAt);
-        coverage.visitCell(seats.list(Seat::read));
+        // A former member may be the only one that answers and knows who took its seat.
+        coverage.visitCell(seats.list(Seat::read), row);
+        if (grants == 0) {
+            return;
+        }
         int primaryAt = afterNumber(row, nameEnd);
         at = afterNumber(row, primaryAt) + number(row, primaryAt);
         boolean hasSecondary = row[at] != 0;
@@ -63,8 +69,8 @@ final class RowFilter {
         }
     }
 
-    Candidates candidates() {
-        return new Candidates(List.copyOf(names), last != null, coverage.stranded());
+    Findings findings(List<Findings.Seats> own) {
+        return coverage.findings(List.copyOf(names), last != null, own);
     }
 
     private void add(byte[] row, int from, int to) {

@@ -8,13 +8,16 @@ import dev.tidepool.member.PassPace;
 import dev.tidepool.member.Replica;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.roster.Roster;
-import dev.tidepool.roster.RosterListener;
 import dev.tidepool.rpc.Denial;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Responder;
+import dev.tidepool.store.Trust;
 import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.TreeSet;
+import java.util.function.Consumer;
 
 /** A node's side of a search: one pass over its rows for each, in slices, and one search at a time. */
 public final class SearchService {
@@ -25,30 +28,24 @@ public final class SearchService {
 
     private static final int VOTES_PER_SLICE = 32;
 
-    /** Several times what gossip takes to reach every node. */
-    private static final long ANNOUNCEMENT_NS = 5 * Scheduler.SECOND;
-
     private final Replicas replicas;
     private final Roster roster;
     private final Scheduler scheduler;
     private final Map<Long, Pass> waiting = new LinkedHashMap<>();
-    private long silentUntilNs;
 
     public SearchService(Replicas replicas, Roster roster, Scheduler scheduler) {
         this.replicas = replicas;
         this.roster = roster;
         this.scheduler = scheduler;
-        silentUntilNs = scheduler.nowNs();
-        roster.view().listen(new RosterListener() {
-            @Override
-            public void tookName() {
-                silentUntilNs = scheduler.nowNs() + ANNOUNCEMENT_NS;
-            }
-        });
     }
 
     public void serve(Dispatcher dispatcher) {
-        dispatcher.serve(Candidates.METHOD, this::onSearch);
+        dispatcher.serve(Findings.METHOD, (inquiry, responder) -> onSearch(inquiry, responder, responder::answer));
+        dispatcher.serve(Candidates.METHOD, (search, responder) -> {
+            var inquiry = new Findings.Inquiry(
+                    search, Findings.Inquiry.digestOf(roster.view().nodeIds()));
+            onSearch(inquiry, responder, findings -> responder.answer(findings.unconfirmed()));
+        });
         dispatcher.serve(ServerStanding.METHOD, (query, responder) -> {
             // A node that has been away may have missed a bar, or its end.
             if (roster.gossip().caughtUp()) {
@@ -58,15 +55,14 @@ public final class SearchService {
     }
 
     /** A server may search only for itself, once at a time. "Busy" shows the asker that this node is alive, and so worth waiting for. */
-    private void onSearch(Candidates.Search search, Responder<Candidates> responder) {
+    private void onSearch(Findings.Inquiry inquiry, Responder<?> responder, Consumer<Findings> answer) {
+        Candidates.Search search = inquiry.search();
         Claims claims = responder.claims();
         if (claims != null && !claims.isServer(new String(search.server().toArray(), StandardCharsets.UTF_8))) {
             responder.deny(Denial.FORBIDDEN);
             return;
         }
-        // Until the others know that this node has a new disk or boot, they would take its answer for that of its old
-        // seats.
-        if (!roster.own().holdsName() || scheduler.nowNs() - silentUntilNs < 0) {
+        if (!roster.own().holdsName()) {
             return;
         }
         boolean hasOwnWaiting =
@@ -75,23 +71,36 @@ public final class SearchService {
             responder.busy(0);
             return;
         }
-        var pass = new Pass(search, responder);
+        var pass = new Pass(inquiry, responder, answer);
         waiting.put(search.id(), pass);
         if (waiting.size() == 1) {
             pass.start();
         }
     }
 
+    /** By the disk's own standings, which the roster follows only later. */
+    private List<Findings.Seats> ownSeats() {
+        Trust trust = replicas.trust();
+        var incarnations = new TreeSet<>(
+                roster.view().standings(replicas.node()).byIncarnation().keySet());
+        incarnations.add(trust.incarnation());
+        return incarnations.stream()
+                .map(each -> new Findings.Seats(replicas.node(), each, trust.standing(each)))
+                .toList();
+    }
+
     /** The votes come first, since one that is decided meanwhile moves into the states. */
     private final class Pass {
         private final long id;
         private final RowFilter filter;
-        private final Responder<Candidates> responder;
+        private final Responder<?> responder;
+        private final Consumer<Findings> answer;
 
-        Pass(Candidates.Search search, Responder<Candidates> responder) {
-            this.id = search.id();
-            this.filter = new RowFilter(search, roster.view());
+        Pass(Findings.Inquiry inquiry, Responder<?> responder, Consumer<Findings> answer) {
+            this.id = inquiry.search().id();
+            this.filter = new RowFilter(inquiry, roster.view());
             this.responder = responder;
+            this.answer = answer;
         }
 
         void start() {
@@ -114,7 +123,7 @@ public final class SearchService {
         }
 
         private void end() {
-            responder.answer(filter.candidates());
+            answer.accept(filter.findings(ownSeats()));
             waiting.remove(id);
             waiting.values().stream().findFirst().ifPresent(Pass::start);
         }

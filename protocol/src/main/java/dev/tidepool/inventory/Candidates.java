@@ -15,6 +15,7 @@ import java.util.List;
  * @param stranded whether it knows of a cell in which the nodes that are not silent make no quorum
  */
 record Candidates(List<Bytes> names, boolean more, boolean stranded) implements Writable {
+    /** The search of 0.4.0, which {@link Findings#METHOD} replaces. */
     static final Method<Search, Candidates> METHOD =
             new Method<Search, Candidates>(45, "inventory.search", Search::read, Candidates::read).openTo(Role.SERVER);
 
@@ -39,7 +40,7 @@ record Candidates(List<Bytes> names, boolean more, boolean stranded) implements 
         }
     }
 
-    private static Candidates read(WireReader in) {
+    static Candidates read(WireReader in) {
         return new Candidates(in.list(WireReader::bytes), in.bool(), in.bool());
     }
 

@@ -4,6 +4,7 @@ import dev.tidepool.catalog.Page;
 import dev.tidepool.cell.Location;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.cell.Transaction;
+import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +50,7 @@ final class Listing {
     private final List<String> names = new ArrayList<>();
     private final Map<String, Location> locations = new HashMap<>();
     private final List<VolumePage.Volume> found = new ArrayList<>();
+    private final Set<Integer> unconfirmed = new TreeSet<>();
     private Set<Integer> discounted = Set.of();
     private BiConsumer<String, Outcome> onPassedOver = (name, read) -> {};
     private boolean complete = true;
@@ -146,14 +149,45 @@ final class Listing {
     /** Every granted change is on a quorum of its cell, so it is seen if the members that answered are one too. */
     private void searched(SearchRound ended) {
         Set<Integer> unheard = ended.silent();
+        unconfirmed.addAll(ended.unconfirmed());
+        unheard.addAll(unconfirmed);
         boolean changed = !silent.equals(unheard);
         silent.clear();
         silent.addAll(unheard);
         complete = ended.reachedEveryCell() && (unheard.size() < Seat.MAJORITY || heardEveryZone());
-        if (!complete && changed && leftNs(halfTimeNs) > 0) {
+        if ((!complete || !ended.doubtful().isEmpty()) && changed && leftNs(halfTimeNs) > 0) {
             search();
             return;
         }
+        BoundedWork.over(
+                ended.doubtful(), READS_AT_ONCE, (name, then) -> settleDoubt(name, ended, then), () -> readPage(ended));
+    }
+
+    /** The row may be left over from a cell that has since moved, or is gone. A read needs no member's word for it. */
+    private void settleDoubt(String name, SearchRound round, Runnable then) {
+        if (!complete) {
+            rpc.scheduler().soon(then);
+            return;
+        }
+        fetch(name, outcome -> {
+            if (outcome instanceof Outcome.Answered answered) {
+                List<Integer> members = answered.state().membership().nodes();
+                complete &= members.stream().filter(discounted::contains).count() < Seat.MAJORITY;
+                if (query.matches(answered.result().record())) {
+                    round.offer(name);
+                } else {
+                    onPassedOver.accept(name, outcome);
+                }
+            } else if (isGone(outcome)) {
+                onPassedOver.accept(name, outcome);
+            } else {
+                complete = false;
+            }
+            then.run();
+        });
+    }
+
+    private void readPage(SearchRound ended) {
         List<String> all = ended.names();
         names.addAll(all.subList(0, Math.min(all.size(), query.limit())));
         read(ended.more() || names.size() < all.size() ? new Cursor(0, names.get(names.size() - 1)) : null);
@@ -173,8 +207,22 @@ final class Listing {
         });
     }
 
-    /** A member's candidate is looked up by name, since its cell may be one that never got the name. */
     private void read(String name, Runnable then) {
+        fetch(name, outcome -> {
+            VolumeRecord record = outcome instanceof Outcome.Answered answered
+                    ? answered.result().record()
+                    : null;
+            if (record == null ? isGone(outcome) : !query.matches(record)) {
+                onPassedOver.accept(name, outcome);
+            } else {
+                found.add(new VolumePage.Volume(name, record));
+            }
+            then.run();
+        });
+    }
+
+    /** A member's candidate is looked up by name, since its cell may be one that never got the name. */
+    private void fetch(String name, Consumer<Outcome> then) {
         Location location = locations.get(name);
         if (location != null) {
             volumes.hold(new Route(name, location, null));
@@ -182,24 +230,18 @@ final class Listing {
         var request = new Request(Transaction.READ, Priority.CLIENT, Math.min(READ_TIMEOUT_NS, leftNs(deadlineNs)));
         volumes.submit(name, request, outcome -> {
             volumes.release(name);
-            if (outcome instanceof Outcome.Answered answered) {
-                if (query.matches(answered.result().record())) {
-                    found.add(new VolumePage.Volume(name, answered.result().record()));
-                } else {
-                    onPassedOver.accept(name, outcome);
-                }
-            } else if (outcome instanceof Outcome.NotApplied busy
+            if (outcome instanceof Outcome.NotApplied busy
                     && busy.retryAfterNs() > 0
                     && busy.retryAfterNs() < leftNs(deadlineNs)) {
-                rpc.scheduler().after(busy.retryAfterNs(), () -> read(name, then));
-                return;
-            } else if (outcome instanceof Outcome.NotApplied failed && failed.reason() == Outcome.Reason.GONE) {
-                onPassedOver.accept(name, outcome);
+                rpc.scheduler().after(busy.retryAfterNs(), () -> fetch(name, then));
             } else {
-                found.add(new VolumePage.Volume(name, null));
+                then.accept(outcome);
             }
-            then.run();
         });
+    }
+
+    private static boolean isGone(Outcome outcome) {
+        return outcome instanceof Outcome.NotApplied failed && failed.reason() == Outcome.Reason.GONE;
     }
 
     private long leftNs(long untilNs) {

@@ -6,6 +6,8 @@ import dev.tidepool.rpc.Rpc;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.wire.Bytes;
 import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -15,15 +17,16 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Puts one search to all nodes, and waits for each as long as it shows signs of life. */
-final class SearchRound implements Rpc.Listener<Candidates> {
+final class SearchRound implements Rpc.Listener<Findings> {
     private static final long REPEAT_NS = 100 * Scheduler.MS;
 
     /** Requests in a row that a node may ignore. */
     private static final int PATIENCE = 3;
 
     private final Scheduler scheduler;
-    private final Rpc.Exchange<Candidates.Search, Candidates> exchange;
-    private final Candidates.Search search;
+    private final Rpc.Exchange<Findings.Inquiry, Findings> exchange;
+    private final Rpc.Exchange<Candidates.Search, Candidates> olderExchange;
+    private final Findings.Inquiry inquiry;
     private final long deadlineNs;
     private final Consumer<SearchRound> done;
 
@@ -34,6 +37,12 @@ final class SearchRound implements Rpc.Listener<Candidates> {
     private final Set<Integer> discounted;
 
     private final TreeSet<Bytes> names = new TreeSet<>();
+    private final Set<Bytes> doubtful = new TreeSet<>();
+    private final Set<Findings.Seats> assumed = new HashSet<>();
+    private final Map<Integer, List<Findings.Seats>> ownSeats = new HashMap<>();
+
+    /** The nodes of 0.4.0, which tell neither what they assumed nor what their seats are worth. */
+    private final Set<Integer> older = new TreeSet<>();
 
     /** Past this, some node has not told all its names. */
     private @Nullable Bytes bound;
@@ -50,8 +59,21 @@ final class SearchRound implements Rpc.Listener<Candidates> {
             Consumer<SearchRound> done) {
         this.discounted = discounted;
         this.scheduler = rpc.scheduler();
-        this.exchange = rpc.open(Candidates.METHOD, Priority.CLIENT, this);
-        this.search = search;
+        this.exchange = rpc.open(Findings.METHOD, Priority.CLIENT, this);
+        this.olderExchange = rpc.open(Candidates.METHOD, Priority.CLIENT, new Rpc.Listener<>() {
+            @Override
+            public void answered(int node, Candidates reply) {
+                SearchRound.this.answered(node, new Findings(reply, List.of(), List.of(), List.of()));
+            }
+
+            @Override
+            public void busy(int node, long retryAfterNs) {
+                SearchRound.this.busy(node, retryAfterNs);
+            }
+        });
+        this.inquiry = new Findings.Inquiry(
+                search,
+                Findings.Inquiry.digestOf(nodes.stream().map(NodeInfo::id).toList()));
         this.deadlineNs = deadlineNs;
         this.done = done;
         nodes.forEach(node -> awaited.put(node.id(), PATIENCE));
@@ -59,7 +81,7 @@ final class SearchRound implements Rpc.Listener<Candidates> {
     }
 
     void start() {
-        exchange.send(List.copyOf(awaited.keySet()), search);
+        exchange.send(List.copyOf(awaited.keySet()), inquiry);
         awaited.replaceAll((node, left) -> Math.max(0, left - 1));
         timer = scheduler.after(REPEAT_NS, () -> {
             if (scheduler.nowNs() - deadlineNs < 0 && awaited.values().stream().anyMatch(left -> left > 0)) {
@@ -71,10 +93,14 @@ final class SearchRound implements Rpc.Listener<Candidates> {
     }
 
     @Override
-    public void answered(int node, Candidates reply) {
+    public void answered(int node, Findings findings) {
         if (awaited.remove(node) == null) {
             return;
         }
+        doubtful.addAll(findings.doubtful());
+        assumed.addAll(findings.assumed());
+        ownSeats.put(node, findings.own());
+        Candidates reply = findings.candidates();
         stranded |= reply.stranded();
         names.addAll(reply.names());
         if (reply.more() && !reply.names().isEmpty()) {
@@ -91,23 +117,62 @@ final class SearchRound implements Rpc.Listener<Candidates> {
         awaited.replace(node, PATIENCE);
     }
 
+    @Override
+    public void notUnderstood(int node) {
+        if (awaited.containsKey(node)) {
+            older.add(node);
+            olderExchange.send(List.of(node), inquiry.search());
+        }
+    }
+
     Set<Integer> silent() {
         var silent = new TreeSet<>(awaited.keySet());
         silent.addAll(discounted);
         return silent;
     }
 
-    /** Whether the nodes were told of all the silent ones, and none knows of a cell whose other members are no quorum. */
+    /** The nodes that others counted on, and whose own answers do not bear that out, or that were never asked. */
+    Set<Integer> unconfirmed() {
+        var unconfirmed = new TreeSet<Integer>();
+        for (Findings.Seats seats : assumed) {
+            if (!awaited.containsKey(seats.node())
+                    && ownSeats.getOrDefault(seats.node(), List.of()).stream().noneMatch(own -> own.confirm(seats))) {
+                unconfirmed.add(seats.node());
+            }
+        }
+        // While every node answers, no cell rests on an assumption.
+        if (!silent().isEmpty() || !unconfirmed.isEmpty()) {
+            older.stream().filter(ownSeats::containsKey).forEach(unconfirmed::add);
+        }
+        return unconfirmed;
+    }
+
+    /** Whether every cell but the {@link #doubtful} has a quorum among the nodes that answered. */
     boolean reachedEveryCell() {
-        return !stranded && Set.copyOf(search.silent()).containsAll(silent());
+        Set<Integer> told = Set.copyOf(inquiry.search().silent());
+        return !stranded && told.containsAll(silent()) && told.containsAll(unconfirmed());
+    }
+
+    List<String> doubtful() {
+        return doubtful.stream().map(SearchRound::text).toList();
+    }
+
+    /** Takes a name that no node may have given, if it is in the range of the search. */
+    void offer(String name) {
+        Candidates.Search search = inquiry.search();
+        if (name.startsWith(text(search.prefix())) && Bytes.utf8(name).compareTo(search.after()) > 0) {
+            names.add(Bytes.utf8(name));
+        }
     }
 
     /** In order, and with no gap. */
     List<String> names() {
         return (bound == null ? names : names.headSet(bound, true))
-                .stream()
-                        .map(name -> new String(name.toArray(), StandardCharsets.UTF_8))
-                        .toList();
+                .stream().map(SearchRound::text).toList();
+    }
+
+    private static String text(Bytes name) {
+        return new String(name.toArray(), StandardCharsets.UTF_8);
     }
 
     boolean more() {
@@ -117,6 +182,7 @@ final class SearchRound implements Rpc.Listener<Candidates> {
     private void end() {
         timer.cancel();
         exchange.close();
+        olderExchange.close();
         done.accept(this);
     }
 }

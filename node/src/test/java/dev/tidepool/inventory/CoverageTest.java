@@ -1,0 +1,185 @@
+package dev.tidepool.inventory;
+
+import static dev.tidepool.env.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidepool.catalog.ShardMap;
+import dev.tidepool.cell.Action;
+import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Membership;
+import dev.tidepool.cell.Seat;
+import dev.tidepool.cell.VolumeRecord;
+import dev.tidepool.consensus.Consensus;
+import dev.tidepool.consensus.Install;
+import dev.tidepool.consensus.Offer;
+import dev.tidepool.repair.Pool;
+import dev.tidepool.roster.RosterChange;
+import dev.tidepool.roster.RosterView;
+import dev.tidepool.rpc.Dispatcher;
+import dev.tidepool.testing.SimHost;
+import dev.tidepool.topology.NodeInfo;
+import dev.tidepool.wire.Bytes;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** When a search is complete, though rosters and rows are out of date. The one volume is on s0 and s1. */
+class CoverageTest {
+    private static final VolumeQuery ON_S3 = VolumeQuery.ALL.onServer("s3");
+
+    private final Pool pool = new Pool(1, 30, 6, 1, 1);
+    private final RosterView roster = pool.at(pool.id(0)).node().roster().view();
+    private final List<Integer> members = pool.members(0);
+    private final List<Integer> behind = members.subList(4, 7);
+    private final Inventory inventory = asking(roster.nodes());
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 8, 60})
+    void aWipeThatTheOtherMembersHaveNotHeardOfMakesNoListComplete(int secondsAfterTheWipe) {
+        attachS3WithoutThoseBehind();
+        members.subList(0, 4).forEach(pool::kill);
+        pool.network.cut(from -> from >= 0 && !behind.contains(from), behind::contains);
+        pool.startEmpty(members.get(3));
+        pool.clock.runFor(secondsAfterTheWipe * SECOND);
+
+        assertThat(page(inventory, ON_S3).complete()).isFalse();
+        assertThat(barS3()).isEqualTo(ServerChange.Status.UNKNOWN);
+        var search =
+                new Candidates.Search(1, Bytes.EMPTY, Bytes.utf8("s3"), false, Bytes.EMPTY, 10, members.subList(0, 3));
+        assertThat(pool.ask(behind.get(0), Candidates.METHOD, search).stranded())
+                .as("for a client of 0.4.0")
+                .isTrue();
+    }
+
+    @Test
+    void aWipeThatNobodyHasHeardOfCostsOnlyItsOwnSeat() {
+        pool.change(new RosterChange().stopRepair(true));
+        pool.kill(members.get(0));
+        pool.kill(members.get(3));
+        pool.network.cut(from -> from >= 0 && !behind.contains(from), behind::contains);
+        pool.startEmpty(members.get(3));
+        pool.clock.runFor(8 * SECOND);
+
+        assertThat(page(inventory, ON_S3).complete()).isTrue();
+    }
+
+    @Test
+    void membersThatTheAskerDoesNotKnowOfCountAsSilent() {
+        attachS3WithoutThoseBehind();
+        List<NodeInfo> known = roster.nodes().stream()
+                .filter(node -> !members.subList(0, 4).contains(node.id()))
+                .toList();
+
+        VolumePage page = page(asking(known), ON_S3);
+        assertThat(page.volumes()).containsExactly(new VolumePage.Volume("v0", new VolumeRecord(2, "s0", "s3")));
+    }
+
+    @Test
+    void aFormerMemberDoesNotSpeakForTheSeatThatItGaveUp() {
+        pool.change(new RosterChange().stopRepair(true));
+        CellState first = pool.newest(pool.routes.get(0).cell());
+        int heir = roster.nodeIds().stream()
+                .filter(id -> !members.contains(id))
+                .findFirst()
+                .orElseThrow();
+        var seats = new ArrayList<>(first.membership().seats());
+        seats.set(
+                3,
+                pool.ask(heir, Consensus.OFFER, new Offer(List.of(), List.of(first)))
+                        .seats()
+                        .get(0)
+                        .orElseThrow());
+        pool.network.isolate(behind::contains);
+        CellState swapped =
+                pool.answer(0, new Action.Reseat(new Membership(1, seats))).state();
+        List.of(heir, members.get(3)).forEach(node -> pool.ask(node, Consensus.INSTALL, new Install(List.of(swapped))));
+        pool.answer(0, new Action.Attach("s0", 1, "s3"));
+        members.subList(0, 3).forEach(pool::kill);
+        pool.kill(heir);
+        pool.network.heal();
+
+        assertThat(page(inventory, ON_S3).complete()).isFalse();
+    }
+
+    @Test
+    void aNodeOfTheReleaseBeforeCountsOnlyWhileAllAnswer() {
+        attachS3WithoutThoseBehind();
+        pool.kill(members.get(3));
+        SimHost older = pool.network.start(members.get(3));
+        new Dispatcher(older, older, new SplittableRandom(1))
+                .serve(
+                        Candidates.METHOD,
+                        (search, responder) -> responder.answer(new Candidates(List.of(), false, false)));
+        VolumePage page = page(inventory, ON_S3);
+        assertThat(page.complete()).isTrue();
+        assertThat(page.volumes()).hasSize(1);
+
+        members.subList(0, 3).forEach(pool::kill);
+        assertThat(page(inventory, ON_S3).complete()).isFalse();
+    }
+
+    /** The name is another cell's, as after a lost race, or nobody's, as after a deletion that the node missed. */
+    @ParameterizedTest
+    @ValueSource(strings = {"v0", "deleted"})
+    void aLeftoverWhoseMembersWereWipedSinceHoldsUpNoListOrBar(String name) {
+        long stray = 42;
+        List<Integer> nodes = roster.nodeIds().subList(0, Seat.PER_CELL);
+        List<Seat> seats = nodes.stream()
+                .map(node -> pool.ask(node, Consensus.OFFER, new Offer(List.of(stray), List.of())))
+                .map(granted -> granted.seats().get(0).orElseThrow())
+                .toList();
+        nodes.subList(1, 5).forEach(this::wipe);
+        var state = CellState.first(stray, seats, name, new VolumeRecord(1, "s0", "s1"));
+        pool.change(new RosterChange().stopRepair(true));
+        pool.ask(nodes.get(0), Consensus.INSTALL, new Install(List.of(state)));
+
+        assertThat(page(inventory, ON_S3).complete()).isTrue();
+        assertThat(barS3()).isEqualTo(ServerChange.Status.OK);
+        assertThat(pool.at(nodes.get(0)).node().replicas().state(stray)).isEqualTo(state);
+    }
+
+    @Test
+    void theRowOfAMemberThatMissedTheRenewalOfFourSeatsHoldsUpNoListOrBar() {
+        int away = members.get(6);
+        long cell = pool.routes.get(0).cell();
+        CellState old = pool.newest(cell);
+        pool.kill(away);
+        members.subList(0, 4).forEach(this::wipe);
+        pool.change(new RosterChange().stopRepair(true));
+        pool.network.cut(from -> pool.members(0).contains(from) || members.contains(from), to -> to == away);
+        pool.start(away);
+        pool.clock.runFor(8 * SECOND);
+        assertThat(pool.at(away).node().replicas().state(cell)).isEqualTo(old);
+
+        assertThat(page(inventory, ON_S3).complete()).isTrue();
+        assertThat(barS3()).isEqualTo(ServerChange.Status.OK);
+    }
+
+    private void wipe(int node) {
+        pool.kill(node);
+        pool.startEmpty(node);
+        pool.clock.runFor(10 * SECOND);
+    }
+
+    private void attachS3WithoutThoseBehind() {
+        pool.change(new RosterChange().stopRepair(true));
+        pool.network.isolate(behind::contains);
+        pool.answer(0, new Action.Attach("s0", 1, "s3"));
+        pool.network.heal();
+    }
+
+    private Inventory asking(List<NodeInfo> nodes) {
+        return new Inventory(pool.client, new ShardMap(roster, null), () -> nodes, roster.nodeIds(), node -> {});
+    }
+
+    private VolumePage page(Inventory asker, VolumeQuery query) {
+        return pool.await(done -> asker.list(query, 10 * SECOND, done));
+    }
+
+    private ServerChange.Status barS3() {
+        return pool.<ServerChange>await(done -> inventory.bar("s3", done)).status();
+    }
+}

@@ -77,7 +77,9 @@ def main() -> None:
                         waits[cases[row["volume"]]].append(wait)
                 print(launcher.parent.name, "p50/p90/p99:", end="")
                 for case, each in list(waits.items())[1:]:
-                    print(f" {case}", "/".join(f"{sorted(each)[len(each) * p // 100]:.1f}" for p in (50, 90, 99)), end=";")
+                    print(
+                        f" {case}", "/".join(f"{sorted(each)[len(each) * p // 100]:.1f}" for p in (50, 90, 99)), end=";"
+                    )
                 print(flush=True)
 
 

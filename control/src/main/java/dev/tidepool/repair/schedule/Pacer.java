@@ -17,7 +17,10 @@ public final class Pacer {
     /** No load stops repair for good. */
     private static final double MOST_SLOWDOWN = 1_000;
 
-    /** For cells that lack two members or more. The load may be a neighbour's, and a lost cell is worse than a queue. */
+    /**
+     * For cells with no slack, and outside a storm for those that lack two members. The load may be a neighbour's, and a
+     * lost cell is worse than a queue.
+     */
     private static final double MOST_SLOWDOWN_IF_AT_RISK = 100;
 
     /** The pause for each cell, at a weight of 1 on a calm node. */
@@ -102,9 +105,8 @@ public final class Pacer {
 
     /** The pause that pays for a group of cells. It comes before them, so that a node's first group is paced too. */
     long pauseNs(RepairTask task, int cells) {
-        double slowdown = task.weight() > RepairTask.MEND_ONE.weight()
-                ? Math.min(slowdown(), MOST_SLOWDOWN_IF_AT_RISK)
-                : slowdown();
+        boolean atRisk = task.endangered() || (task == RepairTask.MEND_TWO && waves.stormLeftNs() == 0);
+        double slowdown = atRisk ? Math.min(slowdown(), MOST_SLOWDOWN_IF_AT_RISK) : slowdown();
         return (long) (cells * CELL_NS / task.weight() * slowdown);
     }
 

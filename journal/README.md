@@ -50,7 +50,8 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | [repair](repair.md) | Members repair their own cells, under throttles | Members still do. The throttles are replaced by [cheap-repair](cheap-repair.md) |
 | [many-drivers](many-drivers.md) | Drivers pause by the load that they meet, and moves reach the catalog in batches | The pauses are replaced by [cheap-repair](cheap-repair.md). The batches are current |
 | [swamped-machine](swamped-machine.md) | Drivers give a slow machine rests | Replaced by [cheap-repair](cheap-repair.md) |
-| [cheap-repair](cheap-repair.md) | Swaps go in batches, under one pacer | Current |
+| [cheap-repair](cheap-repair.md) | Swaps go in batches, under one pacer | Current, but its pace in a storm is replaced by [failovers-first](failovers-first.md) |
+| [failovers-first](failovers-first.md) | Background work sits out a storm and takes slow turns; what renewal and a crowded start cost | Current |
 | [drained-too-soon](drained-too-soon.md) | A drain ends only when the catalog has its moves | Current |
 
 ## Storage servers

@@ -37,6 +37,16 @@ class CrowdingTest {
         }
     }
 
+    /** A quarter of the requests are promotes, which makes a storm that never ends. */
+    @Test
+    void repairsTurnInAStormLeavesBusyCoresToClients() {
+        CrowdedPool crowd = new CrowdedPool(1, 18, 20_000, 3, 190_000).serve(1_600);
+        CrowdedPool.Course course = crowd.kill(2, 0, 15 * SECOND);
+        assertThat(crowd.pool.census().swapped()).isGreaterThan(2_000);
+        assertThat(course.busy().unanswered()).isZero();
+        assertThat(course.busy().longerNs()).isLessThan(8 * course.calm().longerNs());
+    }
+
     @Test
     void noCellWaitsForAMachineThatIsSixTimesSlower() {
         CrowdedPool crowd = new CrowdedPool(1, 48, 8_000, 4, 2 * FAST_MESSAGE_NS)

@@ -48,7 +48,8 @@ The simulated case has 18 nodes on 6 cores, 1,600 requests a second, of which a 
 | **Also no floor under the pace of cells with five members** | 42 ms | 60 ms | see the benchmark |
 
 The second real run also had a cheaper load generator, so not all of its gain is the pacer's. Its turn still began 80 swaps a second on each node, which is exactly the floor for cells that lack two members. That led to the third row.
-A node that has time to spare is not slowed: the dead node's seats were still whole 12 s into the storm.
+With the third, on five cores of a busy machine, a dead node's 5,000 seats were whole after 4.8 s on a calm fleet, and after 13.3 s in a storm that went on.
+Another such storm, with the machine busier still, had a few cells left at 14.8 s. So the target of 15 s has little room.
 
 We did not give drains the longer pause of moves, which would only put the same turn off. Nor did we for telling the catalog, since a cell that has just left a dead zone must be found.
 

@@ -100,7 +100,9 @@ def answered(state: State, operation: Operation) -> State | None:
         return None
     after = apply(state, call)
     if reply["outcome"] == "refused":
-        return state if after is None and record == state[:3] else None
+        # A retry finds the refusal that a veto left, but not its reason.
+        vetoed = operation.during_bar and after is not None and BARRED in after[1:3]
+        return state if (after is None or vetoed) and record == state[:3] else None
     return after if after and record == (state if call["op"] == "delete" else after)[:3] else None
 
 

@@ -14,6 +14,7 @@ import dev.tidepool.rpc.WaveGauge;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +55,7 @@ public final class Gossip {
     private final Pull pull;
     private final List<Entry> unsent = new ArrayList<>();
     private IntPredicate silent = node -> false;
+    private IntConsumer onLevel = node -> {};
     private Runnable onWhole = () -> {};
     private Scheduler.Timer afterBurst = () -> {};
     private long joinPauseNs = FIRST_JOIN_PAUSE_NS;
@@ -121,6 +123,11 @@ public final class Gossip {
         return caughtUp;
     }
 
+    /** The listener hears of a peer each time that this copy is found to hold all that the peer's does. */
+    public void onLevel(IntConsumer listener) {
+        onLevel = onLevel.andThen(listener);
+    }
+
     public void becomeWhole() {
         caughtUp = true;
         if (!whole) {
@@ -145,6 +152,7 @@ public final class Gossip {
     public void sawRoot(int node, long root) {
         if (whole && root == ledger.root()) {
             caughtUp = true;
+            onLevel.accept(node);
         }
         if (root != ledger.root() && (isQuiet() || scheduler.nowNs() - burstFromNs >= LONG_BURST_NS)) {
             pullFrom(node);
@@ -258,6 +266,7 @@ public final class Gossip {
             pulling = false;
             if (result == Pull.Result.LEVEL) {
                 becomeWhole();
+                onLevel.accept(node);
             } else if (result == Pull.Result.DECLINED && whole) {
                 // That node has no copy. If its seeds have none either, it knows nobody to ask until it is told.
                 rpc.tell(List.of(node), topic.news, Priority.BACKGROUND, invitation());

@@ -7,7 +7,6 @@ import dev.tidepool.health.Health;
 import dev.tidepool.health.NodeState;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.roster.Roster;
-import dev.tidepool.roster.RosterListener;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
@@ -100,15 +99,7 @@ public final class DiskCheck {
         ticker = new Ticker(store, rpc, roster, health, trust, witnessed);
         partners = new PartnerSync(store, replicas, health, rpc.scheduler(), PartnerSync.everything(rpc));
         evidence = new Evidence(trust.lineage);
-        trust.followStandingVouch(StandingVouch.isGiven(roster.view()));
-        roster.view().listen(new RosterListener() {
-            @Override
-            public void settingChanged(String name) {
-                if (name.equals(StandingVouch.SETTING)) {
-                    trust.followStandingVouch(StandingVouch.isGiven(roster.view()));
-                }
-            }
-        });
+        StandingVouch.follow(self, roster, trust::followStandingVouch);
         trust.onChange(new StandingsPublisher(trust, roster, rpc.scheduler())::changed);
         dispatcher.serve(WitnessService.SUPERSEDED, (tick, unused) -> {
             evidence.add(tick);

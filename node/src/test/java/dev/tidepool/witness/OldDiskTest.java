@@ -10,6 +10,7 @@ import dev.tidepool.repair.Pool;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.witness.DiskCheck.Finding;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -33,6 +34,36 @@ class OldDiskTest extends DiskStories {
         assertThat(finding(forgetful)).isEqualTo(Finding.UNWITNESSED);
         assertThat(pool.run(0, new Action.Promote("s0", 1))).isNotInstanceOf(Outcome.Answered.class);
 
+        pool.start(members.get(1));
+        pool.clock.runFor(2 * SECOND);
+        assertThat(primaryAfterPromoting("s0")).isEqualTo("s1");
+    }
+
+    /** The restored node hears either nobody, or only the two members that missed the end of the vouch. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2})
+    void anImageFromTheTimeOfAStandingVouchDoesNotBringItBack(int unaware) {
+        pool = new Pool(22, 7, 7, 1, 5);
+        List<Integer> members = pool.members(0);
+        int forgetful = members.get(0);
+        List<Integer> behind = members.subList(4, 7);
+        int aware = behind.get(2);
+        setStandingVouch(true);
+        image(List.of(forgetful));
+        behind.subList(0, unaware).forEach(pool::kill);
+        setStandingVouch(false);
+        behind.subList(unaware, 3).forEach(pool::kill);
+        assertThat(primaryAfterPromoting("s1")).isEqualTo("s1");
+        members.subList(1, 4).forEach(pool::kill);
+        IntPredicate apart = node -> node == (unaware == 0 ? forgetful : aware);
+        pool.network.cut(apart, node -> node > 0);
+        pool.network.cut(node -> node > 0, apart);
+        restore(List.of(forgetful), false);
+        behind.forEach(pool::start);
+        pool.clock.runFor(10 * SECOND);
+        assertThat(pool.run(0, new Action.Promote("s0", 1))).isNotInstanceOf(Outcome.Answered.class);
+
+        pool.network.heal();
         pool.start(members.get(1));
         pool.clock.runFor(2 * SECOND);
         assertThat(primaryAfterPromoting("s0")).isEqualTo("s1");

@@ -101,8 +101,9 @@ public final class Lookout implements AutoCloseable {
         return operator.fromRoster(StandingVouch::isGiven);
     }
 
-    public void setStandingVouch(boolean given) {
-        operator.change(StandingVouch.change(given));
+    /** Returns the names of the nodes that have yet to hear of it. */
+    public List<String> setStandingVouch(boolean given) {
+        return operator.change(StandingVouch.change(given));
     }
 
     @Override

@@ -1,9 +1,12 @@
 package dev.tidepool.cli.command.inspect;
 
 import dev.tidepool.cli.admin.Lookout;
+import dev.tidepool.cli.console.CommandFailure;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.csv.BadInputException;
+import dev.tidepool.csv.Words;
 import dev.tidepool.inspect.Inspector.Vouched;
+import dev.tidepool.witness.StandingVouch;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -58,7 +61,14 @@ public final class VouchCommand extends LookoutCommand {
         try (Lookout lookout = openLookout()) {
             boolean given = word.equals("show") ? lookout.hasStandingVouch() : word.equals("on");
             if (!word.equals("show")) {
-                lookout.setStandingVouch(given);
+                List<String> unreached = lookout.setStandingVouch(given);
+                if (!given && unreached.size() >= StandingVouch.PEERS) {
+                    throw new CommandFailure(
+                            Exit.UNKNOWN,
+                            "the standing vouch is off, but a restored disk could still learn the opposite from nodes that"
+                                    + " did not answer: " + Words.some(unreached)
+                                    + ". Run this again when they are back or removed");
+                }
             }
             console.result(
                     given

@@ -19,6 +19,19 @@ That was the wrong default. [The manual](../docs/disks.md) has the rule that rep
 The standing vouch is applied when a standing is read, and not stored with the seats, so taking it back works at once. It takes the same path
 to a renewal as the default. Only a clean reboot could have skipped that, which was not worth a second path.
 
+### An old disk's copy of the vouch
+
+The manual first only warned against restoring an image from the time of a standing vouch. The independent check restored one after the vouch was off, cut that node off
+from the others, and got two primaries under the default setting.
+
+| the node believes its copy | outcome |
+| --- | --- |
+| Once its roster has been level with one peer's, as for tokens | That peer may have missed the change, or have been rolled back with the same machine. `OldDiskTest` has a case with two peers that missed it |
+| Only after a fresh word from the operator | That is the vouch that is not standing |
+| Once it has been level with three peers on other machines | Chosen. It costs no message, since a node's heartbeats go to three others, and a cell with four members has three peers |
+
+If three nodes miss the change, they and one old disk look exactly like four members under the vouch. No node can tell, so `--standing off` then reports no success.
+
 ## What went, and what had to stay
 
 The note of a clean stop is gone, and so is the difference between a confirmed disk and an unwitnessed one. I expected to delete three more things.

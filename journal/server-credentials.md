@@ -95,3 +95,23 @@ With agents on credentials, the kernel suite then passed under every cut, and so
 Name constraints must be chosen before later nodes exist. Guessing a parent domain or a /24 would cover strangers, so the default is exactly the first
 nodes' hosts. A node outside them still votes, and serves under the cluster's own name. `openssl verify` refused a certificate that
 we made with the authority's key for another domain, and one for another address.
+
+## Removal, and a revocation across a cut
+
+The independent check found that a removed server's credential and token still read every volume. It also revoked a server from the wrong side of a cut between zones.
+The command exited with 0, and the server's promote was granted 5 s later.
+
+| option for a removal | outcome |
+| --- | --- |
+| Nodes refuse whoever the roster lists as removed | It covers earlier removals and those by old clients. But loading an old list of servers would let a discarded machine in again |
+| The removal also raises the generation | It outlasts that, and nodes of 0.4.0 honour it for credentials. Both are built |
+
+| a revocation of credentials holds | outcome |
+| --- | --- |
+| If every node saved it, or all but three | A large fleet often has more nodes down than that, and a dead rack would put every revocation in doubt |
+| If the nodes that missed it are a majority of no cell | Chosen. It is the search that `bar` makes, and is skipped for three or fewer |
+
+I guessed that this would do for tokens too, since a node that can reach four members soon hears of the change from them. The check's own case disproved it: one node was
+paused and cut off during the revocation, and granted a token's promote just after the cut healed. A gateway acts with a node's rights, so members cannot refuse it.
+A gateway that refused all tokens after losing touch would cost failovers, and need a timer. So revoking a server succeeds only if every node saved it, and `in_every_cell`
+in its JSON says whether the credentials are shut out already. A removal does not wait for that, since a token of a server with no volumes can only read.

@@ -116,6 +116,30 @@ class CredentialsTest {
         }
     }
 
+    @Test
+    void aChangeThatSilentNodesCouldDefeatIsNoSuccess(@TempDir Path folder) throws IOException, InterruptedException {
+        try (var yard = new Yard(folder)) {
+            yard.createVolumes(1);
+            yard.ok("repair stop");
+            yard.startAtNewAddresses(8);
+            Yard.await("n8 in the roster", () -> yard.run("what-if node:n8").exitCode() == Exit.OK);
+            yard.ok("down --node n4,n5,n6,n7");
+            assertThat(yard.run("credential revoke server s1").exitsWith(Exit.UNKNOWN))
+                    .contains("revoke them again");
+            Run off = yard.run("vouch --standing off");
+            off.exitsWith(Exit.UNKNOWN);
+            assertThat(off.err()).contains("restored disk");
+            yard.start(4, 5);
+            yard.awaitOk("read v0");
+            assertThat(yard.run("credential revoke server s1").exitsWith(Exit.UNKNOWN))
+                    .contains("take the tokens");
+            yard.ok("credential revoke reader hosts");
+            yard.ok("vouch --standing off");
+            yard.start(6, 7);
+            yard.ok("credential revoke server s1");
+        }
+    }
+
     private static Run as(Path credential, String line) {
         return Run.of(Stream.concat(Stream.of(line.split(" ", -1)), Stream.of("--cluster", credential))
                 .toArray());

@@ -62,7 +62,7 @@ public final class InventoryClient {
         return run(ServerChange.UNANSWERED, ServerChange::explainedBy, null, (made, done) -> made.unbar(server, done));
     }
 
-    /** It is refused while any volume names the server. */
+    /** It also revokes the server's credentials and tokens. It is refused while any volume names the server. */
     public CompletableFuture<ServerChange> removeServer(String server) {
         Names.check("server", server);
         return run(ServerChange.UNANSWERED, ServerChange::explainedBy, null, (made, done) -> made.remove(server, done));

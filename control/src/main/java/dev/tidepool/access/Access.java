@@ -60,7 +60,8 @@ public final class Access implements CredentialCheck, Signer {
 
     @Override
     public @Nullable Denial objectionTo(Claims claims) {
-        if (revocations.covers(claims.holder(), claims.generation())) {
+        if (revocations.covers(claims.holder(), claims.generation())
+                || (claims.role() == Role.SERVER && view.removed(claims.holder()))) {
             return Denial.REVOKED;
         }
         long expiry = claims.expirySeconds();
@@ -82,7 +83,7 @@ public final class Access implements CredentialCheck, Signer {
      * so a node that has been away must first catch up with the revocations that it missed.
      */
     public @Nullable Denial objectionToToken(String server, long generation) {
-        if (revocations.covers(Names.hash(server), generation)) {
+        if (revocations.covers(Names.hash(server), generation) || view.removed(server)) {
             return Denial.REVOKED;
         }
         return roster.gossip().caughtUp() ? null : Denial.UNPROVEN;

@@ -4,7 +4,6 @@ import dev.tidepool.env.Claims;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterListener;
 import dev.tidepool.roster.RosterView;
-import dev.tidepool.topology.Names;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -15,7 +14,7 @@ import java.util.Map;
  * of the roster, so every node keeps them on disk and needs no clock for them.
  */
 public final class Revocations {
-    public static final String PREFIX = "revoked.";
+    public static final String PREFIX = RosterView.REVOKED_PREFIX;
 
     private final RosterView view;
     private final Map<Long, Long> leastByHolder = Collections.synchronizedMap(new HashMap<>());
@@ -33,29 +32,16 @@ public final class Revocations {
         });
     }
 
-    /** The generation in which to issue a credential now. */
-    public static long generationOf(String holder, RosterView view) {
-        return view.number(settingOf(holder), 0);
-    }
-
-    /** Ends all that the holders were issued so far. The time makes it count even if the view lacks the last revocation. */
-    public static RosterChange revoke(List<String> holders, RosterView view, long nowSeconds) {
+    /** Ends all that the holders were issued so far. The time makes it count even if the editor lacks the last revocation. */
+    public static RosterChange revoke(List<String> holders, long nowSeconds) {
         var change = new RosterChange();
-        for (String holder : holders) {
-            long next =
-                    Math.max(generationOf(holder, view) + 1, Math.min(nowSeconds, Claims.MAX_GENERATION - (1 << 20)));
-            change.enforce(settingOf(holder), Long.toString(next));
-        }
+        holders.forEach(holder -> change.revoke(holder, Math.min(nowSeconds, Claims.MAX_GENERATION - (1 << 20))));
         return change;
     }
 
     /** Any thread may ask. The holder is the hash of its name. */
     public boolean covers(long holder, long generation) {
         return any && generation < leastByHolder.getOrDefault(holder, 0L);
-    }
-
-    private static String settingOf(String holder) {
-        return PREFIX + Long.toUnsignedString(Names.hash(holder), 16);
     }
 
     private void take(String setting) {

@@ -24,7 +24,9 @@ import dev.tidepool.driver.Request;
 import dev.tidepool.env.Claims;
 import dev.tidepool.env.Role;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterView;
+import dev.tidepool.rpc.Denial;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.volumes.Volumes;
 import dev.tidepool.wire.Bytes;
@@ -172,9 +174,28 @@ class SoundCallersTest {
     }
 
     @Test
+    void removalEndsAServersCredentialsAndTokensEvenIfItsNameIsAddedAgain() {
+        var node = cluster.pool.at(members.get(0)).node();
+        RosterView view = node.roster().view();
+        var site = view.server("s3");
+        cluster.pool.change(new RosterChange().removeServer("s3"));
+        long next = view.generationOf("s3");
+        var anew = cluster.new Party(Claims.of(Role.SERVER, "s3", next, Guarded.EXPIRY_SECONDS));
+        assertThat(reasonOf(anew.run(Transaction.READ))).isEqualTo(Outcome.Reason.CREDENTIAL_REVOKED);
+        assertThat(node.access().objectionToToken("s3", next)).isEqualTo(Denial.REVOKED);
+
+        cluster.pool.change(new RosterChange().addServer("s3", site));
+        cluster.pool.clock.runFor(30 * SECOND);
+        assertThat(reasonOf(cluster.server("s3").run(Transaction.READ))).isEqualTo(Outcome.Reason.CREDENTIAL_REVOKED);
+        assertThat(node.access().objectionToToken("s3", 0)).isEqualTo(Denial.REVOKED);
+        assertThat(node.access().objectionToToken("s3", next)).isNull();
+        assertThat(anew.answer(Transaction.READ).verdict()).isEqualTo(Verdict.OK);
+    }
+
+    @Test
     void revocationEndsOneHoldersCredentialsSoFarAndOutlastsARestart() {
         RosterView view = cluster.pool.at(members.get(0)).node().roster().view();
-        cluster.pool.change(Revocations.revoke(List.of("s1"), view, cluster.nowSeconds()));
+        cluster.pool.change(Revocations.revoke(List.of("s1"), cluster.nowSeconds()));
         cluster.pool.clock.runFor(30 * SECOND);
         for (int node : members) {
             cluster.pool.kill(node);
@@ -190,8 +211,7 @@ class SoundCallersTest {
         assertThat(cluster.pool.at(members.get(0)).node().access().refusals().example())
                 .isEqualTo("the credential of server s1, as it has been revoked");
         assertThat(cluster.server("s0").answer(Transaction.READ).verdict()).isEqualTo(Verdict.OK);
-        var anew = cluster
-        .new Party(Claims.of(Role.SERVER, "s1", Revocations.generationOf("s1", view), Guarded.EXPIRY_SECONDS));
+        var anew = cluster.new Party(Claims.of(Role.SERVER, "s1", view.generationOf("s1"), Guarded.EXPIRY_SECONDS));
         assertThat(anew.answer(new Action.Promote("s1", 1)).verdict()).isEqualTo(Verdict.OK);
     }
 

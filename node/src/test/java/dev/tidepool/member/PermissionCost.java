@@ -31,8 +31,7 @@ public final class PermissionCost {
 
     public static void main(String[] unused) {
         var pool = new Pool(1, 7, 4, 1, VOLUMES);
-        pool.change(Revocations.revoke(
-                List.of("s9"), pool.at(pool.id(0)).node().roster().view(), 1));
+        pool.change(Revocations.revoke(List.of("s9"), 1));
         pool.clock.runFor(5 * SECOND);
         Node node = pool.at(pool.id(0)).node();
         var permissions = new Permissions(node.replicas(), node.access(), () -> 0, cell -> {});

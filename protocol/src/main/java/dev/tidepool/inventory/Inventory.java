@@ -130,13 +130,32 @@ public final class Inventory {
         new Eviction(rpc, volumes, lister, new Eviction.Plan(evicted, heir, roster()::barred), done).start();
     }
 
-    /** Refused while any volume names the server, or its stand-in. */
+    /** Also revokes its credentials and tokens. Refused while any volume names the server, or its stand-in. */
     public void remove(String server, Consumer<ServerChange> done) {
         Runnable remove = () -> change(
                 new RosterChange().removeServer(server),
                 done,
-                unreached -> done.accept(ServerChange.of(ServerChange.Status.OK, server + " is removed")));
+                unreached -> Enforcement.holds(
+                        rpc,
+                        volumes,
+                        roster().nodes(),
+                        unreached,
+                        holds -> done.accept(removed(server, holds, unreached.size()))));
         ifKnown(server, done, () -> ifUnused(server, done, () -> ifUnused(Names.standInFor(server), done, remove)));
+    }
+
+    private ServerChange removed(String server, boolean everyCellKnows, int unreached) {
+        if (everyCellKnows && roster().protocol() >= Protocol.V3) {
+            String late = unreached == 0
+                    ? ""
+                    : "; a node that did not answer lets its tokens read until it hears from another";
+            return ServerChange.of(
+                    ServerChange.Status.OK, server + " is removed, and its credentials and tokens are revoked" + late);
+        }
+        String doubt = everyCellKnows
+                ? "nodes of 0.4.0 take its tokens until `tidepool upgrade finish`"
+                : "some cells did not answer, so run `tidepool credential revoke server` on it until that succeeds";
+        return ServerChange.of(ServerChange.Status.UNKNOWN, server + " is removed, but " + doubt);
     }
 
     private void ifUnused(String server, Consumer<ServerChange> refused, Runnable then) {

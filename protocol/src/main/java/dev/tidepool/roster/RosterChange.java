@@ -28,6 +28,7 @@ public final class RosterChange {
     private final Map<String, Site> servers = new LinkedHashMap<>();
     private final List<String> removedServers = new ArrayList<>();
     private final Map<String, String> settings = new LinkedHashMap<>();
+    private final Map<String, Long> revoked = new LinkedHashMap<>();
     private final List<Entry> shards = new ArrayList<>();
     private final Set<Long> enforced = new HashSet<>();
     private int protocol = Protocol.V1;
@@ -55,10 +56,18 @@ public final class RosterChange {
         return this;
     }
 
+    /** Also revokes it, so that adding the name again does not let the old machine in. */
     public RosterChange removeServer(String name) {
         removedServers.add(Names.check("server", name));
         enforced.add(Kind.SERVER.key(name));
-        return barServer(name, false);
+        return revoke(name, 0).barServer(name, false);
+    }
+
+    /** Ends all that the holder was issued so far. Its next generation is at least {@code least}. */
+    public RosterChange revoke(String holder, long least) {
+        revoked.put(holder, least);
+        enforced.add(Kind.SETTING.key(RosterView.revokedSetting(holder)));
+        return this;
     }
 
     /** A bar outlasts {@link #addServer}, so that loading an old list of servers does not lift it. */
@@ -149,6 +158,11 @@ public final class RosterChange {
         servers.forEach((name, site) -> put.accept(Kind.SERVER.key(name), new Server(name, site)));
         removedServers.forEach(name -> put.accept(Kind.SERVER.key(name), new Server(name, null)));
         settings.forEach((name, value) -> put.accept(Kind.SETTING.key(name), new Setting(name, value)));
+        revoked.forEach((holder, least) -> {
+            String name = RosterView.revokedSetting(holder);
+            long next = Math.max(view.generationOf(holder) + 1, least);
+            put.accept(Kind.SETTING.key(name), new Setting(name, Long.toString(next)));
+        });
         shards.forEach(shard -> entries.merge(shard.key(), shard, (one, other) -> one.beats(other) ? one : other));
         if (protocol > view.protocol()) {
             Entry level = Protocol.entry(protocol);

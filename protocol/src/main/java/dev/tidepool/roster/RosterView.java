@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -52,6 +53,9 @@ public final class RosterView {
     /** Starts the setting that is {@code true} while a server is barred. */
     public static final String BAR_PREFIX = "server.barred.";
 
+    /** Starts the setting that holds the lowest generation of a holder's credentials and tokens that is still good. */
+    public static final String REVOKED_PREFIX = "revoked.";
+
     private static final Pattern BAR_SETTING = Pattern.compile(Pattern.quote(BAR_PREFIX) + "[0-9a-f]{1,16}");
     private static final Pattern VERSION_SETTING =
             Pattern.compile(Pattern.quote(NodeVersion.SETTING_PREFIX) + "[0-9]{1,10}");
@@ -66,7 +70,7 @@ public final class RosterView {
     private final Map<Site, Site> sites = new HashMap<>();
     // By the hashes of their names. Members ask on the way to each grant.
     private final Set<Long> barred = new HashSet<>();
-    private final Set<Long> removedServers = new HashSet<>();
+    private final Set<Long> removedServers = ConcurrentHashMap.newKeySet();
     private @Nullable List<Integer> memberIds;
     private int protocol = Protocol.V1;
     private long changes;
@@ -192,7 +196,21 @@ public final class RosterView {
 
     /** Whether the cluster once had the server, and has not got it back. */
     public boolean removed(String server) {
-        return !removedServers.isEmpty() && removedServers.contains(Names.hash(server));
+        return !removedServers.isEmpty() && removed(Names.hash(server));
+    }
+
+    /** By the hash of its name. Any thread may ask. */
+    public boolean removed(long server) {
+        return !removedServers.isEmpty() && removedServers.contains(server);
+    }
+
+    /** The generation in which to issue the holder's credentials and tokens now. */
+    public long generationOf(String holder) {
+        return number(revokedSetting(holder), 0);
+    }
+
+    static String revokedSetting(String holder) {
+        return REVOKED_PREFIX + Long.toHexString(Names.hash(holder));
     }
 
     /** Whether the server exists and is not barred. */

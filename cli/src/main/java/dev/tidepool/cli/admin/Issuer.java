@@ -57,12 +57,12 @@ public final class Issuer {
     public List<Credential> issue(Role role, List<String> names, Duration life) {
         return operator.fromRoster(view -> names.stream()
                 .map(name -> Credential.issue(
-                        operator.connection.cluster, role, name, Revocations.generationOf(name, view), now.plus(life)))
+                        operator.connection.cluster, role, name, view.generationOf(name), now.plus(life)))
                 .toList());
     }
 
     /** Returns the names of the nodes that have yet to hear of it. */
     public List<String> revoke(List<String> names) {
-        return operator.change(operator.fromRoster(view -> Revocations.revoke(names, view, now.getEpochSecond())));
+        return operator.change(Revocations.revoke(names, now.getEpochSecond()));
     }
 }

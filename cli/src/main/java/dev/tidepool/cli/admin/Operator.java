@@ -1,6 +1,5 @@
 package dev.tidepool.cli.admin;
 
-import dev.tidepool.access.Revocations;
 import dev.tidepool.catalog.ShardMap;
 import dev.tidepool.catalog.Shards;
 import dev.tidepool.cli.console.CommandFailure;
@@ -9,6 +8,7 @@ import dev.tidepool.csv.BadInputException;
 import dev.tidepool.health.LossCheck;
 import dev.tidepool.inspect.Inspector;
 import dev.tidepool.inspect.RemovalCost;
+import dev.tidepool.inventory.Enforcement;
 import dev.tidepool.repair.Census;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterChange;
@@ -96,7 +96,7 @@ public final class Operator implements AutoCloseable {
     /** The generation in which to issue the holder's credentials and tokens now. */
     public long generationOf(String holder) {
         fetchRoster();
-        return fromRoster(view -> Revocations.generationOf(holder, view));
+        return fromRoster(view -> view.generationOf(holder));
     }
 
     /** The protocol level that is on. */
@@ -128,6 +128,16 @@ public final class Operator implements AutoCloseable {
                 .map(NodeInfo::name)
                 .sorted()
                 .toList());
+    }
+
+    /** Whether every cell has a majority outside the named nodes, which missed a change that they are to enforce. */
+    public boolean holdsWithout(List<String> unreached) {
+        return connection.await(done -> {
+            RosterView view = editor.reader().view();
+            var volumes = new Volumes(connection.rpc, new ShardMap(view, null));
+            Set<Integer> unaware = unreached.stream().map(NodeInfo::idOf).collect(Collectors.toSet());
+            Enforcement.holds(connection.rpc, volumes, view.nodes(), unaware, done);
+        });
     }
 
     /** Returns null, or why the change is not confirmed. */

@@ -111,7 +111,7 @@ class AgentCredentialTest extends AgentRig {
             operator.inventory().unbar("west").join();
             await(() -> get("/readyz").contains(" 200 "));
             operator.inventory().removeServer("west").join();
-            await(() -> get("/readyz").contains("no_such_server"));
+            await(() -> get("/readyz").contains("credential_revoked"));
         }
     }
 
@@ -179,10 +179,7 @@ class AgentCredentialTest extends AgentRig {
     }
 
     private void revoke() {
-        NodeProcess node = cluster.process(0);
-        cluster.change(node.loop()
-                .call(() ->
-                        Revocations.revoke(List.of("west"), node.node().roster().view(), 0)));
+        cluster.change(Revocations.revoke(List.of("west"), 0));
     }
 
     private String put(String volume) throws IOException {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidepool.access.Revocations;
 import dev.tidepool.env.Scheduler;
-import dev.tidepool.roster.RosterView;
 import dev.tidepool.server.gateway.access.Authority;
 import dev.tidepool.server.gateway.access.Caller;
 import dev.tidepool.server.gateway.access.Tokens;
@@ -187,8 +186,7 @@ class AccessTest extends ServedCluster {
     void revokingAServerEndsItsTokensOnEveryNodeAndOnOneThatWasAway() throws IOException {
         String stolen = mint(Caller.Role.SERVER, "west");
         cluster.stop(cluster.nodes.get(6));
-        RosterView view = cluster.process(0).node().roster().view();
-        cluster.change(cluster.process(0).loop().call(() -> Revocations.revoke(List.of("west"), view, 1_000)));
+        cluster.change(Revocations.revoke(List.of("west"), 1_000));
         assertThat(first.token(stolen).post("promote", PROMOTE).message()).contains("revoked");
         assertThat(second.token(stolen).get("/v1/whoami").summary()).isEqualTo(STRANGER);
         assertThat(second.token(mint(Caller.Role.SERVER, "east"))

@@ -94,27 +94,45 @@ public final class CredentialCommand extends ClusterCommand {
             var issuer = new Issuer(operator);
             names.forEach(name -> checkRole(role, name, issuer));
             if (verb == Verb.REVOKE) {
-                return revoke(issuer, role == Role.SERVER && operator.protocol() < Protocol.V3);
+                return revoke(operator, issuer, role == Role.SERVER);
             }
             issue(role, all ? issuer.servers() : names, life, issuer, file);
         }
         return Exit.OK;
     }
 
-    private int revoke(Issuer issuer, boolean tokensMayWork) {
+    /** A credential is checked by a cell's majority, but a token by the one node that it is shown to. */
+    private int revoke(Operator operator, Issuer issuer, boolean haveTokens) {
+        boolean upgraded = operator.protocol() >= Protocol.V3;
         List<String> unreached = issuer.revoke(names);
         if (!unreached.isEmpty()) {
             console.note("these nodes did not answer, and learn of it when they next hear from another: "
                     + Words.some(unreached));
         }
+        boolean inEveryCell = operator.holdsWithout(unreached);
+        boolean tokensMayWork = haveTokens && !(upgraded && unreached.isEmpty());
+        String doubt = "";
+        if (!inEveryCell) {
+            doubt = "; some cells did not answer, and may still let them in, so revoke them again";
+        } else if (tokensMayWork) {
+            doubt = upgraded
+                    ? "; the credentials are refused, but a node that did not answer may still take the tokens."
+                            + " Revoke again when it is back or removed"
+                    : "; nodes of 0.4.0 refuse the credentials, but still take the tokens."
+                            + " Finish the upgrade, or retire the tokens' key";
+        }
         console.result(
-                "revoked " + String.join(", ", names)
-                        + (tokensMayWork
-                                ? "; nodes of 0.4.0 refuse the credentials, but still take the tokens."
-                                        + " Finish the upgrade, or retire the tokens' key"
-                                : ""),
-                Map.of("revoked", names, "unreached", unreached, "tokens_may_work", tokensMayWork));
-        return tokensMayWork ? Exit.UNKNOWN : Exit.OK;
+                "revoked " + String.join(", ", names) + doubt,
+                Map.of(
+                        "revoked",
+                        names,
+                        "unreached",
+                        unreached,
+                        "in_every_cell",
+                        inEveryCell,
+                        "tokens_may_work",
+                        tokensMayWork));
+        return doubt.isEmpty() ? Exit.OK : Exit.UNKNOWN;
     }
 
     private Duration life() {

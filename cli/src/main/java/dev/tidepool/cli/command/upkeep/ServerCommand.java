@@ -69,7 +69,7 @@ public abstract class ServerCommand extends ClusterCommand {
         }
     }
 
-    @Command(name = "remove-server", header = "Forget a storage server that no volume names.")
+    @Command(name = "remove-server", header = "Forget a storage server that no volume names, and revoke it.")
     public static final class Remove extends ServerCommand {
         @Override
         CompletableFuture<ServerChange> change(InventoryClient inventory, String name) {

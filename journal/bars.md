@@ -90,6 +90,10 @@ without this member, and four of the seats that it names have been wiped since. 
 A read needs no member's word. If it is answered, or the volume is gone, the row does not matter. `bar` also requires that at most three of the cell's present members missed the bar.
 The first read that fails ends the others. A node with over 1,000 such volumes names none, and the list is incomplete.
 
+Rows of lost races had one more cost. After 20 creations of one name, the census counted 19 cells too many until the scrub came by, as only a cell that lacks members is looked up.
+The loser could delete its cell. But a rebuilt shard takes a deleted cell of the same epoch for the end of the volume, and would bury the winner.
+So the loser only tells its members, and they ask the catalog. A creator that dies still leaves its cell to the scrub.
+
 ## Revocation
 
 A token had no generation, so `credential revoke` could not end it. A time of issue would need no node, but a token from a machine whose clock is ahead would outlive its revocation. So `token server`

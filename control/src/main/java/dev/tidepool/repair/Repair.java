@@ -3,6 +3,7 @@ package dev.tidepool.repair;
 import dev.tidepool.catalog.Catalog;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
+import dev.tidepool.creation.Abandonment;
 import dev.tidepool.driver.Driver;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.health.Health;
@@ -137,7 +138,7 @@ public final class Repair {
         });
         cluster.onChange(this::nodesChanged);
         queue.onRoomAgain(task -> {
-            if (task != RepairTask.LOOK_UP) {
+            if (task != RepairTask.LOOK_UP && task != RepairTask.ABANDONED) {
                 scanner.request(task == RepairTask.FOLLOW || task == RepairTask.REBALANCE);
             }
         });
@@ -147,6 +148,7 @@ public final class Repair {
                 tasks.resume();
             }
         });
+        dispatcher.serve(Abandonment.METHOD, (hint, responder) -> queue.add(RepairTask.ABANDONED, hint.cell()));
         dispatcher.serve(Census.METHOD, (nothing, responder) -> responder.answer(census()));
         scrub.start(settings.scrubNs());
         scheduler.after(SHORTCUTS_AFTER_NS, () -> {
@@ -283,7 +285,7 @@ public final class Repair {
                     seat != null && selector.lacksShortcuts(seat) && reconfigurer.renew(state, done);
                 case FOLLOW_UP -> replicaGc.followUp(replica, state, done);
                 case RETIRE -> replicaGc.retire(state, done);
-                case LOOK_UP -> seat != null && leftovers.lookUp(state, done);
+                case LOOK_UP, ABANDONED -> seat != null && leftovers.lookUp(task, state, done);
                 case SCRUB -> scrub.visit(state, done);
             };
         }

@@ -9,6 +9,12 @@ import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.consensus.Consensus;
 import dev.tidepool.consensus.Install;
 import dev.tidepool.consensus.Offer;
+import dev.tidepool.creation.Abandonment;
+import dev.tidepool.creation.Creation;
+import dev.tidepool.creation.Creator;
+import dev.tidepool.creation.NewVolume;
+import dev.tidepool.rpc.Priority;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -45,6 +51,26 @@ class LeftoverTest {
         pool.becomesWholeWithin(5 * SECOND);
         pool.within(
                 120 * SECOND, () -> pool.at(members.get(0)).node().replicas().get(STRAY) == null);
+        pool.becomesWholeWithin(0);
+    }
+
+    @Test
+    void theCellsThatLoseARaceForANameAreNotCounted() {
+        var ended = new ArrayList<Creation.Status>();
+        for (int i = 0; i < 20; i++) {
+            new Creator(pool.client, pool.at(pool.id(0)).node().roster().view())
+                    .create(new NewVolume("raced", "s0", "s3"), creation -> ended.add(creation.status()));
+        }
+        pool.clock.runFor(2 * SECOND);
+        assertThat(ended).hasSize(20).containsOnlyOnce(Creation.Status.CREATED);
+        assertThat(pool.census().cellsWith(7)).isEqualTo(pool.cells() + 1);
+    }
+
+    @Test
+    void aFalseHintTakesNoCellOutOfTheCount() {
+        var hint = new Abandonment(pool.routes.get(0).cell());
+        pool.client.tell(pool.members(0), Abandonment.METHOD, Priority.BACKGROUND, hint);
+        pool.clock.runFor(2 * SECOND);
         pool.becomesWholeWithin(0);
     }
 

@@ -108,6 +108,11 @@ final class NewCell implements Courier.Recipient<Optional<Seat>> {
                 false,
                 plan.keys(),
                 plan.receipts());
-        seeder.install(first, (answered, synced) -> done.accept(synced == Seat.PER_CELL ? first : null));
+        seeder.install(first, (answered, synced) -> {
+            if (synced < Seat.PER_CELL) {
+                seeder.abandon(first.location());
+            }
+            done.accept(synced == Seat.PER_CELL ? first : null);
+        });
     }
 }

@@ -1,6 +1,7 @@
 package dev.tidepool.creation;
 
 import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Location;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Consensus;
 import dev.tidepool.consensus.Install;
@@ -23,11 +24,13 @@ final class Seeder {
     /** A restored state counts once more for each this many bytes of keys, so that a batch fits a message. */
     private static final int KEY_BYTES_PER_INSTALL = 512;
 
+    private final Rpc rpc;
     private final Courier<Long, Optional<Seat>, Offer, Offer.Granted> offers;
     private final Courier<CellState, Install.Holding, Install, Install.Report> installs;
 
     /** {@code onSilent} hears of a node that did not answer, before any of its items do. */
     Seeder(Rpc rpc, Priority priority, IntConsumer onSilent) {
+        this.rpc = rpc;
         offers = new Courier<>(
                 rpc,
                 new Courier.Service<Long, Optional<Seat>, Offer, Offer.Granted>(
@@ -53,6 +56,11 @@ final class Seeder {
     /** The answer is empty if the node has a state of this cell already. */
     void offer(int node, long cell, Courier.Recipient<Optional<Seat>> recipient) {
         offers.send(node, cell, recipient);
+    }
+
+    /** If the hint is lost, the scrub finds the cell. */
+    void abandon(Location cell) {
+        rpc.tell(cell.nodes(), Abandonment.METHOD, Priority.BACKGROUND, new Abandonment(cell.cell()));
     }
 
     /** Hears how many members answered, and how many of them hold a seat and have synced the state. */

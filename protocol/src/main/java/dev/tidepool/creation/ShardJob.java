@@ -192,8 +192,7 @@ final class ShardJob {
     }
 
     /** Null if the claim is lost for good and the name is still free. */
-    private static @Nullable Creation judge(
-            Order order, Amendment.Claim claim, CatalogReply<Entries> reply, int index) {
+    private @Nullable Creation judge(Order order, Amendment.Claim claim, CatalogReply<Entries> reply, int index) {
         Entries entries = reply.answer();
         if (entries == null) {
             return Creation.without(Status.UNKNOWN, "the catalog did not confirm it in time");
@@ -202,6 +201,9 @@ final class ShardJob {
         if (entry.cell() == claim.location().cell()) {
             var route = new Route(claim.name(), claim.location(), order.record(claim.firstEpoch()));
             return new Creation(Status.CREATED, route, "");
+        }
+        if (entry.version() > claim.seenVersion()) {
+            shop.seeder().abandon(claim.location());
         }
         if (entry.version() > claim.seenVersion() + 1 && entry.epoch() > claim.firstEpoch()) {
             return Creation.without(Status.UNKNOWN, "the name was deleted and created again meanwhile");

@@ -43,27 +43,30 @@ public final class Leftovers {
     }
 
     /** Returns false if there is nothing to ask. Otherwise runs {@code done} once, later. */
-    public boolean lookUp(CellState state, Runnable done) {
-        if (state.isSystem()
-                || scanner.isSetAside(state.cell())
-                || new RepairNeed(state, cluster.now()).healthy() == Seat.PER_CELL) {
+    public boolean lookUp(RepairTask task, CellState state, Runnable done) {
+        boolean mended = task == RepairTask.LOOK_UP && new RepairNeed(state, cluster.now()).healthy() == Seat.PER_CELL;
+        if (state.isSystem() || scanner.isSetAside(state.cell()) || mended) {
             return false;
         }
-        ask(state, false, done);
+        ask(task, state, false, done);
         return true;
     }
 
     /** One member's word shows that a cell is in use. Only a majority's may take it out of the alerts. */
-    private void ask(CellState state, boolean ofMajority, Runnable done) {
+    private void ask(RepairTask task, CellState state, boolean ofMajority, Runnable done) {
         long cell = state.cell();
         catalog.lookUp(List.of(state.name()), ofMajority, Priority.BACKGROUND, CATALOG_NS, reply -> {
             Entries entries = reply.answer();
             Location listed = entries == null ? null : entries.first().location();
             if (entries == null) {
-                queue.add(RepairTask.LOOK_UP, cell);
+                if (task == RepairTask.ABANDONED) {
+                    queue.retry(task, cell);
+                } else {
+                    queue.add(task, cell);
+                }
             } else if (listed == null || listed.cell() != cell) {
                 if (!entries.fresh()) {
-                    ask(state, true, done);
+                    ask(task, state, true, done);
                     return;
                 }
                 scanner.setAside(cell);

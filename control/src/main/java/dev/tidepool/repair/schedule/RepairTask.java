@@ -23,6 +23,8 @@ public enum RepairTask {
     REBALANCE(1),
     /** The cell has no quorum, or cannot be mended. That is no trouble if the catalog shows it to be a leftover. */
     LOOK_UP(0.4),
+    /** Its creator has given the cell up, which the catalog has to confirm. */
+    ABANDONED(0.4),
     /** The row may be of no more use. */
     RETIRE(0.4),
     SCRUB(0.4),
@@ -57,12 +59,12 @@ public enum RepairTask {
     }
 
     public boolean changesSeats() {
-        return this != FOLLOW_UP && this != LOOK_UP && this != RETIRE && this != SCRUB;
+        return this != FOLLOW_UP && this != LOOK_UP && this != ABANDONED && this != RETIRE && this != SCRUB;
     }
 
     long delayNs(RepairSettings settings) {
         return switch (this) {
-            case MEND_NO_SLACK, MEND_TWO, MEND_ONE, DRAIN, RENEW, REBALANCE, SCRUB, RESTORE_SHORTCUTS -> 0;
+            case MEND_NO_SLACK, MEND_TWO, MEND_ONE, DRAIN, RENEW, REBALANCE, ABANDONED, SCRUB, RESTORE_SHORTCUTS -> 0;
             case MEND_IN_DOUBT -> 2 * Scheduler.SECOND;
             // Longer than a swap takes, so that none under way is fenced.
             case FOLLOW_UP -> 5 * Scheduler.SECOND;

@@ -78,7 +78,7 @@ that a search is incomplete whenever something was assumed.
 ### A row that no volume uses
 
 In a soak no list was complete for the last 440 s, and all 9 bars ended as unknown, though the cluster was whole 12 times. One row is enough for that: its cell lost a race, was deleted or went on
-without this member, and four of the seats that it names have been wiped since. Tests show that for each of the three. The soak had not logged which row it was.
+without this member, and four of the seats that it names have been wiped since. Tests show that for each of the three. A second soak logged the row: a deleted cell whose name was in use again. Deleted rows are now passed over, as they can decide nothing.
 
 | Option | Trouble |
 | --- | --- |

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.catalog.ShardMap;
 import dev.tidepool.cell.Action;
+import dev.tidepool.cell.Batch;
 import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Command;
 import dev.tidepool.cell.Membership;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.cell.VolumeRecord;
@@ -24,6 +26,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** When a search is complete, though rosters and rows are out of date. The one volume is on s0 and s1. */
@@ -121,10 +124,10 @@ class CoverageTest {
         assertThat(page(inventory, ON_S3).complete()).isFalse();
     }
 
-    /** The name is another cell's, as after a lost race, or nobody's, as after a deletion that the node missed. */
+    /** The name is another cell's, as after a lost race or its reuse, or nobody's, as after a deletion that the node missed. */
     @ParameterizedTest
-    @ValueSource(strings = {"v0", "deleted"})
-    void aLeftoverWhoseMembersWereWipedSinceHoldsUpNoListOrBar(String name) {
+    @CsvSource({"v0, false", "v0, true", "gone, false"})
+    void aLeftoverWhoseMembersWereWipedSinceHoldsUpNoListOrBar(String name, boolean deleted) {
         long stray = 42;
         List<Integer> nodes = roster.nodeIds().subList(0, Seat.PER_CELL);
         List<Seat> seats = nodes.stream()
@@ -132,7 +135,8 @@ class CoverageTest {
                 .map(granted -> granted.seats().get(0).orElseThrow())
                 .toList();
         nodes.subList(1, 5).forEach(this::wipe);
-        var state = CellState.first(stray, seats, name, new VolumeRecord(1, "s0", "s1"));
+        var first = CellState.first(stray, seats, name, new VolumeRecord(1, "s0", "s1"));
+        CellState state = deleted ? new Batch(List.of(new Command(1, 1, new Action.Delete()))).applyTo(first) : first;
         pool.change(new RosterChange().stopRepair(true));
         pool.ask(nodes.get(0), Consensus.INSTALL, new Install(List.of(state)));
 

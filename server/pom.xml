@@ -11,6 +11,8 @@
 
   <properties>
     <protobuf.version>4.36.2</protobuf.version>
+    <!-- Each test starts a cluster of its own. -->
+    <tests.methods>concurrent</tests.methods>
   </properties>
 
   <dependencies>

@@ -27,7 +27,7 @@ The other was a cell blocked by a value that has some votes and can get no more.
 members that have voted for it, and closes the slot with a refusal. If four have voted for it, they vote again and decide it.
 
 **What is left.** If one to three members have voted for it, and with the silent ones they make four, nobody can tell whether it was decided. The cell then waits for a
-silent member, or for `unbar`, and `bar` reports unknown. We chose that over a grant. To keep it rare, `bar` closes every slot in which it finds such a vote.
+silent member, or for `unbar`, and `bar` reports unknown. We chose that over a grant. If the silent member was wiped, the wait has no end but `unbar`, as `bar` says. To keep it rare, `bar` closes every slot in which it finds such a vote.
 
 `bar` saves the mark on every node, and then searches with the nodes that did not save it counted as silent. A complete search thus shows that each cell has at most three members
 that could still vote for the server. Members also refuse a new cell's first state that names it, and `bar` defeats the claim of any that was installed before.

@@ -86,7 +86,8 @@ public final class Inventory {
         String message = server + " is barred; volumes handed to their other copy: " + report.handedOver();
         if (!enforced || !report.settled()) {
             String doubt = enforced
-                    ? "; some cells did not answer, and it may still promote there, so bar it again"
+                    ? "; some cells did not answer, and it may still promote there, so bar it again."
+                            + " If that lasts with all nodes up, keep the server off, unbar it, and bar it again"
                     : "; nodes of 0.4.0 could still give it a copy, so bar it again after `tidepool upgrade finish`";
             done.accept(new ServerChange(ServerChange.Status.UNKNOWN, message + doubt, report.unanswered()));
             return;

@@ -52,3 +52,5 @@ A stale seed costs only the old sweep. `planted --save-seeds` renews them.
 - `testing/kernel/disks` failed in three of six runs, with every answer right. It waited for the notice of an old disk. The first guess was that renewal
   had ended the node's questions to its witnesses, but the node never stops asking. It had been killed before its first tick, so no witness could know.
   With time for a tick, six of six runs gave the notice.
+- With four clusters and the planted bugs on 4 cores, `RecoveryTest` failed once. It starts four removed nodes, and one learnt of its removal
+  and exited before the last had started, which `up` rightly reports. The test now accepts that one reason.

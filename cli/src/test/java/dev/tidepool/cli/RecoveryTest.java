@@ -205,7 +205,12 @@ class RecoveryTest {
             assertThat(recovered.epoch()).isGreaterThan(1L << 50);
 
             // The dropped secondary knows only the old cell, whose four lost members now run again.
-            yard.start(1, 2, 3, 4);
+            Run returned = yard.run(Yard.UP + " --machine m1,m2,m3,m4");
+            if (returned.exitCode() != Exit.OK) {
+                assertThat(returned.err())
+                        .as("one may hear of its removal before the last has started")
+                        .contains("must not run: it was removed");
+            }
             try (var server = TidepoolClient.builder().locationsFile(locations).open(yard.file)) {
                 assertThat(server.blocking().read("v1")).isInstanceOf(Reply.Ok.class);
                 // The first try went to the old cell, so it may end as unknown.

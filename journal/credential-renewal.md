@@ -21,8 +21,16 @@ A rotation still needs new files, so issuing had to become quick.
 
 The request carries the credential's secret, inside a packet that is sealed under it. With only a key id, a caller could name a key that its credential was not from.
 
-The node decides when a renewal is due, so the server's clock plays no part. The new life is always 30 days, from 15 days before the end. Keeping the
-life that the operator chose would need a field that 0.4.0's credentials lack, and a short one would keep the week's notice ringing for ever.
+The node decides when a renewal is due, so the server's clock plays no part. At first it renewed any server's credential for 30 days.
+A reader of the manual showed what that meant: one that was issued for three minutes had 30 days a second after its agent started, and the upgrade broke 0.4.0's promise that a stolen one ends.
+
+| where the leave to renew is kept | why not, or why |
+| --- | --- |
+| The spare bit of the claims | It has no room for a life, and a client of 0.4.0 sets it when it reads the file |
+| A setting for each server in the roster | It would take 40,000 entries, and make that server's older credentials renewable too |
+| **A signed line in the credential's file** | Chosen. It names the life and is bound to the claims, and 0.4.0 ignores it. Packets and nodes carry nothing more |
+
+It is given by default from 30 days on. Half of that is well outside the week's notice, and whoever picks a shorter life probably means it.
 
 The renewed credential goes into the data folder, since the unit and a Kubernetes secret both make the given file read-only.
 

@@ -15,8 +15,10 @@ import dev.tidepool.wire.Bytes;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -32,6 +34,15 @@ class CredentialsTest {
             yard.ok("create only-s1 s1");
             yard.run("credential issue server s1").exitsWith(Exit.BAD_INPUT);
             yard.run("credential issue server s9 --days 1").exitsWith(Exit.BAD_INPUT);
+            for (String terms : List.of("30", "1 --renew", "29", "90 --no-renew")) {
+                boolean renews = terms.equals("30") || terms.endsWith(" --renew");
+                String said = yard.ok("credential issue server s1 --days " + terms + " --out", folder);
+                assertThat(said.contains("renews")).as(terms).isEqualTo(renews);
+                assertThat(Files.readString(folder.resolve("s1.credential")).contains("renewal="))
+                        .as(terms)
+                        .isEqualTo(renews);
+            }
+            yard.run("credential issue reader hosts --days 90 --renew").exitsWith(Exit.BAD_INPUT);
             yard.ok("credential issue server --all --days 30 --out", folder);
             yard.ok("credential issue reader ../hosts --days 30 --out", folder);
             Path s1 = folder.resolve("s1.credential");

@@ -77,7 +77,7 @@ public final class ClientBuilder {
     }
 
     /**
-     * For a client that is opened on this storage server's credential: it has the credential renewed before it expires,
+     * For a client that is opened on this storage server's credential: it has a renewable one renewed before it expires,
      * and keeps the result in this file for its next start.
      */
     public ClientBuilder renewCredential(String server, Path keptIn) {

@@ -5,7 +5,9 @@ import dev.tidepool.env.Role;
 import dev.tidepool.wire.Bytes;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.time.Instant;
+import java.util.Objects;
 
 /**
  * A storage server's or host's own secret. Any node derives it again from the claims in a packet, so it needs no
@@ -13,7 +15,7 @@ import java.time.Instant;
  *
  * @param keyId of the cluster key that it was derived from, and ends with
  */
-public record Credential(String name, Claims claims, int keyId, Bytes secret) {
+public record Credential(String name, Claims claims, int keyId, Bytes secret, RenewalPermit permit) {
     private static final int SECRET_BYTES = 32;
 
     /** Sets this apart from all else that is derived from a cluster key. */
@@ -25,23 +27,39 @@ public record Credential(String name, Claims claims, int keyId, Bytes secret) {
         }
     }
 
-    /** Derives one from the cluster's active key. */
+    /** Derives one from the cluster's active key. It ends at its expiry. */
     public static Credential issue(ClusterFile cluster, Role role, String name, long generation, Instant expiry) {
         Claims claims = Claims.of(role, name, generation, expiry.getEpochSecond());
         KeyRing ring = cluster.keys();
-        return new Credential(name, claims, ring.activeId(), secretOf(ring.activeKey(), cluster.clusterId(), claims));
+        return new Credential(
+                name,
+                claims,
+                ring.activeId(),
+                secretOf(ring.activeKey(), cluster.clusterId(), claims),
+                RenewalPermit.NONE);
+    }
+
+    /** The same, with leave to be renewed for this long each time. The cluster must be the one that issued it. */
+    public Credential renewableFor(Duration life, ClusterFile cluster) {
+        Bytes key = Objects.requireNonNull(cluster.keys().keys().get(keyId));
+        return new Credential(
+                name, claims, keyId, secret, RenewalPermit.sign(key, cluster.clusterId(), claims, life.toSeconds()));
     }
 
     static Bytes secretOf(Bytes clusterKey, long clusterId, Claims claims) {
         return Bytes.wrap(Hmac.of(clusterKey.toArray(), context(clusterId, claims)));
     }
 
-    /** Whether the other, of the same holder, will be refused no later than this one, whatever happens. */
+    /** Whether the other, of the same holder, will be refused no later than this one, whatever happens. New terms of renewal count as later. */
     public boolean outlasts(Credential other) {
         long newer = claims.generation() - other.claims.generation();
         return claims.holder() == other.claims.holder()
                 && claims.role() == other.claims.role()
-                && (newer > 0 || (newer == 0 && keyId == other.keyId && !expiry().isBefore(other.expiry())));
+                && (newer > 0
+                        || (newer == 0
+                                && keyId == other.keyId
+                                && permit.lifeSeconds() == other.permit.lifeSeconds()
+                                && !expiry().isBefore(other.expiry())));
     }
 
     static byte[] context(long clusterId, Claims claims) {

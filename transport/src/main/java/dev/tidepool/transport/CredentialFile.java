@@ -15,6 +15,7 @@ import java.util.List;
 /** What a storage server or host has in place of the cluster file. */
 public record CredentialFile(long clusterId, Credential credential, List<Seed> seeds) implements AccessFile {
     static final String ROLE = "role";
+    private static final String RENEWAL = "renewal";
 
     public CredentialFile {
         if (seeds.isEmpty()) {
@@ -59,7 +60,10 @@ public record CredentialFile(long clusterId, Credential credential, List<Seed> s
                 + "expires=" + credential.expiry() + "\n"
                 + "key=" + credential.keyId() + "\n"
                 + "secret="
-                + Base64.getEncoder().encodeToString(credential.secret().toArray()) + "\n";
+                + Base64.getEncoder().encodeToString(credential.secret().toArray()) + "\n"
+                + (credential.permit().equals(RenewalPermit.NONE)
+                        ? ""
+                        : RENEWAL + "=" + credential.permit().text() + "\n");
         return AccessFields.encode("A Tidepool credential. Keep it secret. Only the seeds may be edited.", this, own);
     }
 
@@ -79,7 +83,8 @@ public record CredentialFile(long clusterId, Credential credential, List<Seed> s
                 name,
                 Claims.of(role, name, Long.parseLong(fields.get("generation")), expiry.getEpochSecond()),
                 Integer.parseInt(fields.get("key")),
-                Bytes.wrap(Base64.getDecoder().decode(fields.get("secret"))));
+                Bytes.wrap(Base64.getDecoder().decode(fields.get("secret"))),
+                fields.has(RENEWAL) ? RenewalPermit.parse(fields.get(RENEWAL)) : RenewalPermit.NONE);
         return new CredentialFile(fields.clusterId(), credential, fields.seeds());
     }
 }

@@ -10,6 +10,7 @@ import dev.tidepool.cli.console.Exit;
 import dev.tidepool.cli.rollout.SampleRecord;
 import dev.tidepool.client.Reply;
 import dev.tidepool.client.TidepoolClient;
+import dev.tidepool.env.Role;
 import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterView;
@@ -19,14 +20,20 @@ import dev.tidepool.server.gateway.access.Caller;
 import dev.tidepool.server.gateway.access.Tokens;
 import dev.tidepool.topology.Names;
 import dev.tidepool.topology.Site;
+import dev.tidepool.transport.AccessFile;
 import dev.tidepool.transport.ClusterFile;
+import dev.tidepool.transport.Credential;
+import dev.tidepool.transport.CredentialFile;
+import dev.tidepool.transport.Renewal;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * What samples hold from 0.5.0 on: a rebooted node, the standing vouch, a barred server's stand-in, a backup with bars
@@ -42,6 +49,9 @@ final class FormsOf05 {
     private static final String TOKEN = "token";
     private static final String ROLLOUT = "cluster.rollout";
     private static final String DOMAIN = "tidepool.example";
+
+    private static final String RENEWABLE = "renewable.credential";
+    private static final Duration LIFE = Duration.ofDays(90);
 
     private FormsOf05() {}
 
@@ -59,6 +69,11 @@ final class FormsOf05 {
                 folder.resolve(TOKEN),
                 new Tokens(file.clusterId(), file::keys)
                         .mint(REVOKED_ONCE, Instant.parse("2100-01-01T00:00:00Z"), operator.generationOf("s2")));
+        CredentialFile.of(
+                        file,
+                        Credential.issue(file, Role.SERVER, "s1", 0, Instant.EPOCH)
+                                .renewableFor(LIFE, file))
+                .write(folder.resolve(RENEWABLE));
         Authority.create(folder.resolve(Shelf.CLUSTER), file.clusterId(), List.of(DOMAIN), null);
         SampleRecord.write(folder.resolve(ROLLOUT), file.clusterId());
     }
@@ -93,6 +108,11 @@ final class FormsOf05 {
                     return null;
                 });
         assertThat(holder).isEqualTo(REVOKED_ONCE);
+
+        Files.setPosixFilePermissions(folder.resolve(RENEWABLE), PosixFilePermissions.fromString("rw-------"));
+        Credential old = ((CredentialFile) AccessFile.read(folder.resolve(RENEWABLE))).credential();
+        Renewal.Offer offer = Renewal.offer(file, "s1", old.claims(), Renewal.Proof.of(old), 0);
+        assertThat(Objects.requireNonNull(offer).expirySeconds()).isEqualTo(LIFE.toSeconds());
 
         Files.setPosixFilePermissions(Authority.keyFile(cluster), PosixFilePermissions.fromString("rw-------"));
         assertThat(Authority.read(cluster).names()).contains(DOMAIN);

@@ -15,7 +15,9 @@ import dev.tidepool.transport.Credential;
 import dev.tidepool.transport.CredentialFile;
 import dev.tidepool.transport.KeyWatcher;
 import dev.tidepool.transport.Renewal;
+import dev.tidepool.transport.RenewalPermit;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -23,6 +25,8 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -139,7 +143,7 @@ class AgentCredentialTest extends AgentRig {
     void keepsItsCredentialWhenAWorseOneIsPutInItsPlace() throws Exception {
         Credential good = issue(Role.SERVER, "west", YEAR);
         Credential longer = issue(Role.SERVER, "west", YEAR.plus(YEAR));
-        Credential edited = new Credential("west", longer.claims(), good.keyId(), good.secret());
+        Credential edited = new Credential("west", longer.claims(), good.keyId(), good.secret(), good.permit());
         give(good);
         try (var agent = startWithCredential()) {
             await(() -> Files.exists(keptFile()));
@@ -170,12 +174,52 @@ class AgentCredentialTest extends AgentRig {
         Credential old = issue(Role.SERVER, "west", HOUR);
         long now = Instant.now().getEpochSecond();
 
-        assertThat(Renewal.offer(both, "west", old.claims(), new Renewal.Proof(2, old.secret()), now))
+        assertThat(Renewal.offer(both, "west", old.claims(), new Renewal.Proof(2, old.secret(), old.permit()), now))
                 .isNull();
         Credential renewed = Objects.requireNonNull(
                         Renewal.offer(both, "west", old.claims(), Renewal.Proof.of(old), now))
                 .appliedTo(old);
-        assertThat(renewed).isEqualTo(Credential.issue(cluster.cluster, Role.SERVER, "west", 0, renewed.expiry()));
+        assertThat(renewed)
+                .isEqualTo(Credential.issue(cluster.cluster, Role.SERVER, "west", 0, renewed.expiry())
+                        .renewableFor(Duration.ofDays(30), cluster.cluster));
+    }
+
+    @Test
+    void aCredentialWithNoPermitIsNeverRenewedAndReplacesOneThatWas() throws Exception {
+        give(issue(Role.SERVER, "west", HOUR));
+        try (var agent = startWithCredential()) {
+            await(() -> Files.exists(keptFile()));
+        }
+        Credential ending = Credential.issue(
+                cluster.cluster, Role.SERVER, "west", 0, Instant.now().plus(HOUR));
+        give(ending);
+        Instant renewedUntil = kept().expiry();
+        try (var agent = startWithCredential()) {
+            await(() -> !keptUntil(renewedUntil));
+        }
+        assertThat(kept()).isEqualTo(ending);
+    }
+
+    @Test
+    void aRenewalHasTheLifeThatTheIssuerSignedForThatCredential() {
+        long now = Instant.now().getEpochSecond();
+        Credential old = issue(Role.SERVER, "west", HOUR).renewableFor(Duration.ofDays(2), cluster.cluster);
+        Function<RenewalPermit, Renewal.@Nullable Offer> offer = permit -> Renewal.offer(
+                cluster.cluster, "west", old.claims(), new Renewal.Proof(old.keyId(), old.secret(), permit), now);
+
+        assertThat(Objects.requireNonNull(offer.apply(old.permit())).expirySeconds() - now)
+                .isBetween(48 * HOUR.toSeconds(), 48 * HOUR.toSeconds() + 60);
+        assertThat(offer.apply(new RenewalPermit(YEAR.toSeconds(), old.permit().signature())))
+                .isNull();
+        assertThat(offer.apply(issue(Role.SERVER, "west", YEAR).permit())).isNull();
+    }
+
+    private boolean keptUntil(Instant expiry) {
+        try {
+            return kept().expiry().equals(expiry);
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
     }
 
     private void revoke() {

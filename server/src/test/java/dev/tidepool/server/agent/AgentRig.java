@@ -54,7 +54,8 @@ abstract class AgentRig {
     }
 
     Credential issue(Role role, String name, Duration life) {
-        return Credential.issue(cluster.cluster, role, name, 0, Instant.now().plus(life));
+        return Credential.issue(cluster.cluster, role, name, 0, Instant.now().plus(life))
+                .renewableFor(Duration.ofDays(30), cluster.cluster);
     }
 
     Agent startWithCredential() throws IOException {

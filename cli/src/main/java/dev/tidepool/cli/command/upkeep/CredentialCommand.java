@@ -40,11 +40,12 @@ import picocli.CommandLine.Parameters;
             "A credential is a file that a Java client, an agent or a volume command takes in place of the cluster file. "
                     + "A server's reads any volume, and changes those of which that server has a copy. A reader's only reads.",
             "`list` shows those that nodes have lately heard, the first to expire first.",
-            "An agent renews its own. To renew any other, issue it again and replace the file, which is reread within 2 s. "
+            "An agent renews its own, if `--renew` applies. To renew any other, issue it again and replace the file, which is reread within 2 s. "
                     + "Revoking ends all that were issued under a name so far, and no later ones. For a server it ends its tokens too."
         })
 public final class CredentialCommand extends ClusterCommand {
     private static final int MAX_DAYS = 3_650;
+    private static final int RENEWED_FROM_DAYS = 30;
     private static final int MINUTES_PER_DAY = 24 * 60;
 
     @Parameters(index = "0", paramLabel = "issue|list|revoke", description = "What to do.")
@@ -63,8 +64,15 @@ public final class CredentialCommand extends ClusterCommand {
             names = "--days",
             paramLabel = "N",
             description =
-                    "How long it lasts, with no default. For `list`, show only those that expire within this time.")
+                    "How long it lasts, and each renewal of it, with no default. For `list`, show only those that expire within this time.")
     private @Nullable Double days;
+
+    @Option(
+            names = "--renew",
+            negatable = true,
+            description = "Whether a server may renew it, until it is revoked. Default: if it lasts "
+                    + RENEWED_FROM_DAYS + " days or more.")
+    private @Nullable Boolean renew;
 
     @Option(names = "--out", paramLabel = "DIR", description = "Where to write each NAME.credential. Default: here.")
     private Path out = Path.of("");
@@ -143,6 +151,16 @@ public final class CredentialCommand extends ClusterCommand {
         return Duration.ofMinutes((long) Math.ceil(days * MINUTES_PER_DAY));
     }
 
+    private boolean renews(Role role, Duration life) {
+        if (renew == null) {
+            return role == Role.SERVER && life.toDays() >= RENEWED_FROM_DAYS;
+        }
+        if (renew && (role != Role.SERVER || life.toDays() < 1)) {
+            throw new BadInputException("--renew is for a server's credential that lasts a day or more");
+        }
+        return renew;
+    }
+
     /** A removed server can still be revoked. A reader's label must not be a server's, as both would be revoked together. */
     private void checkRole(Role role, String name, Issuer issuer) {
         if (role == Role.READER && issuer.hasServer(name)) {
@@ -159,11 +177,13 @@ public final class CredentialCommand extends ClusterCommand {
 
     private void issue(Role role, List<String> holders, Duration life, Issuer issuer, ClusterFile file)
             throws IOException {
+        boolean renews = renews(role, life);
         Path folder = Files.createDirectories(out.toAbsolutePath());
         var files = new TreeMap<String, String>();
         var contents = new HashMap<String, Supplier<byte[]>>();
         String expires = "";
-        for (Credential credential : issuer.issue(role, holders, life)) {
+        for (Credential ending : issuer.issue(role, holders, life)) {
+            Credential credential = renews ? ending.renewableFor(life, file) : ending;
             // A name is any text, and must not reach outside the folder.
             String name = URLEncoder.encode(credential.name(), StandardCharsets.UTF_8) + ".credential";
             contents.put(name, CredentialFile.of(file, credential)::encode);
@@ -173,8 +193,9 @@ public final class CredentialCommand extends ClusterCommand {
         PrivateFile.replaceAll(folder, contents);
         String written = files.size() == 1 ? files.firstEntry().getValue() : files.size() + " credentials in " + folder;
         console.result(
-                "wrote " + written + (files.isEmpty() ? "" : ", good until " + expires),
-                Map.of("files", files, "key", file.keys().activeId(), "expires", expires));
+                "wrote " + written + (files.isEmpty() ? "" : ", good until " + expires)
+                        + (renews ? "; an agent renews its own until it is revoked" : ""),
+                Map.of("files", files, "key", file.keys().activeId(), "expires", expires, "renews", renews));
     }
 
     private int list() throws IOException {

@@ -1,0 +1,46 @@
+package dev.tidepool.transport;
+
+import dev.tidepool.env.Claims;
+import dev.tidepool.wire.Bytes;
+import dev.tidepool.wire.WireReader;
+import dev.tidepool.wire.WireWriter;
+import dev.tidepool.wire.Writable;
+import java.nio.ByteBuffer;
+import java.util.Base64;
+
+/** The issuer's word that one credential may be renewed, each time for this long. It takes the cluster key to make one. */
+public record RenewalPermit(long lifeSeconds, Bytes signature) implements Writable {
+    /** That of a credential which ends. */
+    public static final RenewalPermit NONE = new RenewalPermit(0, Bytes.EMPTY);
+
+    static RenewalPermit sign(Bytes clusterKey, long clusterId, Claims claims, long lifeSeconds) {
+        byte[] context = Credential.context(clusterId, claims);
+        byte[] message = ByteBuffer.allocate(context.length + Long.BYTES)
+                .put(context)
+                .putLong(lifeSeconds)
+                .array();
+        return new RenewalPermit(lifeSeconds, Bytes.wrap(Hmac.of(clusterKey.toArray(), message)));
+    }
+
+    static RenewalPermit read(WireReader in) {
+        return new RenewalPermit(in.varint(), in.bytes());
+    }
+
+    static RenewalPermit parse(String text) {
+        String[] words = text.split(" ", -1);
+        if (words.length != 2 || !words[0].matches("[0-9]{1,10}")) {
+            throw new IllegalArgumentException("'renewal' is not a number of seconds and a signature");
+        }
+        return new RenewalPermit(
+                Long.parseLong(words[0]), Bytes.wrap(Base64.getDecoder().decode(words[1])));
+    }
+
+    String text() {
+        return lifeSeconds + " " + Base64.getEncoder().encodeToString(signature.toArray());
+    }
+
+    @Override
+    public void write(WireWriter out) {
+        out.varint(lifeSeconds).bytes(signature);
+    }
+}

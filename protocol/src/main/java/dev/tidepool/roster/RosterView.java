@@ -11,6 +11,7 @@ import dev.tidepool.topology.Site;
 import dev.tidepool.wire.WireReader;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -19,7 +20,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -70,7 +70,7 @@ public final class RosterView {
     private final Map<Site, Site> sites = new HashMap<>();
     // By the hashes of their names. Members ask on the way to each grant.
     private final Set<Long> barred = new HashSet<>();
-    private final Set<Long> removedServers = ConcurrentHashMap.newKeySet();
+    private final Set<Long> removedServers = Collections.synchronizedSet(new HashSet<>());
     private @Nullable List<Integer> memberIds;
     private int protocol = Protocol.V1;
     private long changes;
@@ -201,7 +201,7 @@ public final class RosterView {
 
     /** By the hash of its name. Any thread may ask. */
     public boolean removed(long server) {
-        return !removedServers.isEmpty() && removedServers.contains(server);
+        return removedServers.contains(server);
     }
 
     /** The generation in which to issue the holder's credentials and tokens now. */

@@ -37,6 +37,13 @@ could skip one as the set changed, and news was lost on dead peers. Both were ch
 so I don't know each one's share. At 2,800 nodes it is still about 4 s, against 2 s for one node. That costs nothing, as
 repair would hold back anyway.
 
+A rack that was already held could pass for company. The observer's sample of the suspect's zone drew that rack's nodes, so
+a lone death 10 s later was reported as part of an outage, and its repair waited 5 s more. That happened in 2 of 12 seeds at
+18 nodes in six racks, and showed only when other changes shifted a test's seed. The sample of the zone now leaves out nodes
+that have been silent for 2.5 s, and it happens in none of the 12. The sample of the suspect's own rack keeps them, since
+a rack that goes node by node is one outage. A zone that loses two racks and then a node every 5 s is still held, as the
+count of its failed nodes decides that: in 12 seeds, no node was called down.
+
 ## Starved machines
 
 With ten or more nodes to a core, live nodes are found silent and come back, over and over. The detector was not made slower

@@ -48,7 +48,9 @@ final class Inquiry {
         peers = ring.after(start, PEERS, other);
         Predicate<NodeInfo> neighbour = other.and(node -> !judge.failedAlone(node.id()));
         rackMates = ring.after(start, NEIGHBOURS, sameRack.and(neighbour));
-        zoneMates = ring.after(start, NEIGHBOURS, neighbour.and(sameZone).and(sameRack.negate()));
+        // Another rack's earlier outage is no company. If the zone is failing bit by bit, the judge's tally shows it.
+        Predicate<NodeInfo> recentNeighbour = neighbour.and(node -> !judge.longSilent(node.id()));
+        zoneMates = ring.after(start, NEIGHBOURS, recentNeighbour.and(sameZone).and(sameRack.negate()));
     }
 
     void start() {

@@ -99,6 +99,12 @@ final class Judge {
         return failure != null && failure.alone;
     }
 
+    /** Whether the node has been silent for too long to have failed together with one that is only now missed. */
+    boolean longSilent(int node) {
+        Failure failure = failures.get(node);
+        return failure != null && failure.diagnosis.silent() && scheduler.nowNs() - failure.sinceNs >= APART_NS;
+    }
+
     void heard(int node, Diagnosis diagnosis) {
         Failure failure = failures.get(node);
         if (diagnosis == Diagnosis.FIT) {

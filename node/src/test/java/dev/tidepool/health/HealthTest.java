@@ -143,6 +143,23 @@ class HealthTest {
     }
 
     @Test
+    void aZoneThatIsLostBitByBitIsHeld() {
+        List<Member> zone = cluster.running(node -> node.site().zone().equals("z1"));
+        List<String> racks =
+                zone.stream().map(node -> node.info().site().rack()).distinct().toList();
+        for (String rack : racks.subList(0, 2)) {
+            cluster.running(node -> node.site().rack().equals(rack)).forEach(cluster::kill);
+            cluster.clock.runFor(10 * SECOND);
+        }
+        for (Member node : cluster.running(node -> node.site().zone().equals("z1"))) {
+            cluster.kill(node);
+            cluster.clock.runFor(5 * SECOND);
+        }
+        assertSoon(zone, HELD, DETECTION_NS);
+        assertThat(cluster.everDown).isEmpty();
+    }
+
+    @Test
     void aRackThatReturnsSlowlyLosesOnlyTheNodeThatStaysAway() {
         List<Member> rack = cluster.running(node -> node.site().rack().equals("r4"));
         rack.forEach(cluster::kill);

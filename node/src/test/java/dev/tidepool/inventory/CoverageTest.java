@@ -83,28 +83,38 @@ class CoverageTest {
     @Test
     void aFormerMemberDoesNotSpeakForTheSeatThatItGaveUp() {
         pool.change(new RosterChange().stopRepair(true));
-        CellState first = pool.newest(pool.routes.get(0).cell());
-        int heir = roster.nodeIds().stream()
-                .filter(id -> !members.contains(id))
-                .findFirst()
-                .orElseThrow();
-        var seats = new ArrayList<>(first.membership().seats());
-        seats.set(
-                3,
-                pool.ask(heir, Consensus.OFFER, new Offer(List.of(), List.of(first)))
-                        .seats()
-                        .get(0)
-                        .orElseThrow());
-        pool.network.isolate(behind::contains);
-        CellState swapped =
-                pool.answer(0, new Action.Reseat(new Membership(1, seats))).state();
-        List.of(heir, members.get(3)).forEach(node -> pool.ask(node, Consensus.INSTALL, new Install(List.of(swapped))));
-        pool.answer(0, new Action.Attach("s0", 1, "s3"));
+        int heir = swapAndAttachS3WithoutThoseBehind();
         members.subList(0, 3).forEach(pool::kill);
         pool.kill(heir);
         pool.network.heal();
 
         assertThat(page(inventory, ON_S3).complete()).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 4})
+    void membersThatStayAGenerationBehindForLongMakeNoListComplete(int wiped) {
+        int heir = leaveThoseBehindForLongAfterASwap();
+        List<Integer> current = List.of(heir, members.get(0), members.get(1), members.get(2));
+        current.forEach(pool::kill);
+        pool.network.heal();
+        pool.network.cut(from -> from == members.get(3), behind::contains);
+        current.subList(0, wiped).forEach(pool::startEmpty);
+        pool.clock.runFor(8 * SECOND);
+
+        assertThat(page(inventory, ON_S3).complete()).isFalse();
+        assertThat(barS3()).isEqualTo(ServerChange.Status.UNKNOWN);
+    }
+
+    @Test
+    void aPointerIsKeptUntilEveryMemberHasCaughtUp() {
+        leaveThoseBehindForLongAfterASwap();
+        long cell = pool.routes.get(0).cell();
+        var former = pool.at(members.get(3)).node().replicas();
+        assertThat(former.get(cell)).isNotNull();
+
+        pool.network.heal();
+        pool.within(200 * SECOND, () -> former.get(cell) == null);
     }
 
     @Test
@@ -166,6 +176,39 @@ class CoverageTest {
         pool.kill(node);
         pool.startEmpty(node);
         pool.clock.runFor(10 * SECOND);
+    }
+
+    /** For over three times the least life of a pointer. Other nodes still reach them, so they keep their seats. */
+    private int leaveThoseBehindForLongAfterASwap() {
+        pool.change(new RosterChange().stopRepair(true));
+        int heir = swapAndAttachS3WithoutThoseBehind();
+        pool.network.heal();
+        pool.network.cut(from -> from == heir || members.subList(0, 4).contains(from), behind::contains);
+        pool.change(new RosterChange().stopRepair(false));
+        pool.clock.runFor(200 * SECOND);
+        return heir;
+    }
+
+    /** Returns the node that takes the fourth seat. Those behind stay cut off. */
+    private int swapAndAttachS3WithoutThoseBehind() {
+        CellState first = pool.newest(pool.routes.get(0).cell());
+        int heir = roster.nodeIds().stream()
+                .filter(id -> !members.contains(id))
+                .findFirst()
+                .orElseThrow();
+        var seats = new ArrayList<>(first.membership().seats());
+        seats.set(
+                3,
+                pool.ask(heir, Consensus.OFFER, new Offer(List.of(), List.of(first)))
+                        .seats()
+                        .get(0)
+                        .orElseThrow());
+        pool.network.isolate(behind::contains);
+        CellState swapped =
+                pool.answer(0, new Action.Reseat(new Membership(1, seats))).state();
+        List.of(heir, members.get(3)).forEach(node -> pool.ask(node, Consensus.INSTALL, new Install(List.of(swapped))));
+        pool.answer(0, new Action.Attach("s0", 1, "s3"));
+        return heir;
     }
 
     private void attachS3WithoutThoseBehind() {

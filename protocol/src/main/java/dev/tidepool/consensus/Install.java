@@ -31,6 +31,11 @@ public record Install(List<CellState> states) implements Writable {
         DIVERGED;
 
         private static final List<Holding> ALL = List.of(values());
+
+        /** Whether the node has a seat in that state, or has gone past it. */
+        public boolean isUpToDate() {
+            return this == SEATED || this == AHEAD;
+        }
     }
 
     /** One holding for each state, in order. */

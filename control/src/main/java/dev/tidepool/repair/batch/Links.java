@@ -212,7 +212,7 @@ public final class Links {
             if (holding != null) {
                 listener.reported(node, holding);
             }
-            boolean holds = holding == Install.Holding.SEATED || holding == Install.Holding.AHEAD;
+            boolean holds = holding != null && holding.isUpToDate();
             if (holds && state.membership().seatOf(node) != null && ++synced == Seat.MAJORITY) {
                 done.accept(true);
             } else if (unheard == 0 && synced < Seat.MAJORITY) {

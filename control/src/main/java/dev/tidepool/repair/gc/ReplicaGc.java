@@ -4,6 +4,7 @@ import dev.tidepool.catalog.CatalogClient;
 import dev.tidepool.catalog.Entries;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Location;
+import dev.tidepool.consensus.Install;
 import dev.tidepool.driver.Route;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.member.Replica;
@@ -15,7 +16,9 @@ import dev.tidepool.repair.reconfigure.Reconfigurer;
 import dev.tidepool.repair.schedule.RepairQueue;
 import dev.tidepool.repair.schedule.RepairTask;
 import dev.tidepool.rpc.Priority;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -132,9 +135,10 @@ public final class ReplicaGc {
                 done.run();
                 return;
             }
-            links.install(newest, newest.membership().nodes(), false, (node, holding) -> {}, synced -> {
+            var proof = new PointerProof(newest);
+            links.install(newest, newest.membership().nodes(), false, proof, synced -> {
                 if (synced) {
-                    locations.publish(newest, published -> dropIf(published, newest));
+                    locations.publish(newest, proof::published);
                 }
                 done.run();
             });
@@ -142,16 +146,49 @@ public final class ReplicaGc {
         return true;
     }
 
-    private void dropIf(boolean published, CellState secured) {
+    private void dropPointer(CellState secured) {
         Replica replica = replicas.get(secured.cell());
         CellState state = replica == null ? null : replica.state();
-        if (published
-                && replica != null
+        if (replica != null
                 && state != null
                 && replica.grants().isEmpty()
                 && state.generation() <= secured.generation()) {
             replicas.drop(secured.cell());
             queue.remove(RepairTask.RETIRE, secured.cell());
+        }
+    }
+
+    /**
+     * Drops the pointer once the catalog and all seven members have the state. A majority is too few: in a search, a
+     * member that is behind would take this node's empty answer for that of its old seat.
+     */
+    private final class PointerProof implements Links.InstallListener {
+        private final CellState newest;
+        private final Set<Integer> behind;
+        private boolean inCatalog;
+
+        PointerProof(CellState newest) {
+            this.newest = newest;
+            behind = new HashSet<>(newest.membership().nodes());
+        }
+
+        @Override
+        public void reported(int node, Install.Holding holding) {
+            if (holding.isUpToDate()) {
+                behind.remove(node);
+                dropIfComplete();
+            }
+        }
+
+        void published(boolean written) {
+            inCatalog = written;
+            dropIfComplete();
+        }
+
+        private void dropIfComplete() {
+            if (inCatalog && behind.isEmpty()) {
+                dropPointer(newest);
+            }
         }
     }
 }

@@ -35,6 +35,25 @@ A removed server is vetoed too, since removal clears the bar.
 
 The simulator has members disagree about bars in 15% of its runs of one cell.
 
+### Why a wiped voter's cell still waits
+
+A test found the wait with no end: the volume answered nothing after 5 minutes, with six members up. We looked for a rule that lets members finish the vote, and there is none in what they hold today.
+Take members A to G, and two histories:
+
+1. A to D grant the server a promote. D is wiped before the decision is announced, and the server is barred.
+2. A to C miss the bar, which succeeds through D to G. A to C vote for the server's promote, and then hear of the bar. D is wiped.
+
+Both leave the same rows and rosters. In the first, the slot must be decided for the server, which has been told so. In the second, that would be a grant after a successful bar.
+So "vote if no quorum can get around the value" breaks the bar, and "count a wiped seat as not having voted" loses an acknowledged promote.
+
+The missing fact is whether the bar has ever succeeded. A design that has it, which we have not built or simulated:
+
+- A bar is first *begun*, and members veto as now. In that state only, they take a new form of accept from the cluster key, with which `bar` finishes a slot that no quorum gets around. It then hands the volume over as usual.
+- `bar` next saves the mark as *final*, which ends that exception, and only then makes the search on which its success rests.
+- That ends the first history, but a slot that turns up only in the last search, or the second history, would still wait. To close those with a refusal, members also need a record, written after success, that no vote for the server was decided.
+
+That takes two more states in the roster, a new accept and a protocol level. The wait needs a wipe between a grant and its announcement, or three members that missed a bar, and it gives no wrong answer. So `unbar` stays the way out.
+
 ## The only copy
 
 A veto does not reach `check`, or a promote that is answered as a repeat, because those are reads. A flag in members' replies would, but clients of 0.4.0 drop a reply that has one.
@@ -74,6 +93,25 @@ ids that it goes to. And a former member's empty answer counted for the seat tha
 
 The search has a new method, as 0.4.0 reads no added field. A node of 0.4.0 is asked in the old form, and counts only while every node answers. A client of 0.4.0 confirms nothing, so it is told
 that a search is incomplete whenever something was assumed.
+
+### A pointer that was dropped too soon
+
+Judging pointers helps only while they exist. One was dropped after 10 minutes, once four current members and the catalog had its state. The other three could still be a generation behind, if only their links to the rest of the cell were cut.
+They then counted the former member as their fourth, and it confirmed its incarnation. With the four silent, the catalog raised the doubt. With one of them wiped, nobody did.
+We saw this by reading, and `CoverageTest` showed it: the list was complete without the volume, and `bar` succeeded.
+
+| Option | Trouble |
+| --- | --- |
+| Keep pointers longer | A cut can outlast any time |
+| The asker confirms each assumed seat, and not only its incarnation | An entry for each cell that lacks a member, thousands for one silent node |
+| The catalog doubts a location with a wiped node | A location names no incarnations |
+| **Drop a pointer only once all seven members have its state** | Chosen |
+
+Take the newest row that an answering node has. If its generation has ended, a quorum of its seats includes a node that took part in ending it. That node shows its vote or a later state, or it has dropped its pointer.
+In the last case all seven members of a later generation have a later row, and any one of them that answers with its disk shows it. The price is that a pointer stays while a member is down and not yet replaced. It costs no message more in each try.
+
+**What is left.** If four members are wiped and the other three are silent, no answering node has a row, and the catalog sees only three silent nodes. A test confirmed that the list is then complete without the volume, and that `bar` succeeds.
+Such a cell can grant nothing, and the manual states the limit. Closing it takes incarnations in the catalog's locations, which is a new stored form. Pointers that 0.4.0 has already dropped went by the old rule.
 
 ### A row that no volume uses
 

@@ -112,6 +112,7 @@ A client cannot know of a wave before its first reply, so asking fewer members i
 
 ## Not tried
 
-- More than 16 loops in the load generator. The largest wave kept only 24 of the 32 cores busy, and its p99 is that of the slowest loop.
+More loops for the load generator, its collector and fewer votes were [taken up again](full-machine.md), and kept. These were not:
+
 - Keeping a phase's first three replies undecoded until the fourth. It would save about 4 µs.
 - Dropping a late reply before it is opened. The slowest members' replies are the ones that report queues.

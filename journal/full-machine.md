@@ -40,7 +40,8 @@ These gain nothing for a real client.
 | 32 loops | 186 | 362 | 109 | 347 |
 | **32 loops, the parallel collector and huge pages** | 155, 144 | 307, 256 | 54, 67 | 302, 241 |
 
-So replay has a loop for each core, and the parallel collector. A pause counts as Tidepool's wait, but the young generation is 6% of the machine's memory, and a storm makes about 2 GB of garbage.
+So replay has a loop for each core, and the parallel collector. A pause counts as Tidepool's wait, but the young generation is 6% of the machine's memory, and with 128 GB a trimmed storm ends before the first collection.
+A long replay does collect. That may be why `rate` sometimes has a high p99 at one step, which we did not trace.
 A low priority for its loops only moved the wait to before sending: 176 ms against 172.
 
 ## The order of service
@@ -71,15 +72,39 @@ Real runs are too noisy to show each change's own gain, so we also played 1,000 
 Both changes at first cost something under loss, because a lost accept was repeated only after twice the reported queue, which it no longer stands in. It now ignores that report. With fewer than three
 replies it waits as long as its first phase took, and not 250 ms. Waiting less still gave 379 to 400 ms at 20% loss, but would double the accepts whenever a socket is behind.
 
+## Nothing else got slower
+
+[`lone.py`](../experiments/waves/lone.py) plays 500 promotes a second on nine nodes and eight cores. These are the p99s in ms of three pairs of runs.
+
+| | 0.4.0 | now |
+| --- | --- | --- |
+| calm | 3.7, 10.2, 6.7 | 3.5, 4.6, 2.5 |
+| 5% loss each way | 2.9, 5.7, 5.0 | 3.0, 5.8, 2.6 |
+| 20% loss each way, with 6,000 promotes in each run | 309, 307, 308 | 301, 294, 295 |
+| its p90 | 108, 114, 106 | 60, 60, 60 |
+| a paused member | 12, 22, 12 | 3.0, 5.8, 2.3 |
+| both copies at once | 9.2, 20, 11 | 7.1, 5.8, 5.0 |
+
+So the 353 ms of [an earlier run](client-path.md) at 20% loss did not come back. A first phase with fewer than three replies still waits 250 ms. It could probe one silent member sooner,
+but so would much of a large wave.
+
 ## What failed
 
 | tried | result |
 | --- | --- |
 | A busy node spaces its turns by four times its wait for a core, up to 4 ms. [The patch](../experiments/waves/space-turns-by-wait-for-core.patch) | 307 ms with it and 256 without. With nine nodes on three cores and waves of 400, as on a fleet: 14.6, 12.4 and 11.3 ms with it, and 9.5, 16.3 and 13.1 without |
 | Naps of 4 ms from 6,000 packets a second, and 3 ms in clients | 161 ms against 172, and 5% less CPU. But small waves' medians rose from 7 ms to 16, and an even storm is close to that rate |
+| Naps of 2 to 5 ms from 12,000 packets a second | 179 ms against 171. At 40,000 puts a second they saved no CPU that we could tell from the noise: a put costs over 800 µs, which fills the machine |
 | `SCHED_BATCH` for all threads | 320 ms, against 292 to 302 |
 | The optimizing compiler for 16 methods at the top of a node's request path | On a hot node, nothing for promotes, 3 s more CPU at the start, and 51 µs a request of compiling in the first wave |
 | The same for all of that path | A quarter off the warm loop, for 7 s at the start and 53 µs in the first wave |
 | Only the quick compiler, with no profiling tier | No cheaper in the first wave or in later ones. It saves 2 s at the start, but HTTP needs the other compiler |
 
 At 2,000 promotes a second, which is what a fleet's node gets, a request costs 250 µs and not 17. Half is the loop's wake-ups with cold caches, and half a sync for nearly every vote.
+
+## Not tried
+
+- **Standby members.** A promote needs four replies of seven, so a node with a queue could put off the first phases for which it is the sixth or seventh seat. We estimate an eighth off the wave's work.
+  A cell with two dead members among its first five would wait for the whole wave.
+- Serving from bytes to bytes. No method of ours takes over 5% of a node's loop, so only a rewrite of the whole path would gain.
+- [An archive of classes](cheap-node.md#the-start), for a cheaper start.

@@ -48,6 +48,9 @@ that a write has overtaken is now repeated, and a survey never reports a loss fr
 Leftover rows can do the same, as a test with an unnamed cell shows. So a member asks the catalog before it calls a cell lost, for up to 32
 cells, and the number of volumes is the sum of the shards' entries, by the newest member of each.
 
+A cold upgrade under load once waited for minutes on "4 cells short of members". The four had lost a race for a name, and then a member. Repair
+had set them aside, but `status` made its own pass and counted them, until they were dropped after ten minutes. That pass now skips what repair has set aside.
+
 ## One rule for a cell's health
 
 Status judged seats by their standings, and the census behind the metrics by incarnations alone. With 4 of 7 nodes running and 3 of them unwitnessed,

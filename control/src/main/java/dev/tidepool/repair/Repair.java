@@ -177,6 +177,16 @@ public final class Repair {
         return scanner.counts().awaitingProof();
     }
 
+    /** Whether the catalog has shown that no volume uses the cell. Repair leaves it alone, so no report may count it. */
+    public boolean isLeftover(long cell) {
+        return scanner.isSetAside(cell);
+    }
+
+    /** Only ever rises. */
+    public long leftoversFound() {
+        return scanner.timesSetAside();
+    }
+
     /** Runs the task once none of this node's cells waits for a swap, or after {@code mostNs}, but not in a storm. */
     public void whenSettled(long mostNs, Runnable task) {
         if (mostNs <= 0 || (scanner.upToDate() && cellsInNeed() == 0)) {

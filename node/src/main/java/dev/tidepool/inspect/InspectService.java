@@ -85,7 +85,7 @@ public final class InspectService {
         this.catalog = catalog;
         this.repair = repair;
         scheduler = rpc.scheduler();
-        scanner = new Scanner(replicas, roster.view(), this::recheck, scheduler);
+        scanner = new Scanner(replicas, repair, roster.view(), this::recheck, scheduler);
         watch = new CatalogWatch(replicas, rpc, volumes.driver(), roster.view(), health, repair);
         waits = new WaitLog(scheduler);
         inspector = new Inspector(rpc, roster.view(), volumes);

@@ -7,6 +7,7 @@ import dev.tidepool.env.Scheduler;
 import dev.tidepool.member.PassPace;
 import dev.tidepool.member.Replica;
 import dev.tidepool.member.Replicas;
+import dev.tidepool.repair.Repair;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.store.Store;
 import dev.tidepool.store.Trust;
@@ -37,6 +38,7 @@ final class Scanner implements Replicas.Listener {
 
     private final int self;
     private final Replicas replicas;
+    private final Repair repair;
     private final Trust trust;
     private final RosterView roster;
     private final Function<Assessment, Recheck> rechecks;
@@ -53,10 +55,16 @@ final class Scanner implements Replicas.Listener {
 
     private record Finished(Scenario scenario, long changes, Impact impact) {}
 
-    Scanner(Replicas replicas, RosterView roster, Function<Assessment, Recheck> rechecks, Scheduler scheduler) {
+    Scanner(
+            Replicas replicas,
+            Repair repair,
+            RosterView roster,
+            Function<Assessment, Recheck> rechecks,
+            Scheduler scheduler) {
         this.rechecks = rechecks;
         this.self = replicas.node();
         this.replicas = replicas;
+        this.repair = repair;
         this.trust = replicas.trust();
         this.roster = roster;
         this.scheduler = scheduler;
@@ -78,7 +86,7 @@ final class Scanner implements Replicas.Listener {
 
     /** A status page asks the same again and again, which costs no pass while no seat and no node has changed. */
     void assess(Scenario scenario, Consumer<Impact> done, IntConsumer busy) {
-        long changes = reseatings + roster.changes();
+        long changes = reseatings + repair.leftoversFound() + roster.changes();
         if (last != null && last.changes() == changes && last.scenario().equals(scenario)) {
             done.accept(last.impact());
         } else if (scans.containsKey(scenario)) {
@@ -91,7 +99,11 @@ final class Scanner implements Replicas.Listener {
             scans.put(scenario, waiters);
             var assessment = new Assessment(self, roster, scenario);
             pass(
-                    (state, seat) -> assessment.judge(asVotedFor(replicas, state)),
+                    (state, seat) -> {
+                        if (!repair.isLeftover(state.cell())) {
+                            assessment.judge(asVotedFor(replicas, state));
+                        }
+                    },
                     () -> rechecks.apply(assessment).run(() -> {
                         scans.remove(scenario);
                         // What a stop would do depends on where the copies are, too, and a loss on the catalog.

@@ -12,6 +12,7 @@ import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.consensus.Consensus;
 import dev.tidepool.consensus.Install;
 import dev.tidepool.consensus.Offer;
+import dev.tidepool.creation.Abandonment;
 import dev.tidepool.creation.Creator;
 import dev.tidepool.creation.NewVolume;
 import dev.tidepool.driver.Outcome;
@@ -20,6 +21,7 @@ import dev.tidepool.node.Node;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterChange;
+import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.RequestCount;
 import dev.tidepool.topology.Words;
 import java.util.ArrayList;
@@ -165,6 +167,30 @@ class CatalogWatchTest {
         StatusReport status = status(pool, pool.id(0));
         assertThat(status.cells().volumes()).isEqualTo(5);
         assertThat(status.stuck().needRecovery()).isZero();
+    }
+
+    @Test
+    void aLeftoverThatRepairLeavesAloneIsNotShortOfMembers() {
+        var pool = new Pool(8, 9, 9, 1, 5);
+        long cell = 4_711;
+        List<Integer> members = all(pool).subList(0, Seat.PER_CELL);
+        List<Seat> seats = members.stream()
+                .map(node -> pool.ask(node, Consensus.OFFER, new Offer(List.of(cell), List.of()))
+                        .seats()
+                        .get(0)
+                        .orElseThrow())
+                .toList();
+        var install = new Install(List.of(CellState.first(cell, seats, "v0", new VolumeRecord(1, "s0", "s1"))));
+        members.forEach(node -> pool.ask(node, Consensus.INSTALL, install));
+        long withLeftover = status(pool, pool.id(0)).cells().total();
+
+        pool.client.tell(members, Abandonment.METHOD, Priority.BACKGROUND, new Abandonment(cell));
+        pool.clock.runFor(2 * SECOND);
+        assertThat(status(pool, pool.id(0)).cells().total()).isEqualTo(withLeftover - 1);
+
+        pool.kill(members.get(6));
+        pool.clock.runFor(15 * SECOND);
+        assertThat(status(pool, pool.id(0)).repair().cellsShort()).isZero();
     }
 
     @Test

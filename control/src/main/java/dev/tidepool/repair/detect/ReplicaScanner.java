@@ -53,6 +53,7 @@ public final class ReplicaScanner implements Replicas.Listener {
     private final int self;
     private final Set<Long> leftovers = new HashSet<>();
     private Consumer<CellState> onPointer = state -> {};
+    private long timesSetAside;
     private RowCounts counts;
     private @Nullable Pass pass;
     private boolean passWanted;
@@ -133,11 +134,16 @@ public final class ReplicaScanner implements Replicas.Listener {
         if (replica != null) {
             recount(cell, replica, Replica.NOTHING);
             leftovers.add(cell);
+            timesSetAside++;
         }
     }
 
     public boolean isSetAside(long cell) {
         return leftovers.contains(cell);
+    }
+
+    public long timesSetAside() {
+        return timesSetAside;
     }
 
     private void recount(long cell, Replica was, Replica after) {

@@ -102,6 +102,11 @@ but so would much of a large wave.
 
 At 2,000 promotes a second, which is what a fleet's node gets, a request costs 250 µs and not 17. Half is the loop's wake-ups with cold caches, and half a sync for nearly every vote.
 
+## Left open
+
+In two runs of `zone`, 4 and 12 of some 200,000 checks by the returning zone went unanswered. A third run, with the second's seed, answered all, but 11 took 1 to 3.8 s.
+Those were all due 4 to 6 s after the zone's return, when the checks' p99 rose from 15 ms to 388. We did not find the cause.
+
 ## Not tried
 
 - **Standby members.** A promote needs four replies of seven, so a node with a queue could put off the first phases for which it is the sixth or seventh seat. We estimate an eighth off the wave's work.

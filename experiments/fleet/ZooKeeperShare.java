@@ -19,7 +19,7 @@ import org.apache.zookeeper.ZooKeeper;
  * <p>usage: ZooKeeperShare MEMBERS SHARE UNTIL_MS START, with START in seconds since 1970. Start it a minute ahead.
  */
 public final class ZooKeeperShare {
-    private static final int WARM_UPS = 1_000;
+    private static final int WARM_UPS = 400;
     private static final byte[] RECORD = "2 s12345".getBytes(StandardCharsets.US_ASCII);
 
     public static void main(String[] arguments) throws Exception {
@@ -38,7 +38,7 @@ public final class ZooKeeperShare {
         }
         session.multi(creations);
         long[] warmUpsUs = new long[WARM_UPS];
-        Arrays.setAll(warmUpsUs, i -> i / 10 * 250_000L);
+        Arrays.setAll(warmUpsUs, i -> i / 5 * 250_000L);
         play(session, Collections.nCopies(WARM_UPS, folder), -1, warmUpsUs, System.nanoTime());
         System.gc();
         long leftMs = Long.parseLong(arguments[3]) * 1_000 - System.currentTimeMillis();

@@ -4,7 +4,7 @@
 usage: cases.py BASE OUT MACHINES CASE...
 
 BASE is any workload with three zones; its fleet and volumes are kept, and its nodes are dealt to MACHINES machines.
-OUT gets nodes.csv, the workload `power`, and the workload `main`, which has the named cases one after another, at the
+OUT gets nodes.csv, the workloads `power` and `rollout`, and `main`, which has the named cases one after another, at the
 times in its cases.csv. No two cases share a volume, so all can be played on one cluster. faults.py makes the faults.
 """
 
@@ -204,6 +204,12 @@ def power(case, fleet):
         case.add(case.between(130_000, 150_000), "get", volume, writer, key="k")
 
 
+def rollout(case, fleet):
+    """Failovers all over the fleet, as the load under which a bad release fails."""
+    for volume, _, secondary in case.take(case.failovers, lambda a, b: True):
+        case.add(case.between(0, 25_000), "promote", volume, secondary, 1)
+
+
 CASES = {
     "waves": functools.partial(storm, draw=lambda case: case.draw_waves(3_050)),
     "even": functools.partial(storm, draw=lambda case: [(3_050, 10_000, 1)]),
@@ -212,6 +218,7 @@ CASES = {
     "stale": stale,
     "cuts": cuts,
     "power": power,
+    "rollout": rollout,
 }
 
 
@@ -235,7 +242,8 @@ def join(fleet, folder, names):
 def main(base, out, machines, *names):
     fleet = Fleet(pathlib.Path(base), int(machines))
     join(fleet, pathlib.Path(out, "main"), names)
-    join(fleet, pathlib.Path(out, "power"), ["power"])
+    for alone in ("power", "rollout"):
+        join(fleet, pathlib.Path(out, alone), [alone])
     write(pathlib.Path(out, "nodes.csv"), "node,zone,rack,machine", fleet.nodes)
 
 

@@ -3,7 +3,7 @@
 
 usage: report.py WORKLOAD HISTORY PARTS
 
-PARTS is a folder with each machine's *.network.csv, and any *.health.csv and *.cells.csv.
+PARTS is a folder with each machine's *.network.csv, and any *.health.csv, *.cells.csv and *.agent.csv.
 """
 
 import collections
@@ -94,7 +94,7 @@ def cuts(case, faults, history, members):
                 pairs[row["volume"]][row["server"]] = committed
                 if committed:
                     waits.append(int(row["end_us"]) - int(row["due_us"]))
-        connected = [all(copies.values()) for copies in pairs.values() if talk(*copies)]
+        connected = [all(copies.values()) for copies in pairs.values() if len(copies) == 2 and talk(*copies)]
         print(
             f"cut at {cut['at_ms']} ms: of {tally[True, True] + tally[True, False]} with a majority, {tally[True, True]} committed;"
             f" of {tally[False, True] + tally[False, False]} without, {tally[False, True]};"
@@ -123,6 +123,8 @@ def main(workload, history_file, parts):
         if case["case"] == "cuts":
             members = {row["volume"]: row["members"].split() for row in read(*parts.glob("*.cells.csv"))}
             cuts(workload, during(faults, "at_ms", per_ms=1), own, members)
+            print("through agents:")
+            cuts(workload, during(faults, "at_ms", per_ms=1), list(read(*parts.glob("*.agent.csv"))), members)
 
 
 if __name__ == "__main__":

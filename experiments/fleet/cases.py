@@ -241,9 +241,9 @@ def join(fleet, folder, names):
 
 def main(base, out, machines, *names):
     fleet = Fleet(pathlib.Path(base), int(machines))
-    join(fleet, pathlib.Path(out, "main"), names)
-    for alone in ("power", "rollout"):
-        join(fleet, pathlib.Path(out, alone), [alone])
+    # The rollout's volumes come first, while the free ones are still a fair sample of all zones.
+    for workload, cases in (("rollout", ["rollout"]), ("main", names), ("power", ["power"])):
+        join(fleet, pathlib.Path(out, workload), cases)
     write(pathlib.Path(out, "nodes.csv"), "node,zone,rack,machine", fleet.nodes)
 
 

@@ -39,7 +39,10 @@ def main(tidepool, share, folder, start, first_cut):
 
     with open(f"{share}/events.csv", newline="") as file:
         events = list(csv.DictReader(file))
-    writes = [row for row in events if row["action"] == "cas"]
+    with open(f"{share}/volumes.csv", newline="") as file:
+        primary = {row["volume"]: row["primary"] for row in csv.DictReader(file)}
+    # An agent writes only as its own server, and a secondary's write is refused.
+    writes = [row for row in events if row["action"] == "cas" and row["server"] == primary[row["target"]]]
     if not writes:
         return
     [(server, _)] = collections.Counter(row["server"] for row in writes).most_common(1)

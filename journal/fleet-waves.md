@@ -1,0 +1,71 @@
+# Waves on real fleets, under 0.5.0
+
+One machine shows what a promote costs when every core is full. A fleet shows something else: cold caches, wake-ups and a real network. So we played the same waves at three sizes of one density,
+with 5,000 seats a node and about three nodes a machine. The storm's zone had 2 cores a machine, and the others had one. Each history verified with its measured clock error, which was 2 to 10 ms.
+
+## The waves
+
+Each figure is one storm, in ms. The ping is within a zone, in the tenths of a second that had promotes.
+
+| machines | code | the promotes' p99 | their p99 before sending | a ping's p99 |
+| --- | --- | --- | --- | --- |
+| 66 | 0.4.0, a day earlier | 57, 62 | 5 | about 6 |
+| 66 | 0.4.0 | 70 | 7 | |
+| 66 | dbc1931 | 30, 33, 21, 35 | 2 to 3 | 7 to 9 |
+| 66 | shortly after 55891b1, with the storms of the second row | 23, 25 | 2 | |
+| 250 | 1644d38 | 82, 44 | 10, 6 | 50, 8 |
+| 992 | 1b2b042 | 74, 60 | 10, 11 | 25, 22 |
+
+The other storm of the second row is void, since its senders started late. 0.4.0 had 91 to 120 on 251 machines that all had 2 cores, on another day. It was not played at 250 or 992 here, so only the smallest fleet has a pair.
+
+**We expected the density to decide the tail, and not the size.** But the target of 40 ms is met only at 66 machines. The pings grew with the fleet too, and a promote needs two round trips.
+We could not tell the hosts' load from the cost of more peers, of which each is a new key, a new tunnel and a cold line of cache.
+
+The tail belongs to the largest wave. In the first storm on 992 machines, waves of 10,000 to 13,000 had a p99 of 28 to 46, and the one of 25,000 had 83.
+On a machine of the smallest fleet, the half second with that wave took 61 to 128 ms of CPU in the nodes' loops, 29 to 46 in their syncs, 63 in kernel threads and 56 to 71 in the tunnel.
+Compilers took under 10 and a collection 3, so the warm-up now does its job. The loops waited for a core up to three times as long as they ran. What is left to gain is in fewer datagrams and fewer syncs.
+
+ZooKeeper had the same promotes from the same machines, with one session for each, after a warm-up of 400 writes from each. On seven machines of 8 cores its p99 was 359 and 554, and nearly all of it came after sending.
+It played while one of the other zones had its cuts, which spare TCP.
+
+## The returning rack
+
+Its 60,000 checks come from about 15 machines within 2 s, which is 2,000 a second on two cores that also run three nodes. The p99 was 30 to 41 ms on 66 machines, 73 and 151 on 250, and 802 and 1,981 on 992.
+It grows with the checks that each machine sends, and a real rack would send from 600 servers. We take the senders for the limit, but did not show it.
+
+## The power cut that did not end
+
+| from the restart | 66 machines, at dbc1931 | 992 machines |
+| --- | --- | --- |
+| `up` returns | | median 47 s, and 123 s on the slowest |
+| nearly every cell has a quorum | 38 s | about 85 s, with 500 to 2,000 cells left without one, and rising |
+| all are whole | 110 s | not seen. At 125 s, 550,000 were short, and 157 nodes did not answer, of which about 30 were dead |
+| writes that failed in the first minute | 18% | 53% |
+
+On 992 machines, 50 of the 60,000 reads at 105 to 125 s failed. Then the senders warmed up for the next case on the same cores, and it got worse: at 240 s `status` had 353 silent nodes, and counted 90,120 cells that could not commit.
+A node's log showed five to ten verdicts changing every half second. We ran out of machine time there, so we do not know when it would have ended.
+
+**This is the collapse of [0.2.0's runs](scale.md#repair-still-collapsed-on-starved-machines) again.** Starved nodes are taken for silent, each verdict costs every node work, and renewal keeps the cores full.
+[Five until renewed](five-until-renewed.md) brought back the renewal of a whole zone's 4,600,000 seats, which 0.4.0's witnesses had removed. We had tried it on 15 nodes and on 62, where it ends in time.
+
+Three things made it worse, and we did not separate them:
+
+- The drain of 464 nodes from the case before was still running.
+- The machines were slow that hour. Agents, which need 3 s of CPU, took a median of 40 s to start on them.
+- One restart that we watched on the smallest fleet took 10 s until its three nodes listened. Their loops then ran interpreted code, as the compiler's low priority gave it a tenth of the full core.
+
+What to try, in this order:
+
+1. Do not renew the seats of cells that have a quorum with slack while the zone's verdicts still change.
+2. Give the compiler its normal priority until a restarted node has settled, and ship an archive of classes. On one machine each [gained 2 to 3 s](failovers-first.md#a-power-cut-with-three-nodes-to-a-core).
+3. Let a changed verdict cost a node only the cells that it shares with the other.
+
+## Mistakes in the runs
+
+- **The agents started in the middle of `deaths`**, on every machine of one zone. Senders of the storm's zone had a p99 of 92 ms, and those of the other two 222 and 239. A ping's p99 between the waves rose from 8 to 37.
+- **Most agents were not up for the first cut.** We count only the writes that were due after an agent served. Half were a secondary's, which are rightly refused, so the script now leaves them out. Two of the 731 others missed their cut.
+- **Who reaches a majority is judged by the members from before the play.** Repair had moved some by then. That probably explains the 4 writes that did not commit with a majority, and the 4 that did without one.
+- **The first load for the rollout touched no volume of its zone**, because earlier cases had taken those from the head of the shuffled list. The bad release rightly showed no fault. With a fair sample it was stopped after 5 s, by 317 of 1,219
+  requests unanswered against 4 of 32,805. The 28 promotes that were lost are 0.7%, which is the share of cells that the plan gave for those racks.
+- **The rollout never began on 992 machines**, since the power cut came before it, and no step starts while a cell lacks a quorum. Play it first next time.
+- The census lags in a storm. It showed all of a silent rack's cells only after 12 to 14 s, probably because its pass gives way to the waves.

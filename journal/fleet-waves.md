@@ -23,14 +23,14 @@ We could not tell the hosts' load from the cost of more peers, of which each is 
 
 The tail belongs to the largest wave. In the first storm on 992 machines, waves of 10,000 to 13,000 had a p99 of 28 to 46, and the one of 25,000 had 83.
 On a machine of the smallest fleet, the half second with that wave took 61 to 128 ms of CPU in the nodes' loops, 29 to 46 in their syncs, 63 in kernel threads and 56 to 71 in the tunnel.
-Compilers took under 10 and a collection 3, so the warm-up now does its job. The loops waited for a core up to three times as long as they ran. What is left to gain is in fewer datagrams and fewer syncs.
+Their compilers took under 10 and a collection 3, so the warm-up now does its job. The loops waited for a core up to three times as long as they ran. What is left to gain is in fewer datagrams and fewer syncs.
 
 ZooKeeper had the same promotes from the same machines, with one session for each, after a warm-up of 400 writes from each. On seven machines of 8 cores its p99 was 359 and 554, and nearly all of it came after sending.
 It played while one of the other zones had its cuts, which spare TCP.
 
 ## The returning rack
 
-Its 60,000 checks come from about 15 machines within 2 s, which is 2,000 a second on two cores that also run three nodes. The p99 was 30 to 41 ms on 66 machines, 73 and 151 on 250, and 802 and 1,981 on 992.
+Its 60,000 checks come from about 15 machines within 2 s, which is 2,000 a second on two cores that also run three nodes. The p99 was 22 to 41 ms on 66 machines, 73 and 151 on 250, and 802 and 1,981 on 992.
 It grows with the checks that each machine sends, and a real rack would send from 600 servers. We take the senders for the limit, but did not show it.
 
 ## The power cut that did not end
@@ -57,14 +57,14 @@ Three things made it worse, and we did not separate them:
 What to try, in this order:
 
 1. Do not renew the seats of cells that have a quorum with slack while the zone's verdicts still change.
-2. Give the compiler its normal priority until a restarted node has settled, and ship an archive of classes. On one machine each [gained 2 to 3 s](failovers-first.md#a-power-cut-with-three-nodes-to-a-core).
+2. Give the compiler its normal priority until a restarted node has settled, and ship an archive of classes. On one machine each [gained about 2 s](failovers-first.md#a-power-cut-with-three-nodes-to-a-core).
 3. Let a changed verdict cost a node only the cells that it shares with the other.
 
 ## Mistakes in the runs
 
 - **The agents started in the middle of `deaths`**, on every machine of one zone. Senders of the storm's zone had a p99 of 92 ms, and those of the other two 222 and 239. A ping's p99 between the waves rose from 8 to 37.
-- **Most agents were not up for the first cut.** We count only the writes that were due after an agent served. Half were a secondary's, which are rightly refused, so the script now leaves them out. Two of the 731 others missed their cut.
-- **Who reaches a majority is judged by the members from before the play.** Repair had moved some by then. That probably explains the 4 writes that did not commit with a majority, and the 4 that did without one.
+- **Half of the agents were not up for the first cut.** We count only the writes that were due after an agent served. Half were a secondary's, which are rightly refused, so the script now leaves them out. Two of the 731 others missed their cut.
+- **Who reaches a majority is judged by the members from before the play.** Repair had probably moved some by then, which would explain the 4 writes that did not commit with a majority, and the 4 that did without one.
 - **The first load for the rollout touched no volume of its zone**, because earlier cases had taken those from the head of the shuffled list. The bad release rightly showed no fault. With a fair sample it was stopped after 5 s, by 317 of 1,219
   requests unanswered against 4 of 32,805. The 28 promotes that were lost are 0.7%, which is the share of cells that the plan gave for those racks.
 - **The rollout never began on 992 machines**, since the power cut came before it, and no step starts while a cell lacks a quorum. Play it first next time.

@@ -51,6 +51,10 @@ cells, and the number of volumes is the sum of the shards' entries, by the newes
 A cold upgrade under load once waited for minutes on "4 cells short of members". The four had lost a race for a name, and then a member. Repair
 had set them aside, but `status` made its own pass and counted them, until they were dropped after ten minutes. That pass now skips what repair has set aside.
 
+That was half a fix, and a rolling upgrade then waited on one such cell. Each member sets a cell aside by itself, and the one that counts it for `status` is not the one that drives its repair.
+A member that has restarted, or missed the creator's word, counted a cell that its driver would not mend. Counting at the driver would have miscounted beside nodes of 0.4.0.
+So a leftover now gets one try at mending in each pass, and no retries. A cell that was set aside by mistake is then mended too.
+
 ## One rule for a cell's health
 
 Status judged seats by their standings, and the census behind the metrics by incarnations alone. With 4 of 7 nodes running and 3 of them unwitnessed,

@@ -109,7 +109,7 @@ public final class Repair {
         selector = new TaskSelector(replicas, scheduler, cluster, planner, queue);
         scanner = new ReplicaScanner(replicas, store, scheduler, cluster, pacer, selector);
         drain = new DrainTracker(replicas.node(), roster, locations, scanner);
-        reconfigurer = new Reconfigurer(rpc, cluster, planner, queue, links, driver, locations);
+        reconfigurer = new Reconfigurer(rpc, cluster, planner, queue, links, driver, locations, scanner::isSetAside);
         replicaGc = new ReplicaGc(replicas, driver, links, reconfigurer, locations, queue, catalog.client());
         orphans = new OrphanSeatGc(replicas, rpc, ownRoster);
         leftovers = new Leftovers(catalog.client(), driver, cluster, scanner, queue);
@@ -177,7 +177,7 @@ public final class Repair {
         return scanner.counts().awaitingProof();
     }
 
-    /** Whether the catalog has shown that no volume uses the cell. Repair leaves it alone, so no report may count it. */
+    /** Whether the catalog has shown that no volume uses the cell. It may be past mending, so no report may count it. */
     public boolean isLeftover(long cell) {
         return scanner.isSetAside(cell);
     }
@@ -287,7 +287,7 @@ public final class Repair {
             Seat seat = replica.seat(replicas.node());
             return switch (task) {
                 case MEND_NO_SLACK, MEND_TWO, MEND_ONE, MEND_IN_DOUBT, DRAIN ->
-                    seat != null && !scanner.isSetAside(cell) && reconfigurer.mend(task, state, done);
+                    seat != null && reconfigurer.mend(task, state, done);
                 case FOLLOW, REBALANCE -> seat != null && !state.deleted() && reconfigurer.move(state, done);
                 case RENEW -> seat != null && reconfigurer.renew(state, done);
                 // The swap renews all members, so whichever comes first leaves nothing for the others to do.

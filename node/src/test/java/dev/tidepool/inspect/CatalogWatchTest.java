@@ -170,18 +170,11 @@ class CatalogWatchTest {
     }
 
     @Test
-    void aLeftoverThatRepairLeavesAloneIsNotShortOfMembers() {
+    void aKnownLeftoverIsNotShortOfMembers() {
         var pool = new Pool(8, 9, 9, 1, 5);
         long cell = 4_711;
         List<Integer> members = all(pool).subList(0, Seat.PER_CELL);
-        List<Seat> seats = members.stream()
-                .map(node -> pool.ask(node, Consensus.OFFER, new Offer(List.of(cell), List.of()))
-                        .seats()
-                        .get(0)
-                        .orElseThrow())
-                .toList();
-        var install = new Install(List.of(CellState.first(cell, seats, "v0", new VolumeRecord(1, "s0", "s1"))));
-        members.forEach(node -> pool.ask(node, Consensus.INSTALL, install));
+        installLeftover(pool, cell, members);
         long withLeftover = status(pool, pool.id(0)).cells().total();
 
         pool.client.tell(members, Abandonment.METHOD, Priority.BACKGROUND, new Abandonment(cell));
@@ -191,6 +184,32 @@ class CatalogWatchTest {
         pool.kill(members.get(6));
         pool.clock.runFor(15 * SECOND);
         assertThat(status(pool, pool.id(0)).repair().cellsShort()).isZero();
+    }
+
+    @Test
+    void aLeftoverIsNotLeftShortWhenOnlySomeMembersKnowItForOne() {
+        var pool = new Pool(8, 9, 9, 1, 5);
+        // The first member counts this cell for status, and the second drives its repair.
+        long cell = 4_712;
+        List<Integer> members = all(pool).subList(0, Seat.PER_CELL);
+        installLeftover(pool, cell, members);
+        pool.client.tell(members.subList(1, 7), Abandonment.METHOD, Priority.BACKGROUND, new Abandonment(cell));
+        pool.clock.runFor(2 * SECOND);
+
+        pool.kill(members.get(6));
+        pool.clock.runFor(15 * SECOND);
+        assertThat(status(pool, pool.id(0)).repair().cellsShort()).isZero();
+    }
+
+    private static void installLeftover(Pool pool, long cell, List<Integer> members) {
+        List<Seat> seats = members.stream()
+                .map(node -> pool.ask(node, Consensus.OFFER, new Offer(List.of(cell), List.of()))
+                        .seats()
+                        .get(0)
+                        .orElseThrow())
+                .toList();
+        var install = new Install(List.of(CellState.first(cell, seats, "v0", new VolumeRecord(1, "s0", "s1"))));
+        members.forEach(node -> pool.ask(node, Consensus.INSTALL, install));
     }
 
     @Test

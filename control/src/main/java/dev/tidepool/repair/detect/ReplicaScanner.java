@@ -128,7 +128,7 @@ public final class ReplicaScanner implements Replicas.Listener {
         recount(cell, before, Replica.NOTHING);
     }
 
-    /** Leaves a row that no volume uses out of the counts and of repair, until its seats change or it is dropped. */
+    /** Leaves a row that no volume uses out of the counts, until its seats change or it is dropped. */
     public void setAside(long cell) {
         Replica replica = replicas.get(cell);
         if (replica != null) {
@@ -232,9 +232,6 @@ public final class ReplicaScanner implements Replicas.Listener {
             if (earlier != null) {
                 next.count(earlier, 1);
             }
-            if (!leftovers.isEmpty() && leftovers.contains(cell)) {
-                return;
-            }
             ReplicaRow row = ReplicaRow.of(bytes, self);
             Seat seat = row == null || row.deleted() ? null : row.seat();
             if (row == null || seat == null) {
@@ -242,6 +239,11 @@ public final class ReplicaScanner implements Replicas.Listener {
                 return;
             }
             var needs = new RepairNeed(cell, row.seats(), cluster.now());
+            if (!leftovers.isEmpty() && leftovers.contains(cell)) {
+                // Other members may not know it for a leftover, and would count it as short until it is dropped.
+                selector.takesOn(cell, needs, seat);
+                return;
+            }
             if (earlier == null) {
                 next.count(next.view.equals(cluster.now()) ? needs : new RepairNeed(cell, row.seats(), next.view), 1);
             }

@@ -13,6 +13,7 @@ import dev.tidepool.rpc.Rpc;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,7 @@ public final class Reconfigurer {
     private final Links links;
     private final CellDriver driver;
     private final LocationPublisher locations;
+    private final LongPredicate isLeftover;
     private long swapped;
 
     public Reconfigurer(
@@ -36,7 +38,8 @@ public final class Reconfigurer {
             RepairQueue queue,
             Links links,
             CellDriver driver,
-            LocationPublisher locations) {
+            LocationPublisher locations,
+            LongPredicate isLeftover) {
         this.rpc = rpc;
         this.cluster = cluster;
         this.planner = planner;
@@ -44,6 +47,7 @@ public final class Reconfigurer {
         this.links = links;
         this.driver = driver;
         this.locations = locations;
+        this.isLeftover = isLeftover;
     }
 
     public long swapped() {
@@ -63,6 +67,9 @@ public final class Reconfigurer {
         }
         // A drain that can never succeed must not go on at a drain's pace.
         Runnable again = () -> {
+            if (isLeftover.test(state.cell())) {
+                return;
+            }
             if (need.urgent()) {
                 queue.retry(need, state.cell());
             } else {

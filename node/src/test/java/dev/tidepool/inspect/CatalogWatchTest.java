@@ -197,7 +197,8 @@ class CatalogWatchTest {
         pool.clock.runFor(2 * SECOND);
 
         pool.kill(members.get(6));
-        pool.clock.runFor(15 * SECOND);
+        // Too soon for the first member to step in, as it never can while waves go on.
+        pool.clock.runFor(6 * SECOND);
         assertThat(status(pool, pool.id(0)).repair().cellsShort()).isZero();
     }
 

@@ -1,7 +1,7 @@
 # Waves on real fleets, under 0.5.0
 
 One machine shows what a promote costs when every core is full. A fleet shows something else: cold caches, wake-ups and a real network. So we played the same waves at three sizes of one density,
-with 5,000 seats a node and about three nodes a machine. The storm's zone had 2 cores a machine, and the others had one. Each history verified with its measured clock error, which was 2 to 10 ms.
+with 5,000 seats a node and about three nodes a machine. The storm's zone had 2 cores a machine, and the others had one. Each history verified with its measured clock error, which was 2 to 10 ms. The larger runs' reports are in `experiments/fleet/results`.
 
 ## The waves
 

@@ -53,7 +53,7 @@ had set them aside, but `status` made its own pass and counted them, until they 
 
 That was half a fix, and a rolling upgrade then waited on one such cell. Each member sets a cell aside by itself, and the one that counts it for `status` is not the one that drives its repair.
 A member that has restarted, or missed the creator's word, counted a cell that its driver would not mend. It steps in on a calm node, but each pause for waves sends it back to the end of the line. Counting at the driver would have miscounted beside nodes of 0.4.0.
-So a leftover now gets one try at mending in each pass, and no retries. A cell that was set aside by mistake is then mended too.
+So a leftover now gets one try at mending in each pass, and no retries. A cell that was set aside by mistake is then mended too. The rolling upgrade then passed with the seed that had hung.
 
 ## One rule for a cell's health
 

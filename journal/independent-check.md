@@ -212,6 +212,8 @@ Every change to an existing test was read. No check of safety was weakened. Thes
 
 | Test | Change | Judgement |
 | --- | --- | --- |
+| `StarvationTest`, `CrowdingTest` | Yes. Both now bound clients' waits, and the rebooted zone has a bound again |
+| `RecoveryTest`'s removed nodes, the upgrade's last wait | Each accepts one more outcome, which it names exactly |
 | `DispatcherTest` | A node sheds half of new requests at a delay of 1.5 s, not 225 ms | As exact as before, about a looser limit. [Clients refuse sooner](overload.md) |
 | `BudgetTest` | Rewritten for the new rates. A refusal now halves the window, not the rate | As exact, with more cases |
 | `AccessTest` | No longer tries a foreign `Origin`, `Host` or proxy on the open loopback port | That port now needs a token, which is tested and stricter |
@@ -533,7 +535,7 @@ Another model that had written none of the code tested `92c6cb0` and later commi
 now `testing/soak`. Each cluster had 4 cores of a shared 32-core machine, at a load of up to 80, so no time below is a measure of speed.
 
 **The soaks had no wrong answer and lost no cell. Cases that were aimed at the manual's caveats found three wrong answers and two
-open doors under default settings.**
+open doors under default settings, which are now fixed. Four soaks failed on what `status` or `list` made of cells that no volume uses.**
 
 ## The soak
 
@@ -553,10 +555,17 @@ records, abandon tries after a few milliseconds, and send answered writes again.
 | Commit, seed | Minutes | Calls | Wiped; old; cloned | Result |
 | --- | --- | --- | --- | --- |
 | `92c6cb0`, 7002 | 30 | 266,008 | 27; 10; 5 | No wrong answer, in 59 rounds. For its last 440 s no list was complete, and so no `bar` succeeded |
+| `f06ff12` with a log line, 7004 | 14, stopped | 126,082 | 12; 5; 2 | The same fault. The log showed a deleted cell's row, whose members had since been wiped |
+| `bc0a64c`, 7005 | 24 | 229,808 | 21; 9; 4 | Passed |
+| `6c8059d`, 7006 | 14 of 30 | 158,379 | 11; 4; 2 | No wrong answer. **`status` counted one cell as short for 180 s**, which ends a run |
+| `79bb555`, 7007 | 7 of 12 | 83,490 | 5; 1; 1 | No wrong answer. **Every cell was whole, but one node stayed "rebooted" for 180 s** |
 
-That run also counted four calls as stalls, which went to an agent that was still starting. A round now waits for the agents.
+The last two faults were not isolated. Both probably came from a creation that was cut off, whose cell repair had set aside.
 
-One thing differs from the manual, harmlessly: an agent whose server has no copy cannot store a refusal, so a retry is refused with a later record than the first try.
+The judge raised three false alarms. Four calls went to an agent that was still starting, so a round now waits for the agents. One write was under way when
+a run was stopped by hand. And the retry of a vetoed attach is refused as `condition_failed`, not `no_such_server`, which the judge now allows.
+
+One more thing differs from the manual, harmlessly: an agent whose server has no copy cannot store a refusal, so a retry is refused with a later record than the first try.
 
 ## Faults found
 
@@ -568,11 +577,16 @@ One thing differs from the manual, harmlessly: an agent whose server has no copy
 | A server is revoked while its zone is cut off | **The command exited with 0, and the server's promote was granted 5 s later** |
 | A server is removed | **Its credential and token still read every volume** |
 
+Each was tried again after its fix. The list is incomplete and the bar unknown, the restore and the old disk get no quorum, `revoke` exits with 4, and removal revokes.
+
+One fault is not fixed. If four members grant a promote, one of them is wiped before the decision is announced, and the winner is then barred, the
+volume answers nothing until `unbar`, though six members run. No answer is wrong. [Bars](bars.md) has the reason.
+
 The fourteen small cases that failed on 0.4.0 all pass. So do a promote after 70 puts and a power cut, `remove --lost` of nodes that cells need, and a vouch for a cell with four members.
 
 These caveats remain, and were judged by reading.
 
-- A zone that is restored from block snapshots, a node that is resumed from its memory, and a file backup from a node's last half second leave no evidence, and can give two primaries.
+- A zone that is restored from block snapshots, a node that is resumed from its memory, and some restores of a file backup from the half second before a crash leave no evidence, and can give two primaries.
 - Expired credentials work again if most clocks are set back. Revoked ones do not.
 - On loopback a node takes tokens with no TLS, so a local user who takes a stopped node's port gets them.
 - A half-cast vote for a barred server, a cluster of seven with one node down, and a bar during an upgrade cost only availability.
@@ -588,5 +602,7 @@ These caveats remain, and were judged by reading.
 | `Blackout`, `Audit`, `RebootTest`, `BatchingTest` | They follow the quorum of five. The main stories of four members still run, under the standing vouch |
 | `OldDiskTest`, `InventoryTest`, `CreationTest`, `RecoveryTest`, `StoredDataTest`, `ExpiryClockTest`, `FolderOriginTest`, `CredentialsTest`, `InboxTest` | Stricter |
 | `AgentTest`, `OutboxTest`, `RoundsTest`, `LogStoreTest`, `FullNodesTest` | Yes. The cases that went were of code that went |
+| `StarvationTest`, `CrowdingTest` | Yes. Both now bound clients' waits, and the rebooted zone has a bound again |
+| `RecoveryTest`'s removed nodes, the upgrade's last wait | Each accepts one more outcome, which it names exactly |
 | `DispatcherTest` | Mixed. A queue's size has a wider range, but must now be in proportion to the heap |
 | The browser suite's list of metrics | It skips the agent's, which no node serves. No test names `tidepool_agent_credential_expiry_seconds` |

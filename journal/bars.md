@@ -144,3 +144,9 @@ asks for the generation, and gives generation 0 if no node answers, which any re
 | A token, on a node that was down at the revocation | It answers 503 until its roster has been level with another's. A credential needs no such rule, as one member is no quorum |
 
 If most nodes' clocks are set back, expired credentials work again. Following a jump back at once is what ends an outage after a jump ahead, and we kept that.
+
+## A soak met the blocked volume
+
+The volume that waits for `unbar` is not only a constructed case. A soak of 37bdfb9 with seed 7007 ended on one after two minutes, with no wrong answer in 40,302 calls.
+Two members had just been wiped, and the primary sent a promote while its `bar` was spreading. The promote ended as unknown, `bar` exited with 4, and the volume answered nothing for the remaining 3 minutes.
+We read the cause from the history, and did not try `unbar` there. `status` showed only one cell that was short of members, and said that every cell could commit.

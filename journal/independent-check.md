@@ -559,7 +559,6 @@ records, abandon tries after a few milliseconds, and send answered writes again.
 | `bc0a64c`, 7005 | 24 | 229,808 | 21; 9; 4 | Passed |
 | `6c8059d`, 7006 | 14 of 30 | 158,379 | 11; 4; 2 | No wrong answer. **`status` counted one cell as short for 180 s**, which ends a run |
 | `79bb555`, 7007 | 7 of 12 | 83,490 | 5; 1; 1 | No wrong answer. **Every cell was whole, but one node stayed "rebooted" for 180 s** |
-| `7ad39ca`, 7006 | 17 | 171,853 | 19; 7; 3 | Passed |
 | `37bdfb9`, 7006 | 17 | 171,853 | 19; 7; 3 | Passed |
 | `37bdfb9`, 7007 | 2 of 11 | 40,302 | 2; 0; 1 | No wrong answer. **One volume stayed [blocked after a bar](bars.md#a-soak-met-the-blocked-volume)** |
 

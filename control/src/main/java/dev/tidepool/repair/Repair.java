@@ -245,7 +245,7 @@ public final class Repair {
                 && !roster.repairStopped()
                 && !queue.hasFirstTries(paused ? RepairTask::endangered : RepairTask::urgent);
         if (paused && scanner.counts().endangered() == 0) {
-            selector.standBack();
+            selector.waitAgain(); // One turn between two pauses is too short to reach the end of the line.
         } else if (free && selector.stepInAfter(STEP_IN_NS)) {
             scanner.request(false);
         }

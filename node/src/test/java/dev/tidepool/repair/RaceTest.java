@@ -13,6 +13,13 @@ import org.junit.jupiter.api.Test;
 
 /** Repair when faults overlap, come one after another, or come with a storm. */
 class RaceTest {
+    private static final long FOUND_SILENT_NS = 2 * SECOND;
+
+    /** While a storm goes on, cells with slack are repaired in turns, with a pause before each. */
+    private static final long PAUSE_NS = 8_500 * MS;
+
+    private static final long TURN_NS = 5 * SECOND;
+
     @Test
     void aMemberThatCannotBeReachedDoesNotStopTheOthersFromBeingRenewed() {
         var pool = new Pool(1, 7, 7, 1, 50);
@@ -51,6 +58,17 @@ class RaceTest {
         storm(pool);
         reboot(pool, List.copyOf(pool.running.keySet()));
         pool.within(15 * SECOND, pool::whole);
+    }
+
+    /** A cell without n6 has no other node to take, and up to five members in line that cannot reach it. */
+    @Test
+    void aStormThatGoesOnLetsTheLastInLineStepIn() {
+        var pool = new Pool(8, 8, 8, 1, 400);
+        storm(pool);
+        List<Integer> stalled = List.of(pool.id(0), pool.id(1), pool.id(2), pool.id(3), pool.id(4));
+        pool.network.cut(stalled::contains, node -> node == pool.id(6));
+        pool.kill(pool.id(7));
+        pool.becomesWholeWithin(FOUND_SILENT_NS + (1 + stalled.size()) * (PAUSE_NS + TURN_NS));
     }
 
     @Test

@@ -121,6 +121,11 @@ public final class TaskSelector {
     /** Leaves every cell to its first driver again. */
     public void standBack() {
         lastTurn = 0;
+        waitAgain();
+    }
+
+    /** Gives the drivers ahead their full time again, but keeps the cells that it has taken on. */
+    public void waitAgain() {
         stalled = false;
         progressNs = scheduler.nowNs();
     }
@@ -138,9 +143,8 @@ public final class TaskSelector {
             stalled = scheduler.nowNs() - progressNs >= patienceNs;
             return false;
         }
-        stalled = false;
         lastTurn++;
-        progressNs = scheduler.nowNs();
+        waitAgain();
         return true;
     }
 }

@@ -1,7 +1,9 @@
 """Real nodes, each on an ext4 image of its own, and the faults that can befall them."""
 
+import contextlib
 import fcntl
 import os
+import random
 import shutil
 import signal
 import struct
@@ -10,7 +12,9 @@ from pathlib import Path
 
 NODES = [f"n{i}" for i in range(1, 10)]
 SERVERS = [f"s{i}" for i in range(1, 7)]
+RACKS = [NODES[i::3] for i in range(3)]
 PORT = 7400
+IMAGE_BYTES = 2 << 30
 EXT4_IOC_SHUTDOWN = 0x8004587D
 EXT4_GOING_FLAGS_NOLOGFLUSH = 2
 
@@ -29,6 +33,7 @@ class Cluster:
         self.work = work
         self.running: dict[str, subprocess.Popen[bytes]] = {}
         self._images = work / "images"
+        self._hung: set[str] = set()
         os.environ.update(TIDEPOOL_CLUSTER=str(work / "cluster"), TIDEPOOL_JAVA_OPTS="-XX:TieredStopAtLevel=1")
         shell("ip", "link", "set", "lo", "up")
         for folder in (self._images, Path("/dev/shm")):
@@ -90,11 +95,55 @@ class Cluster:
         for node in nodes:
             self.send(node, signal.SIGSTOP)
         for node in nodes:
-            self._halt_disk(node)
+            self.fail_disk(node)
         self.kill(nodes)
         for node in nodes:
             self._unmount(node)
             self._mount(node, node)
+
+    def fail_disk(self, node: str) -> None:
+        """Every write and sync fails, until the machine loses power."""
+        folder = os.open(self.work / node, os.O_RDONLY)
+        fcntl.ioctl(folder, EXT4_IOC_SHUTDOWN, struct.pack("I", EXT4_GOING_FLAGS_NOLOGFLUSH))
+        os.close(folder)
+
+    def hang_disk(self, node: str) -> None:
+        shell("fsfreeze", "--freeze", self.work / node)
+        self._hung.add(node)
+
+    def fill_disk(self, node: str) -> None:
+        with (self.work / node / "filler").open("wb") as filler, contextlib.suppress(OSError):
+            os.posix_fallocate(filler.fileno(), 0, IMAGE_BYTES)
+
+    def free_disks(self) -> None:
+        """Those that hang or are full work again."""
+        while self._hung:
+            shell("fsfreeze", "--unfreeze", self.work / self._hung.pop())
+        for filler in self.work.glob("n?/filler"):
+            filler.unlink()
+
+    def damage(self, node: str, chance: random.Random) -> None:
+        """Overwrites, cuts short or deletes one file of a stopped node's log."""
+        segment = chance.choice(sorted((self.work / node / "data").glob("segment-*")))
+        at, harm = chance.randrange(segment.stat().st_size + 1), chance.choice(["overwrite", "cut", "delete"])
+        with segment.open("r+b") as file:
+            file.seek(at)
+            if harm == "overwrite":
+                file.write(chance.randbytes(512))
+            elif harm == "cut":
+                file.truncate()
+            else:
+                segment.unlink()
+
+    def back_up_files(self, node: str) -> None:
+        shell("fsfreeze", "--freeze", self.work / node)
+        shutil.rmtree(self._images / f"{node}.files", ignore_errors=True)
+        shell("cp", "-a", self.work / node / "data", self._images / f"{node}.files")
+        shell("fsfreeze", "--unfreeze", self.work / node)
+
+    def restore_files(self, node: str, options: str) -> None:
+        """Puts a stopped node's backup over its folder, by rsync with these options."""
+        shell("rsync", *options.split(), "--delete", f"{self._images / node}.files/", self.work / node / "data")
 
     def wipe(self, node: str) -> None:
         self.kill([node])
@@ -156,14 +205,9 @@ class Cluster:
         }}\n"""
         shell("nft", "-f", "-", given=rules)
 
-    def _halt_disk(self, node: str) -> None:
-        folder = os.open(self.work / node, os.O_RDONLY)
-        fcntl.ioctl(folder, EXT4_IOC_SHUTDOWN, struct.pack("I", EXT4_GOING_FLAGS_NOLOGFLUSH))
-        os.close(folder)
-
     def _format(self, node: str) -> None:
         (self._images / node).unlink(missing_ok=True)
-        shell("truncate", "--size=2G", self._images / node)
+        shell("truncate", f"--size={IMAGE_BYTES}", self._images / node)
         shell("mkfs.ext4", "-q", "-N", 4096, "-J", "size=8", "-E", "lazy_journal_init=1", self._images / node)
         self._mount(node, node)
 

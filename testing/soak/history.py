@@ -9,6 +9,8 @@ from typing import Any
 Entry = dict[str, Any]
 
 ANSWERED = ("ok", "refused")
+# These callers talk to the members themselves.
+DIRECT = ("java", "agent", "agent-grpc")
 BARRED = "s5"
 STAND_IN = f"barred:{BARRED}"
 

@@ -7,7 +7,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 from typing import Any
 
-from history import ANSWERED, BARRED, Entry
+from history import ANSWERED, BARRED, DIRECT, Entry
 from model import Operation, Record, first_unexplained, record_of
 
 READS = ("read", "get", "read-both", "check", "watch")
@@ -36,7 +36,7 @@ class Judge:
             "A revoked credential or token is granted nothing": (
                 brief(e) for e in self.of["revoked"] if e["reply"]["outcome"] == "ok"
             ),
-            "Java clients and agents are answered while one node is down, or no node reaches another": self.stalls(),
+            "Java clients and agents are answered while one node or rack is down, or no node reaches another": self.stalls(),
             "Every volume answers at the end": (brief(entry) for entry in self.of["lost"]),
             "The cluster heals by itself, and no program fails": self.troubles(),
         }
@@ -101,9 +101,7 @@ class Judge:
 
     def stalls(self) -> Iterator[str]:
         for entry in self.calls:
-            direct = entry["interface"] in ("java", "agent", "agent-grpc") and entry["call"]["volume"].startswith(
-                "hot-"
-            )
+            direct = entry["interface"] in DIRECT and entry["call"]["volume"].startswith("hot-")
             answered = entry["reply"]["outcome"] in ANSWERED or entry["reply"].get("reason") == "forbidden"
             if direct and entry["seconds"] >= 1 and not answered and entry["call"]["op"] != "watch":
                 spans = (

@@ -1,17 +1,19 @@
 """Rounds of faults. Between two moments at which every cell is whole, at most three disks are destroyed and one is old."""
 
 import json
+import os
 import random
 import signal
 import threading
 import time
 from collections.abc import Callable
 
-from cluster import NODES, SERVERS, Cluster
+from cluster import NODES, RACKS, SERVERS, Cluster
 from history import BARRED, History
 from workload import AGENTS, REVOKED, Workload
 
 HEALING_SECONDS = 180
+RESTORE_OPTIONS = ("-a", "-a --inplace", "-rlc", "-rlc --inplace", "-a --ignore-times")
 
 
 class Nemesis:
@@ -32,6 +34,9 @@ class Nemesis:
             self._members_apart,
         ]
         rounds += [self._one_node, self._mixed, self._mixed, self._mixed, self._old_disk, self._wipes]
+        rounds += [self._bad_disks, self._damaged_disk, self._restored_folder, self._restored_cluster, self._one_rack]
+        if wanted := os.environ.get("SOAK_ROUNDS"):
+            rounds = [getattr(self, f"_{name}") for name in wanted.split()]
         end = self.history.now() + seconds
         while True:
             for play in self.chance.sample(rounds, len(rounds)):
@@ -40,6 +45,8 @@ class Nemesis:
                 self.history.note(f"round {play.__name__.strip('_')}")
                 operator = threading.Thread(target=self._operate)
                 operator.start()
+                if play == self._restored_cluster:
+                    operator.join()  # What it told the copies would be gone with them.
                 play()
                 self._restore()
                 operator.join()
@@ -84,6 +91,7 @@ class Nemesis:
 
     def _restore(self) -> None:
         self.cluster.cut([])
+        self.cluster.free_disks()
         for party in NODES + AGENTS:
             self.cluster.start(party)
             self.cluster.send(party, signal.SIGCONT)
@@ -123,6 +131,68 @@ class Nemesis:
             self.cluster.lose_power(second)
         self._start(NODES)
         self._wait(10, 14)
+
+    def _damaged_disk(self) -> None:
+        node, first, second = self._split("damaged")
+        self._isolate(second)
+        self._wait(1, 5)
+        self._go_down([node])
+        self.cluster.damage(node, self.chance)
+        self._isolate(first)
+        self._start([node])
+        self._wait(10, 14)
+
+    def _restored_folder(self) -> None:
+        node, first, second = self._split("restored from files")
+        self._isolate(second)
+        self.cluster.back_up_files(node)
+        self._wait(0, 4)
+        self._go_down([node])
+        self._restore_files([node])
+        self._isolate(first)
+        self._start([node])
+        self._wait(10, 14)
+
+    def _restored_cluster(self) -> None:
+        """Every node boots on a backup of its files, where any grant is a wrong answer. Then the true disks return."""
+        for node in NODES:
+            self.cluster.back_up_files(node)
+        self._wait(2, 4)
+        self.cluster.lose_power(NODES)
+        for node in NODES:
+            self.cluster.snapshot(node)
+        self._restore_files(NODES)
+        self._start(NODES)
+        self._wait(15, 20)
+        self.cluster.kill(NODES)
+        for node in NODES:
+            self.cluster.roll_back(node)
+
+    def _go_down(self, nodes: list[str]) -> None:
+        """Only a power cut takes the mark."""
+        how = self.chance.choice([self.cluster.kill, self.cluster.lose_power])
+        self.history.note(f"  {how.__name__}: {' '.join(nodes)}")
+        how(nodes)
+
+    def _restore_files(self, nodes: list[str]) -> None:
+        options = self.chance.choice(RESTORE_OPTIONS)
+        self.history.note(f"  rsync {options}")
+        for node in nodes:
+            self.cluster.restore_files(node, options)
+
+    def _bad_disks(self) -> None:
+        nodes = self._some(2, 7, "bad disks")
+        faults = [self.cluster.fill_disk, self.cluster.hang_disk, self.cluster.fail_disk]
+        failed = []
+        for node in nodes:
+            fault = self.chance.choice(faults)
+            self.history.note(f"  {fault.__name__}: {node}")
+            fault(node)
+            failed += [node] if fault == self.cluster.fail_disk else []
+            self._wait(0, 2)
+        self._wait(5, 14)
+        self.cluster.free_disks()
+        self.cluster.lose_power(self.chance.choice([failed, nodes]))
 
     def _clone(self) -> None:
         node, first, second = self._split("cloned")
@@ -176,12 +246,24 @@ class Nemesis:
         self._harmless("no node reaches another", 10)
 
     def _one_node(self) -> None:
-        (node,) = self._some(1, 1, "kill or pause")
-        if self.chance.random() < 0.5:
+        fault = self.chance.choice(["kill", "pause", "hung disk"])
+        (node,) = self._some(1, 1, fault)
+        if fault == "kill":
             self.cluster.kill([node])
-        else:
+        elif fault == "pause":
             self.cluster.send(node, signal.SIGSTOP)
+        else:
+            self.cluster.hang_disk(node)
         self._harmless("one node is down", 14)
+
+    def _one_rack(self) -> None:
+        rack = self.chance.choice(RACKS)
+        self.history.note(f"  switch dies: {' '.join(rack)}")
+        self._isolate(rack)
+        wave = threading.Thread(target=self.workload.wave, args=(random.Random(self.chance.random()),))
+        wave.start()
+        self._harmless("one rack is down", 14)
+        wave.join()
 
     def _mixed(self) -> None:
         for _ in range(self.chance.randint(4, 7)):

@@ -10,13 +10,14 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from cluster import NODES, SERVERS, Cluster
-from history import ANSWERED, BARRED, Entry, History
+from history import ANSWERED, BARRED, DIRECT, Entry, History
 from interfaces import INTERFACES, Interfaces
 
 AGENTS = SERVERS[:3]
 COPIES = SERVERS[:4]
 REVOKED = SERVERS[5]
 HOT = [f"hot-{i}" for i in range(60)]
+COLD = [f"cold-{i}" for i in range(900)]
 REUSED = [f"reused-{i}" for i in range(6)]
 WRITES = ("create", "delete", "promote", "attach", "switchover", "put", "cas", "write-both")
 
@@ -37,12 +38,12 @@ class Workload:
         self._threads: list[threading.Thread] = []
 
     def begin(self) -> None:
-        names = HOT + [f"cold-{i}" for i in range(900)]
         with ThreadPoolExecutor(8) as pool:
-            list(pool.map(lambda name: self._create(random.Random(f"{self.seed} {name}"), name), names))
+            list(pool.map(lambda name: self._create(random.Random(f"{self.seed} {name}"), name), HOT + COLD))
         self.cluster.require("create", "for-revoked", REVOKED)
         callers = [(self._use_hot, 0.08)] * 24 + [(self._use_any, 0.1)] * 6 + [(self._reuse_name, 0.2)] * 3
         callers += [(self._watch, 0.05)] * 3 + [(self._create_new, 0.7), (self._list, 6), (self._try_revoked, 0.15)]
+        callers += [(self.wave, 25)]
         for number, (step, pause) in enumerate(callers):
             chance = random.Random(f"{self.seed} caller {number}")
             self._threads.append(threading.Thread(target=self._repeat, args=(step, pause, chance), daemon=True))
@@ -68,6 +69,14 @@ class Workload:
         return all(
             send(agent, read, {}, 4)["outcome"] == "ok" for agent in AGENTS for send in (self.api.http, self.api.grpc)
         )
+
+    def wave(self, chance: random.Random) -> None:
+        """Many volumes fail over at once, as when a rack dies, and then get secondaries again."""
+        volumes = chance.sample(COLD, 200)
+        for op in ("promote", "attach"):
+            with ThreadPoolExecutor(100) as pool:
+                chances = [random.Random(chance.random()) for _ in volumes]
+                list(pool.map(self._use, chances, volumes, itertools.repeat(op), itertools.repeat(DIRECT)))
 
     def call(
         self, chance: random.Random, interface: str, caller: str, call: Entry, tries: int = 1, seconds: float = 4
@@ -149,7 +158,7 @@ class Workload:
     def _servers_of(volume: str) -> list[str]:
         return [*COPIES, BARRED] if volume.endswith(("1", "6", "7")) and volume not in REUSED else COPIES
 
-    def _use(self, chance: random.Random, volume: str, op: str | None = None) -> None:
+    def _use(self, chance: random.Random, volume: str, op: str | None = None, ways: tuple[str, ...] = INTERFACES) -> None:
         known = self._records.get(volume) or [{"epoch": 1, "primary": COPIES[0]}]
         record = known[-1] if op or chance.random() < 0.85 else chance.choice(known)
         weights = {"read": 2, "get": 2, "read-both": 2, "check": 1, "put": 3, "cas": 2, "write-both": 2, "promote": 3}
@@ -181,7 +190,7 @@ class Workload:
         call = {"op": op, "volume": volume} | {
             name: fields[name] for name in (names | {"attach": (*claim, "secondary")}).get(op, claim)
         }
-        interface = chance.choice([i for i in INTERFACES if server in AGENTS or not i.startswith("agent")])
+        interface = chance.choice([i for i in ways if server in AGENTS or not i.startswith("agent")])
         hasty = interface != "java" and chance.random() < 0.04
         self.call(
             chance, interface, server, call, chance.choice([1, 2, 3]), chance.uniform(0.002, 0.01) if hasty else 4

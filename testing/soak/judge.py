@@ -11,8 +11,8 @@ from history import ANSWERED, BARRED, DIRECT, Entry
 from model import Operation, Record, first_unexplained, record_of
 
 READS = ("read", "get", "read-both", "check", "watch")
-# A node that was away during an `unbar` goes on refusing the server until it hears of it.
-UNBAR_SPREADS_SECONDS = 60
+# A node that was away during an `unbar` goes on refusing the server until it hears of it, soon after all is whole.
+UNBAR_SPREADS_SECONDS = 5
 
 
 class Judge:
@@ -21,8 +21,9 @@ class Judge:
         for entry in entries:
             self.of[entry["kind"]].append(entry)
         self.calls = self.of["call"]
+        unbars = [entry for entry in self.of["unbar"] if entry["code"] == 0]
         self._maybe_barred = [
-            (bar["at"], self._next(bar["at"], [e for e in self.of["unbar"] if e["code"] == 0]) + UNBAR_SPREADS_SECONDS)
+            (bar["at"], self._next(self._next(bar["at"], unbars), self.of["whole"]) + UNBAR_SPREADS_SECONDS)
             for bar in self.of["bar sent"]
         ]
 
@@ -37,7 +38,7 @@ class Judge:
                 brief(e) for e in self.of["revoked"] if e["reply"]["outcome"] == "ok"
             ),
             "Java clients and agents are answered while one node or rack is down, or no node reaches another": self.stalls(),
-            "Every volume answers at the end": (brief(entry) for entry in self.of["lost"]),
+            "Every volume answers once all cells are whole": (brief(entry) for entry in self.of["lost"]),
             "The cluster heals by itself, and no program fails": self.troubles(),
         }
 
@@ -51,9 +52,9 @@ class Judge:
     def epochs(self) -> Iterator[str]:
         records: dict[tuple[str, int], Record] = {}
         for entry in self.calls:
-            record = record_of(entry["reply"])
-            if record and (other := records.setdefault((entry["call"]["volume"], record[0]), record)) != record:
-                yield f"{brief(entry)} against {other}"
+            for record in (record_of(entry["reply"]), record_of(entry.get("again"))):
+                if record and (other := records.setdefault((entry["call"]["volume"], record[0]), record)) != record:
+                    yield f"{brief(entry)} against {other}"
 
     def watches(self) -> Iterator[str]:
         by_volume: dict[str, list[tuple[float, bool, int, Entry]]] = defaultdict(list)
@@ -83,9 +84,17 @@ class Judge:
         for entry in self.calls:
             first, again = entry["reply"], entry.get("again")
             if again and again["outcome"] in ANSWERED:
-                same = (record_of(first), first.get("values")) == (record_of(again), again.get("values"))
+                earlier, later = record_of(first), record_of(again)
+                same = (earlier, first.get("values")) == (later, again.get("values"))
                 # An agent whose server has no copy cannot store a refusal, so each try gets the current record.
-                unstored = entry["interface"].startswith("agent") and first["outcome"] == "refused"
+                unstored = (
+                    entry["interface"].startswith("agent")
+                    and first["outcome"] == "refused"
+                    and earlier
+                    and later
+                    and entry["caller"] not in earlier[1:]
+                    and later[0] >= earlier[0]
+                )
                 if first["outcome"] != again["outcome"] or not (same or unstored):
                     yield brief(entry)
 

@@ -6,11 +6,12 @@ from typing import Any
 
 from history import Entry
 from judge import Judge
+from model import Record
 
 PAIR, ALONE = (1, "s1", "s2"), (2, "s2", None)
 
 
-def call(at: float, op: str, outcome: str, record: tuple[int, str, str | None] | None = None, **fields: Any) -> Entry:
+def call(at: float, op: str, outcome: str, record: Record | None = None, **fields: Any) -> Entry:
     reply = {"outcome": outcome, "values": fields.pop("values", []), "reason": fields.pop("reason", None)}
     if record:
         reply["record"] = dict(zip(("epoch", "primary", "secondary"), record, strict=True))
@@ -44,8 +45,21 @@ START = [call(0, "create", "ok", PAIR, primary="s1", secondary="s2"), put(1, "ok
 PROMOTE = call(2, "promote", "ok", ALONE, server="s2", epoch=1)
 DELETE = call(2, "delete", "ok", PAIR)
 BAR = [{"kind": "bar sent", "at": 2}, {"kind": "bar", "at": 3, "code": 0}]
+UNBAR = [{"kind": "unbar sent", "at": 5}, {"kind": "unbar", "at": 6, "code": 0}, {"kind": "whole", "at": 10}]
+MIRRORED, HANDED = (2, "s1", "s5"), (4, "s5", "s1")
+BAR_OF_SECONDARY = [call(1.6, "attach", "ok", MIRRORED, server="s1", epoch=1, secondary="s5", lasts=0.1), BAR[0]]
+BAR_OF_PRIMARY = [*BAR_OF_SECONDARY, call(1.8, "switchover", "ok", HANDED, server="s1", epoch=2, lasts=0.1)]
+
+
+def retried_at_agent(server: str, first: Record, again: Record) -> Entry:
+    reply = call(3, "put", "refused", again)["reply"]
+    entry = call(3, "put", "refused", first, server=server, epoch=1, key="a", value="y", again=reply)
+    return entry | {"interface": "agent", "caller": server}
+
 
 RIGHT = {
+    "a vetoed promote": [*BAR_OF_SECONDARY, call(3, "promote", "refused", MIRRORED, server="s5", epoch=2)],
+    "a later record for an agent with no copy": [retried_at_agent("s3", PAIR, ALONE)],
     "an unanswered write that lands late": [put(2, "unknown", "y"), get(3, "x"), get(4, "y")],
     "a repeated promote": [PROMOTE, call(3, "promote", "ok", ALONE, server="s2", epoch=1)],
     "a slow read": [PROMOTE, call(1.9, "read", "ok", PAIR, lasts=5)],
@@ -75,6 +89,26 @@ WRONG = {
         *BAR,
         call(4, "attach", "ok", (2, "s1", "s5"), server="s1", epoch=1, secondary="s5"),
     ],
+    "a check refused in a bar": [*BAR_OF_SECONDARY, call(3, "check", "refused", MIRRORED, server="s1", epoch=2)],
+    "a put refused in a bar": [
+        *BAR_OF_SECONDARY,
+        call(3, "put", "refused", MIRRORED, server="s1", epoch=2, key="a", value="y"),
+    ],
+    "a swap refused in a bar": [
+        *BAR_OF_SECONDARY,
+        call(3, "cas", "refused", MIRRORED, server="s1", key="a", expected="x", value="y"),
+    ],
+    "a veto of the failover from a barred primary": [
+        *BAR_OF_PRIMARY,
+        call(3, "promote", "refused", HANDED, server="s1", epoch=4, reason="no_such_server"),
+    ],
+    "a veto of the attach that replaces a barred secondary": [
+        *BAR_OF_SECONDARY,
+        call(3, "attach", "refused", MIRRORED, server="s1", epoch=2, secondary="s3", reason="no_such_server"),
+    ],
+    "a veto long after unbar": [*BAR, *UNBAR, call(56, "attach", "refused", PAIR, server="s1", epoch=1, secondary="s5")],
+    "a later record for an agent with a copy": [retried_at_agent("s2", PAIR, ALONE)],
+    "an earlier record for an agent with no copy": [PROMOTE, retried_at_agent("s1", ALONE, PAIR)],
     "a grant to a revoked credential": [{"kind": "revoked", "reply": {"outcome": "ok"}}],
     "a stall": [{"kind": "harmless", "what": "one node is down", "start": 1, "end": 9}, put(2, "unknown", "y")],
     "a lost volume": [{"kind": "lost", "volume": "hot-1"}],

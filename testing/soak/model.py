@@ -61,6 +61,15 @@ def apply(state: State, call: Entry) -> State | None:
     return None
 
 
+def vetoed(state: State, operation: Operation) -> bool:
+    """Whether a bar may be why the call was refused: it gives the server an epoch or a copy, or hands its data on."""
+    call = operation.call
+    if call["op"] == "switchover":
+        return operation.during_bar and BARRED in state[1:3]
+    named = (call.get("server"), call.get("primary"), call.get("secondary"))
+    return operation.during_bar and call["op"] in ("create", "promote", "attach") and BARRED in named
+
+
 def answered(state: State, operation: Operation) -> State | None:
     """The state after an operation, or None if it cannot have had its reply in this state."""
     call, reply, record = operation.call, operation.reply, record_of(operation.reply)
@@ -70,13 +79,7 @@ def answered(state: State, operation: Operation) -> State | None:
     if reply.get("reason") == "no_such_volume":
         return None if state.primary else state
     if reply.get("reason") == "no_such_server":
-        excused = operation.during_bar and BARRED in (
-            call.get("primary"),
-            call.get("secondary"),
-            call.get("server"),
-            *state[1:3],
-        )
-        return state if excused and record in (None, state[:3]) else None
+        return state if vetoed(state, operation) and record in (None, state[:3]) else None
     if call["op"] == "create":
         if reply["outcome"] == "refused":
             return state if state.primary else None
@@ -101,8 +104,7 @@ def answered(state: State, operation: Operation) -> State | None:
     after = apply(state, call)
     if reply["outcome"] == "refused":
         # A retry finds the refusal that a veto left, but not its reason.
-        vetoed = operation.during_bar and after is not None and BARRED in after[1:3]
-        return state if (after is None or vetoed) and record == state[:3] else None
+        return state if (after is None or vetoed(state, operation)) and record == state[:3] else None
     return after if after and record == (state if call["op"] == "delete" else after)[:3] else None
 
 

@@ -63,24 +63,30 @@ class Nemesis:
             settled = cells and all(
                 node["condition"] == "UP" and node["disk"] in ("TRUSTED", "OLD") for node in status["nodes"]
             )
-            if settled and cells["total"] == cells["can_lose"][3] and self.workload.agents_serve():
+            if settled and cells["total"] == cells["can_lose"][3]:
                 self.history.add("whole", seconds=self.history.now() - start, destroyed=self._destroyed)
                 self.history.note(f"whole after {self.history.now() - start:.0f} s")
                 self._destroyed = {}
-                self._require_complete_list()
+                self._require_soon("no list is complete", self._list_is_complete)
+                self._require_soon("an agent does not serve", self.workload.agents_serve)
+                self.workload.read_back(sorted(self.workload.unanswered))
                 return True
             time.sleep(1)
         text = f"not whole after {HEALING_SECONDS} s, with these disks destroyed: {self._destroyed}\n{self.cluster.command('status').stdout}"
         self.history.add("trouble", text=text)
         return False
 
-    def _require_complete_list(self) -> None:
+    def _list_is_complete(self) -> bool:
+        return self.cluster.command("list", "--server", REVOKED).returncode == 0
+
+    def _require_soon(self, otherwise: str, holds: Callable[[], bool]) -> None:
         deadline = self.history.now() + 15
-        while self.cluster.command("list", "--server", REVOKED).returncode:
+        while not holds():
             if self.history.now() > deadline:
-                self.history.add("trouble", text=f"every cell is whole at {deadline:.0f} s, but no list is complete")
-                self.history.note("no list is complete")
+                self.history.add("trouble", text=f"every cell is whole at {deadline:.0f} s, but {otherwise}")
+                self.history.note(otherwise)
                 return
+            time.sleep(0.2)
 
     def _notice_exits(self) -> None:
         for party, process in list(self.cluster.running.items()):

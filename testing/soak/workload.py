@@ -26,6 +26,7 @@ class Workload:
     def __init__(self, cluster: Cluster, history: History, seed: int) -> None:
         self.cluster, self.history, self.seed = cluster, history, seed
         self.volumes: list[str] = []
+        self.unanswered: set[str] = set()
         self.revoked: list[tuple[str, Path]] = []
         self.granted_through: set[str] = set()
         self.api = Interfaces(cluster.work)
@@ -50,19 +51,23 @@ class Workload:
             self._threads[-1].start()
 
     def end(self) -> None:
-        """Stops the callers, and reads every volume's record and keys."""
         self._stopping.set()
         for thread in self._threads:
             thread.join()
+        self.read_back(self.volumes + REUSED)
+
+    def read_back(self, volumes: list[str]) -> None:
+        """Reads the record and keys of each, which must answer."""
         chance = random.Random(self.seed)
 
         def read(volume: str) -> None:
             reply = self.call(chance, "http", "operator", {"op": "read-both", "volume": volume}, tries=5, seconds=4)
             if reply["outcome"] != "ok" and reply.get("reason") != "no_such_volume":
                 self.history.add("lost", volume=volume, reply=reply)
+                self.history.note(f"{volume} does not answer")
 
         with ThreadPoolExecutor(32) as pool:
-            list(pool.map(read, self.volumes + REUSED))
+            list(pool.map(read, volumes))
 
     def agents_serve(self) -> bool:
         read = {"op": "read", "volume": "for-revoked"}
@@ -129,6 +134,10 @@ class Workload:
         return send(chance.choice(NODES), call, headers | {"Authorization": f"Bearer {self._tokens[caller]}"}, seconds)
 
     def _learn(self, call: Entry, reply: Entry) -> None:
+        if reply["outcome"] in ANSWERED or reply.get("reason") == "no_such_volume":
+            self.unanswered.discard(call["volume"])
+        else:
+            self.unanswered.add(call["volume"])
         if record := reply.get("record"):
             known = self._records.get(call["volume"], [])
             if not known or known[-1]["epoch"] < record["epoch"]:

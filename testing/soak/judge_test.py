@@ -106,7 +106,11 @@ WRONG = {
         *BAR_OF_SECONDARY,
         call(3, "attach", "refused", MIRRORED, server="s1", epoch=2, secondary="s3", reason="no_such_server"),
     ],
-    "a veto long after unbar": [*BAR, *UNBAR, call(56, "attach", "refused", PAIR, server="s1", epoch=1, secondary="s5")],
+    "a veto long after unbar": [
+        *BAR,
+        *UNBAR,
+        call(56, "attach", "refused", PAIR, server="s1", epoch=1, secondary="s5"),
+    ],
     "a later record for an agent with a copy": [retried_at_agent("s2", PAIR, ALONE)],
     "an earlier record for an agent with no copy": [PROMOTE, retried_at_agent("s1", ALONE, PAIR)],
     "a grant to a revoked credential": [{"kind": "revoked", "reply": {"outcome": "ok"}}],

@@ -167,7 +167,9 @@ class Workload:
     def _servers_of(volume: str) -> list[str]:
         return [*COPIES, BARRED] if volume.endswith(("1", "6", "7")) and volume not in REUSED else COPIES
 
-    def _use(self, chance: random.Random, volume: str, op: str | None = None, ways: tuple[str, ...] = INTERFACES) -> None:
+    def _use(
+        self, chance: random.Random, volume: str, op: str | None = None, ways: tuple[str, ...] = INTERFACES
+    ) -> None:
         known = self._records.get(volume) or [{"epoch": 1, "primary": COPIES[0]}]
         record = known[-1] if op or chance.random() < 0.85 else chance.choice(known)
         weights = {"read": 2, "get": 2, "read-both": 2, "check": 1, "put": 3, "cas": 2, "write-both": 2, "promote": 3}

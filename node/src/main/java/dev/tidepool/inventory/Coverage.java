@@ -1,10 +1,10 @@
 package dev.tidepool.inventory;
 
-import dev.tidepool.cell.CatalogEntry;
+import dev.tidepool.catalog.Shards;
 import dev.tidepool.cell.CellState;
-import dev.tidepool.cell.Location;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Standing;
+import dev.tidepool.env.LongMap;
 import dev.tidepool.health.CellHealth;
 import dev.tidepool.health.Presence;
 import dev.tidepool.member.Replica;
@@ -12,10 +12,8 @@ import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.wire.Bytes;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 
 /** Finds out, for one search on one node, which cells can have decided what no answering member shows. */
@@ -25,24 +23,30 @@ final class Coverage {
 
     private final RosterView roster;
     private final Set<Integer> silent;
-    private final boolean allWereAsked;
+    /** If not, the asker confirms what rests on proven seats by their digest alone. */
+    private final boolean namesAll;
+
+    private final long proven;
     /** By node and incarnation. A node's rows name the same few hundred again and again. */
-    private final Map<Long, Presence> presences = new HashMap<>();
+    private final LongMap<Presence> presences = new LongMap<>();
 
     private final Set<Findings.Seats> assumed = new LinkedHashSet<>();
     private final Set<Bytes> doubtful = new LinkedHashSet<>();
+    private final List<Findings.ShardSeat> checked = new ArrayList<>();
 
-    Coverage(RosterView roster, Findings.Inquiry inquiry) {
+    Coverage(RosterView roster, Findings.Inquiry inquiry, ProvenSeats provenSeats) {
         this.roster = roster;
         silent = Set.copyOf(inquiry.search().silent());
-        allWereAsked = inquiry.asked() == Findings.Inquiry.digestOf(roster.nodeIds());
+        namesAll = inquiry.thorough() || inquiry.asked() != Findings.Inquiry.digestOf(roster.nodeIds());
+        proven = provenSeats.digestWithout(silent);
     }
 
     Findings findings(List<Bytes> names, boolean more, List<Findings.Seats> own) {
         var candidates = new Candidates(names, more, givenUp());
+        var catalog = new Findings.Catalog(Shards.count(roster), checked);
         return givenUp()
-                ? new Findings(candidates, List.of(), List.of(), own)
-                : new Findings(candidates, List.copyOf(doubtful), List.copyOf(assumed), own);
+                ? new Findings(candidates, List.of(), List.of(), own, proven, catalog)
+                : new Findings(candidates, List.copyOf(doubtful), List.copyOf(assumed), own, proven, catalog);
     }
 
     /** A node that answers speaks for a seat only as far as it would count in a vote: not at all, if it was wiped. */
@@ -51,14 +55,12 @@ final class Coverage {
             return;
         }
         var members = new ArrayList<Presence>(seats.size());
-        boolean allAnswer = allWereAsked;
+        boolean allAnswer = !namesAll;
         for (Seat seat : seats) {
-            long key = ((long) seat.node() << Integer.SIZE) | Integer.toUnsignedLong(seat.incarnation());
-            Presence presence = presences.computeIfAbsent(key, unused -> presenceOf(seat));
+            Presence presence = presenceOf(seat);
             members.add(presence);
             allAnswer &= presence == Presence.VOTING;
         }
-        // Seven answers are a quorum whichever three disks are lost, so a whole cell rests on no assumption.
         if (allAnswer) {
             return;
         }
@@ -70,27 +72,44 @@ final class Coverage {
         }
         CellState state = Replica.decode(row).state();
         if (state != null && !state.deleted()) {
-            doubtful.add(Bytes.utf8(state.name()));
+            doubt(Bytes.utf8(state.name()));
         }
     }
 
-    /** Only the catalog knows of a cell whose members are all silent or wiped. */
-    void visitShard(byte[] row) {
-        CellState shard = givenUp() || silent.size() < Seat.MAJORITY
-                ? null
-                : Replica.decode(row).state();
-        if (shard != null) {
-            shard.keys().forEach((name, entry) -> {
-                Location location = CatalogEntry.decode(entry).location();
-                if (location != null
-                        && location.nodes().stream().filter(silent::contains).count() >= Seat.MAJORITY) {
-                    doubtful.add(name);
-                }
-            });
+    /** Whether a node that once had a row will show it in this search. */
+    boolean countsOn(Seat holder) {
+        boolean counts = presenceOf(holder) == Presence.VOTING;
+        if (counts) {
+            relyOn(holder);
+        }
+        return counts;
+    }
+
+    /** For a node that has just said that it has a row, which the roster may not bear out yet. */
+    void relyOn(Seat holder) {
+        if (namesAll || presenceOf(holder) != Presence.VOTING) {
+            assume(holder, Presence.VOTING);
         }
     }
 
-    private boolean givenUp() {
+    void doubt(Bytes volume) {
+        doubtful.add(volume);
+    }
+
+    void checked(Findings.ShardSeat shard) {
+        checked.add(shard);
+    }
+
+    /** A node that the roster lacks may not have been asked. */
+    boolean mayAnswer(int node) {
+        return !silent.contains(node) && roster.node(node) != null && roster.role(node) != NodeRole.REMOVED;
+    }
+
+    int incarnationOf(int node) {
+        return roster.incarnation(node);
+    }
+
+    boolean givenUp() {
         return doubtful.size() > MAX_DOUBTFUL;
     }
 
@@ -106,12 +125,19 @@ final class Coverage {
         }
     }
 
-    /** A node that the roster lacks may not have been asked. */
     private Presence presenceOf(Seat seat) {
         int node = seat.node();
-        return silent.contains(node) || roster.node(node) == null || roster.role(node) == NodeRole.REMOVED
-                ? Presence.ABSENT
-                : Presence.of(
-                        seat, roster.incarnation(node), roster.standings(node).byIncarnation());
+        long key = ((long) node << Integer.SIZE) | Integer.toUnsignedLong(seat.incarnation());
+        Presence presence = presences.get(key);
+        if (presence == null) {
+            presence = mayAnswer(node)
+                    ? Presence.of(
+                            seat,
+                            roster.incarnation(node),
+                            roster.standings(node).byIncarnation())
+                    : Presence.ABSENT;
+            presences.put(key, presence);
+        }
+        return presence;
     }
 }

@@ -1,12 +1,12 @@
 package dev.tidepool.inventory;
 
 import dev.tidepool.cell.Seat;
-import dev.tidepool.roster.RosterView;
 import dev.tidepool.wire.Bytes;
 import dev.tidepool.wire.WireReader;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -19,19 +19,20 @@ final class RowFilter {
     private final boolean oneCopy;
     private final Coverage coverage;
     private final TreeSet<Bytes> names = new TreeSet<>();
+    private final Set<Long> shardCells = new TreeSet<>();
     private byte @Nullable [] last;
 
-    RowFilter(Findings.Inquiry inquiry, RosterView roster) {
+    RowFilter(Findings.Inquiry inquiry, Coverage coverage) {
         search = inquiry.search();
         prefix = search.prefix().toArray();
         server = search.server().toArray();
         oneCopy = search.oneCopy();
         after = search.after().toArray();
-        coverage = new Coverage(roster, inquiry);
+        this.coverage = coverage;
     }
 
     /** Follows the layout of {@link Replica}. A {@link WireReader} took twice as long: see journal/listing.md. */
-    void visit(byte[] row) {
+    void visit(long cell, byte[] row) {
         int grants = number(row, 0);
         int at = afterNumber(row, 0);
         for (int i = 0; i < grants; i++) {
@@ -48,9 +49,7 @@ final class RowFilter {
         int nameAt = afterNumber(row, at);
         int nameEnd = nameAt + number(row, at);
         if (row[nameAt] == 0) {
-            if (grants > 0) {
-                coverage.visitShard(row);
-            }
+            shardCells.add(cell);
             return;
         }
         var seats = new WireReader(row);
@@ -67,6 +66,10 @@ final class RowFilter {
         if (hasCopy && !(oneCopy && hasSecondary)) {
             add(row, nameAt, nameEnd);
         }
+    }
+
+    Set<Long> shardCells() {
+        return shardCells;
     }
 
     Findings findings(List<Findings.Seats> own) {

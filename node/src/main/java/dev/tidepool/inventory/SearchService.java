@@ -4,13 +4,17 @@ import dev.tidepool.cell.CellState;
 import dev.tidepool.consensus.Vote;
 import dev.tidepool.env.Claims;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.health.Health;
+import dev.tidepool.health.NodeState;
 import dev.tidepool.member.PassPace;
 import dev.tidepool.member.Replica;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.roster.Roster;
+import dev.tidepool.roster.RosterListener;
 import dev.tidepool.rpc.Denial;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Responder;
+import dev.tidepool.rpc.Rpc;
 import dev.tidepool.store.Trust;
 import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
@@ -31,20 +35,35 @@ public final class SearchService {
     private final Replicas replicas;
     private final Roster roster;
     private final Scheduler scheduler;
+    private final ProvenSeats provenSeats;
+    private final CatalogCheck catalogCheck;
     private final Map<Long, Pass> waiting = new LinkedHashMap<>();
 
-    public SearchService(Replicas replicas, Roster roster, Scheduler scheduler) {
+    public SearchService(Replicas replicas, Roster roster, Health health, Rpc rpc) {
         this.replicas = replicas;
         this.roster = roster;
-        this.scheduler = scheduler;
+        this.scheduler = rpc.scheduler();
+        provenSeats = new ProvenSeats(roster.view());
+        catalogCheck = new CatalogCheck(replicas, rpc, node -> health.state(node) == NodeState.UP);
+        roster.view().listen(new RosterListener() {
+            @Override
+            public void protocolRaised() {
+                catalogCheck.forgetHolders(); // Those that ran 0.4.0 were taken on trust.
+            }
+        });
     }
 
     public void serve(Dispatcher dispatcher) {
         dispatcher.serve(Findings.METHOD, (inquiry, responder) -> onSearch(inquiry, responder, responder::answer));
         dispatcher.serve(Candidates.METHOD, (search, responder) -> {
             var inquiry = new Findings.Inquiry(
-                    search, Findings.Inquiry.digestOf(roster.view().nodeIds()));
+                    search, Findings.Inquiry.digestOf(roster.view().nodeIds()), false);
             onSearch(inquiry, responder, findings -> responder.answer(findings.unconfirmed()));
+        });
+        dispatcher.serve(HeldCells.METHOD, (query, responder) -> {
+            if (roster.own().holdsName()) {
+                responder.answer(catalogCheck.held(query));
+            }
         });
         dispatcher.serve(ServerStanding.METHOD, (query, responder) -> {
             // A node that has been away may have missed a bar, or its end.
@@ -92,13 +111,15 @@ public final class SearchService {
     /** The votes come first, since one that is decided meanwhile moves into the states. */
     private final class Pass {
         private final long id;
+        private final Coverage coverage;
         private final RowFilter filter;
         private final Responder<?> responder;
         private final Consumer<Findings> answer;
 
         Pass(Findings.Inquiry inquiry, Responder<?> responder, Consumer<Findings> answer) {
             this.id = inquiry.search().id();
-            this.filter = new RowFilter(inquiry, roster.view());
+            this.coverage = new Coverage(roster.view(), inquiry, provenSeats);
+            this.filter = new RowFilter(inquiry, coverage);
             this.responder = responder;
             this.answer = answer;
         }
@@ -114,12 +135,15 @@ public final class SearchService {
             CellState state = replica == null ? null : replica.state();
             Vote vote = state == null ? null : replicas.pledge(state).vote();
             if (replica != null && state != null && vote != null) {
-                filter.visit(new Replica(replica.grants(), vote.value().applyTo(state)).encode());
+                filter.visit(cell, new Replica(replica.grants(), vote.value().applyTo(state)).encode());
             }
         }
 
         private void visitStates() {
-            replicas.pass(PassPace.steady(scheduler, ROWS_PER_SLICE, 0), (cell, row) -> filter.visit(row), this::end);
+            replicas.pass(
+                    PassPace.steady(scheduler, ROWS_PER_SLICE, 0),
+                    filter::visit,
+                    () -> catalogCheck.run(filter.shardCells(), coverage, this::end));
         }
 
         private void end() {

@@ -147,7 +147,7 @@ public final class Node {
         new RemnantService(store, replicas, roster.view(), faults).serve(dispatcher);
         new Upgrader(roster, rpc, dispatcher, refusal::refuse);
         new Turnstile().serve(dispatcher);
-        new SearchService(replicas, roster, scheduler).serve(dispatcher);
+        new SearchService(replicas, roster, health, rpc).serve(dispatcher);
         new WatchService(store, replicas, scheduler, dispatcher).serve();
         new DroppedReceipts(replicas, scheduler).serve(dispatcher);
         // Its cells may have been recovered without it, and must not answer beside their successors.

@@ -4,6 +4,7 @@ import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.catalog.ShardMap;
+import dev.tidepool.catalog.Shards;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Batch;
 import dev.tidepool.cell.CellState;
@@ -15,6 +16,7 @@ import dev.tidepool.consensus.Consensus;
 import dev.tidepool.consensus.Install;
 import dev.tidepool.consensus.Offer;
 import dev.tidepool.repair.Pool;
+import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Dispatcher;
@@ -23,7 +25,11 @@ import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.wire.Bytes;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.TreeSet;
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -106,6 +112,92 @@ class CoverageTest {
         assertThat(barS3()).isEqualTo(ServerChange.Status.UNKNOWN);
     }
 
+    /** The others are silent, or removed. A list before the loss has the catalog's members remember a holder. */
+    @ParameterizedTest
+    @CsvSource({
+        "4, false, false",
+        "4, false, true",
+        "4, true, true",
+        "7, false, false",
+        "7, false, true",
+        "0, true, true"
+    })
+    void aCellThatNoAnsweringNodeHoldsIsNamed(int wiped, boolean removed, boolean listedBefore) {
+        var large = new Pool(1, 60, 6, 1, 1);
+        RosterView view = large.at(outsider(large)).node().roster().view();
+        var asker = new Inventory(large.client, new ShardMap(view, null), view::nodes, view.nodeIds(), node -> {});
+        Supplier<VolumePage> list =
+                () -> large.await(done -> asker.list(VolumeQuery.ALL.onServer("s0"), 10 * SECOND, done));
+        if (listedBefore) {
+            assertThat(list.get().complete()).isTrue();
+        }
+        List<Integer> lost = large.members(0);
+        lost.forEach(large::kill);
+        lost.subList(0, wiped).forEach(large::startEmpty);
+        if (removed) {
+            var change = new RosterChange();
+            lost.subList(wiped, Seat.PER_CELL)
+                    .forEach(node -> change.setRole(
+                            Objects.requireNonNull(view.node(node)).name(), NodeRole.REMOVED));
+            large.change(change);
+        }
+        large.clock.runFor(8 * SECOND);
+
+        VolumePage page = list.get();
+        assertThat(page.complete()).isFalse();
+        assertThat(page.doubt()).startsWith("volume v0 has no quorum").contains("tidepool recover");
+        assertThat(large.<ServerChange>await(done -> asker.bar("s0", done)).status())
+                .isEqualTo(ServerChange.Status.UNKNOWN);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {4, 7})
+    void aShardThatIsLostWithTheCellIsNamed(int wiped) {
+        int shard = Shards.keyOf("v0") % Shards.count(roster);
+        var lost = new TreeSet<>(members);
+        lost.addAll(Objects.requireNonNull(roster.shard(shard)).nodes());
+        List<Integer> silent = members.subList(wiped, Seat.PER_CELL);
+        lost.forEach(pool::kill);
+        lost.stream().filter(node -> !silent.contains(node)).forEach(pool::startEmpty);
+        pool.clock.runFor(20 * SECOND);
+
+        VolumePage page = page(inventory, VolumeQuery.ALL.onServer("s0"));
+        assertThat(page.complete()).isFalse();
+        assertThat(page.doubt()).matches("shard \\d of the catalog has no quorum.*");
+    }
+
+    /** No running node but the wiped ones knows of the wipe, so the cell looks whole, and its holders look intact. */
+    @ParameterizedTest
+    @ValueSource(ints = {4, 7})
+    void wipesThatNoOtherNodeHasHeardOfMakeNoListComplete(int wiped) {
+        assertThat(page(inventory, ON_S3).complete()).isTrue();
+        attachS3WithoutThoseBehind();
+        List<Integer> lost = members.subList(0, wiped);
+        int informant = outsider(pool);
+        lost.forEach(pool::kill);
+        IntPredicate aware = node -> node == informant || lost.contains(node);
+        pool.network.cut(aware, to -> to >= 0 && !aware.test(to));
+        lost.forEach(pool::startEmpty);
+        pool.clock.runFor(20 * SECOND);
+
+        assertThat(page(inventory, ON_S3).complete()).isFalse();
+        assertThat(barS3()).isEqualTo(ServerChange.Status.UNKNOWN);
+    }
+
+    @Test
+    void aPointerThatWasDroppedWhileMembersWereBehindHidesNothing() {
+        int heir = leaveThoseBehindForLongAfterASwap();
+        pool.at(members.get(3)).node().replicas().drop(pool.routes.get(0).cell());
+        List<Integer> current = List.of(heir, members.get(0), members.get(1), members.get(2));
+        current.forEach(pool::kill);
+        pool.network.heal();
+        pool.startEmpty(heir);
+        pool.clock.runFor(8 * SECOND);
+
+        assertThat(page(inventory, ON_S3).complete()).isFalse();
+        assertThat(barS3()).isEqualTo(ServerChange.Status.UNKNOWN);
+    }
+
     @Test
     void aPointerIsKeptUntilEveryMemberHasCaughtUp() {
         leaveThoseBehindForLongAfterASwap();
@@ -170,6 +262,14 @@ class CoverageTest {
 
         assertThat(page(inventory, ON_S3).complete()).isTrue();
         assertThat(barS3()).isEqualTo(ServerChange.Status.OK);
+    }
+
+    /** A node that has no seat in the volume's cell. */
+    private static int outsider(Pool of) {
+        return of.running.keySet().stream()
+                .filter(id -> !of.members(0).contains(id))
+                .findFirst()
+                .orElseThrow();
     }
 
     private void wipe(int node) {

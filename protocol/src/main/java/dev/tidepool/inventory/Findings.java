@@ -2,6 +2,7 @@ package dev.tidepool.inventory;
 
 import dev.tidepool.consensus.Standing;
 import dev.tidepool.env.Role;
+import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.wire.Bytes;
 import dev.tidepool.wire.WireReader;
@@ -17,33 +18,46 @@ import java.util.List;
  * @param doubtful the volumes whose cells, as this node last knew them, have no quorum without the silent nodes
  * @param assumed what it took the members of its other cells to be worth, by its roster
  * @param own what its own seats are worth, by its disk
+ * @param proven the {@link Seats#digestOf} the seats that are not silent, by its roster. Whole cells and holders rest on it
  */
-record Findings(Candidates candidates, List<Bytes> doubtful, List<Seats> assumed, List<Seats> own) implements Writable {
+record Findings(
+        Candidates candidates, List<Bytes> doubtful, List<Seats> assumed, List<Seats> own, long proven, Catalog catalog)
+        implements Writable {
     static final Method<Inquiry, Findings> METHOD =
             new Method<Inquiry, Findings>(47, "inventory.find", Inquiry::read, Findings::read).openTo(Role.SERVER);
+    private static final List<Standing> STANDINGS = List.of(Standing.values());
 
-    /** @param asked the {@link #digestOf} of the nodes that the search is put to */
-    record Inquiry(Candidates.Search search, long asked) implements Writable {
+    /**
+     * @param asked the {@link #digestOf} of the nodes that the search is put to
+     * @param thorough whether to name every assumption, as some node's roster has been found out of date
+     */
+    record Inquiry(Candidates.Search search, long asked, boolean thorough) implements Writable {
         static long digestOf(List<Integer> nodes) {
             return nodes.stream().mapToLong(Integer::toUnsignedLong).sum();
         }
 
         static Inquiry read(WireReader in) {
-            return new Inquiry(Candidates.Search.read(in), in.int64());
+            return new Inquiry(Candidates.Search.read(in), in.int64(), in.bool());
         }
 
         @Override
         public void write(WireWriter out) {
-            out.value(search).int64(asked);
+            out.value(search).int64(asked).bool(thorough);
         }
     }
 
     /** The standing of all the seats of one incarnation of a node. */
     record Seats(int node, int incarnation, Standing standing) implements Writable {
-        private static final List<Standing> STANDINGS = List.of(Standing.values());
-
         static Seats read(WireReader in) {
             return new Seats(in.int32(), in.int32(), in.oneOf(STANDINGS));
+        }
+
+        /** Of the proven ones. The digests of several nodes add up. */
+        static long digestOf(List<Seats> seats) {
+            return seats.stream()
+                    .filter(each -> each.standing.isProven())
+                    .mapToLong(each -> (2L * each.node + 1) * Integer.toUnsignedLong(each.incarnation))
+                    .sum();
         }
 
         /** Whether these are the assumed seats, and are worth no less. */
@@ -57,6 +71,40 @@ record Findings(Candidates candidates, List<Bytes> doubtful, List<Seats> assumed
         }
     }
 
+    /**
+     * A node's part in the catalog.
+     *
+     * @param shards how many there are, or 0 if it does not know
+     * @param checked those in which it has found a holder for each volume that is not doubtful
+     */
+    record Catalog(int shards, List<ShardSeat> checked) implements Writable {
+        static Catalog read(WireReader in) {
+            return new Catalog(in.upTo(RosterView.MAX_SHARDS), in.list(ShardSeat::read));
+        }
+
+        @Override
+        public void write(WireWriter out) {
+            out.varint(shards).list(checked);
+        }
+    }
+
+    /** @param membership a digest of the shard's cell and seats */
+    record ShardSeat(int shard, long membership, Standing standing) implements Writable {
+        static ShardSeat read(WireReader in) {
+            return new ShardSeat(in.upTo(RosterView.MAX_SHARDS), in.int64(), in.oneOf(STANDINGS));
+        }
+
+        @Override
+        public void write(WireWriter out) {
+            out.varint(shard).int64(membership).varint(STANDINGS.indexOf(standing));
+        }
+    }
+
+    /** With nothing to confirm, as from a node of 0.4.0. */
+    static Findings of(Candidates candidates) {
+        return new Findings(candidates, List.of(), List.of(), List.of(), 0, new Catalog(0, List.of()));
+    }
+
     /** For a client of 0.4.0, which confirms nothing. */
     Candidates unconfirmed() {
         boolean stranded = candidates.stranded() || !doubtful.isEmpty() || !assumed.isEmpty();
@@ -65,11 +113,21 @@ record Findings(Candidates candidates, List<Bytes> doubtful, List<Seats> assumed
 
     private static Findings read(WireReader in) {
         return new Findings(
-                Candidates.read(in), in.list(WireReader::bytes), in.list(Seats::read), in.list(Seats::read));
+                Candidates.read(in),
+                in.list(WireReader::bytes),
+                in.list(Seats::read),
+                in.list(Seats::read),
+                in.int64(),
+                Catalog.read(in));
     }
 
     @Override
     public void write(WireWriter out) {
-        out.value(candidates).list(doubtful, WireWriter::bytes).list(assumed).list(own);
+        out.value(candidates)
+                .list(doubtful, WireWriter::bytes)
+                .list(assumed)
+                .list(own)
+                .int64(proven)
+                .value(catalog);
     }
 }

@@ -14,6 +14,7 @@ import dev.tidepool.rpc.BoundedWork;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.topology.NodeInfo;
+import dev.tidepool.topology.Words;
 import dev.tidepool.volumes.Volumes;
 import dev.tidepool.wire.Bytes;
 import java.util.ArrayList;
@@ -36,6 +37,8 @@ final class Listing {
     /** A node's share of a page varies, and the node with the largest ends the page. */
     private static final int SPARE_NAMES = 32;
 
+    private static final int MAX_SHARD_RETRIES = 3;
+
     private final Rpc rpc;
     private final Volumes volumes;
     private final List<NodeInfo> nodes;
@@ -53,7 +56,11 @@ final class Listing {
     private final Set<Integer> unconfirmed = new TreeSet<>();
     private Set<Integer> discounted = Set.of();
     private BiConsumer<String, Outcome> onPassedOver = (name, read) -> {};
-    private boolean complete = true;
+    private boolean thorough;
+    private int shardRetries;
+
+    /** Why the page is not complete. */
+    private @Nullable String doubt;
 
     /** {@code silent} are the nodes that the last search did not hear. This one updates them. */
     Listing(
@@ -125,7 +132,7 @@ final class Listing {
             read(at);
             return;
         }
-        complete = false;
+        doubt = noQuorum(shardName(at.shard()));
         volumes.catalog().list(RosterView.MAX_SHARDS, "", leftNs(deadlineNs), reply -> {
             Page none = reply.answer();
             read(none == null || at.shard() + 1 >= none.shards() ? null : new Cursor(at.shard() + 1, ""));
@@ -143,7 +150,7 @@ final class Listing {
                 // A server's cells gather on the few nodes of its rack.
                 query.server() != null ? query.limit() : Math.min(share, query.limit()),
                 List.copyOf(silent));
-        new SearchRound(rpc, nodes, discounted, search, halfTimeNs, this::searched).start();
+        new SearchRound(rpc, nodes, discounted, search, thorough, halfTimeNs, this::searched).start();
     }
 
     /** Every granted change is on a quorum of its cell, so it is seen if the members that answered are one too. */
@@ -154,25 +161,71 @@ final class Listing {
         boolean changed = !silent.equals(unheard);
         silent.clear();
         silent.addAll(unheard);
-        complete = ended.reachedEveryCell() && (unheard.size() < Seat.MAJORITY || heardEveryZone());
-        if ((!complete || !ended.doubtful().isEmpty()) && changed && leftNs(halfTimeNs) > 0) {
+        boolean stale = ended.restsOnStaleRoster();
+        boolean sound = ended.toldOfAllSilent() && !stale && !ended.stranded();
+        boolean clean = sound && ended.doubtful().isEmpty();
+        if (!clean && (changed || stale) && leftNs(halfTimeNs) > 0) {
+            thorough |= !changed;
             search();
+        } else if (!sound) {
+            doubt = VolumePage.TOO_MANY_SILENT;
+            readPage(ended);
+        } else if (ended.uncheckedShards().isEmpty()) {
+            BoundedWork.over(
+                    ended.doubtful(),
+                    READS_AT_ONCE,
+                    (name, then) -> settleDoubt(name, ended, then),
+                    () -> readPage(ended));
+        } else {
+            BoundedWork.over(ended.uncheckedShards(), READS_AT_ONCE, this::readShard, () -> searchShardsAgain(ended));
+        }
+    }
+
+    /** Its members may only have disagreed about a move. A read brings them level, or shows that it has no quorum. */
+    private void readShard(int shard, Runnable then) {
+        if (doubt != null) {
+            rpc.scheduler().soon(then);
             return;
         }
-        BoundedWork.over(
-                ended.doubtful(), READS_AT_ONCE, (name, then) -> settleDoubt(name, ended, then), () -> readPage(ended));
+        volumes.catalog().list(shard, "", Math.min(READ_TIMEOUT_NS, leftNs(deadlineNs)), reply -> {
+            if (reply.answer() == null && doubt == null) {
+                doubt = noQuorum(shardName(shard));
+            }
+            then.run();
+        });
+    }
+
+    private void searchShardsAgain(SearchRound ended) {
+        if (doubt == null && shardRetries++ < MAX_SHARD_RETRIES && leftNs(halfTimeNs) > 0) {
+            search();
+        } else {
+            doubt = Objects.requireNonNullElse(doubt, VolumePage.TOO_MANY_SILENT);
+            readPage(ended);
+        }
+    }
+
+    private static String shardName(int shard) {
+        return "shard " + shard + " of the catalog";
+    }
+
+    private static String noQuorum(String cell) {
+        return cell
+                + " has no quorum among the nodes that answer; start its nodes, or if `tidepool status` says LOST, run `"
+                + Words.RECOVER_COMMAND + "`";
     }
 
     /** The row may be left over from a cell that has since moved, or is gone. A read needs no member's word for it. */
     private void settleDoubt(String name, SearchRound round, Runnable then) {
-        if (!complete) {
+        if (doubt != null) {
             rpc.scheduler().soon(then);
             return;
         }
         fetch(name, outcome -> {
             if (outcome instanceof Outcome.Answered answered) {
                 List<Integer> members = answered.state().membership().nodes();
-                complete &= members.stream().filter(discounted::contains).count() < Seat.MAJORITY;
+                if (members.stream().filter(discounted::contains).count() >= Seat.MAJORITY) {
+                    doubt = noQuorum("volume " + name);
+                }
                 if (query.matches(answered.result().record())) {
                     round.offer(name);
                 } else {
@@ -180,8 +233,8 @@ final class Listing {
                 }
             } else if (isGone(outcome)) {
                 onPassedOver.accept(name, outcome);
-            } else {
-                complete = false;
+            } else if (doubt == null) {
+                doubt = noQuorum("volume " + name);
             }
             then.run();
         });
@@ -193,17 +246,10 @@ final class Listing {
         read(ended.more() || names.size() < all.size() ? new Cursor(0, names.get(names.size() - 1)) : null);
     }
 
-    /** Whole cells can lie in one zone, and nobody outside it knows of them. */
-    private boolean heardEveryZone() {
-        var lead = new HashMap<String, Integer>();
-        nodes.forEach(node -> lead.merge(node.site().zone(), silent.contains(node.id()) ? -1 : 1, Integer::sum));
-        return lead.values().stream().allMatch(heard -> heard >= 0);
-    }
-
     private void read(@Nullable Cursor next) {
         BoundedWork.over(names, READS_AT_ONCE, this::read, () -> {
             found.sort(Comparator.comparing(volume -> Bytes.utf8(volume.name())));
-            done.accept(new VolumePage(List.copyOf(found), next == null ? null : next.text(), complete));
+            done.accept(VolumePage.of(List.copyOf(found), next == null ? null : next.text(), doubt));
         });
     }
 

@@ -40,6 +40,8 @@ final class SearchRound implements Rpc.Listener<Findings> {
     private final Set<Bytes> doubtful = new TreeSet<>();
     private final Set<Findings.Seats> assumed = new HashSet<>();
     private final Map<Integer, List<Findings.Seats>> ownSeats = new HashMap<>();
+    private final Set<Long> provenByRosters = new HashSet<>();
+    private final ShardTally shards = new ShardTally();
 
     /** The nodes of 0.4.0, which tell neither what they assumed nor what their seats are worth. */
     private final Set<Integer> older = new TreeSet<>();
@@ -55,6 +57,7 @@ final class SearchRound implements Rpc.Listener<Findings> {
             List<NodeInfo> nodes,
             Set<Integer> discounted,
             Candidates.Search search,
+            boolean thorough,
             long deadlineNs,
             Consumer<SearchRound> done) {
         this.discounted = discounted;
@@ -63,7 +66,7 @@ final class SearchRound implements Rpc.Listener<Findings> {
         this.olderExchange = rpc.open(Candidates.METHOD, Priority.CLIENT, new Rpc.Listener<>() {
             @Override
             public void answered(int node, Candidates reply) {
-                SearchRound.this.answered(node, new Findings(reply, List.of(), List.of(), List.of()));
+                SearchRound.this.answered(node, Findings.of(reply));
             }
 
             @Override
@@ -73,7 +76,8 @@ final class SearchRound implements Rpc.Listener<Findings> {
         });
         this.inquiry = new Findings.Inquiry(
                 search,
-                Findings.Inquiry.digestOf(nodes.stream().map(NodeInfo::id).toList()));
+                Findings.Inquiry.digestOf(nodes.stream().map(NodeInfo::id).toList()),
+                thorough);
         this.deadlineNs = deadlineNs;
         this.done = done;
         nodes.forEach(node -> awaited.put(node.id(), PATIENCE));
@@ -100,6 +104,10 @@ final class SearchRound implements Rpc.Listener<Findings> {
         doubtful.addAll(findings.doubtful());
         assumed.addAll(findings.assumed());
         ownSeats.put(node, findings.own());
+        if (!older.contains(node)) {
+            provenByRosters.add(findings.proven());
+        }
+        shards.add(findings.catalog());
         Candidates reply = findings.candidates();
         stranded |= reply.stranded();
         names.addAll(reply.names());
@@ -140,17 +148,46 @@ final class SearchRound implements Rpc.Listener<Findings> {
                 unconfirmed.add(seats.node());
             }
         }
-        // While every node answers, no cell rests on an assumption.
         if (!silent().isEmpty() || !unconfirmed.isEmpty()) {
             older.stream().filter(ownSeats::containsKey).forEach(unconfirmed::add);
         }
         return unconfirmed;
     }
 
-    /** Whether every cell but the {@link #doubtful} has a quorum among the nodes that answered. */
-    boolean reachedEveryCell() {
+    /** Whether the nodes were told of all that do not count. If not, their findings prove nothing. */
+    boolean toldOfAllSilent() {
         Set<Integer> told = Set.copyOf(inquiry.search().silent());
-        return !stranded && told.containsAll(silent()) && told.containsAll(unconfirmed());
+        return told.containsAll(silent()) && told.containsAll(unconfirmed());
+    }
+
+    /** Whether some node has left out assumptions that may be false, as its roster differs from what the disks say. */
+    boolean restsOnStaleRoster() {
+        if (inquiry.thorough() || takesOlderOnTrust()) {
+            return false;
+        }
+        Set<Integer> told = Set.copyOf(inquiry.search().silent());
+        long proven = ownSeats.entrySet().stream()
+                .filter(node -> !told.contains(node.getKey()))
+                .mapToLong(node -> Findings.Seats.digestOf(node.getValue()))
+                .sum();
+        return provenByRosters.stream().anyMatch(believed -> believed != proven);
+    }
+
+    /** Whether some node had too many {@link #doubtful} volumes to name. */
+    boolean stranded() {
+        return stranded;
+    }
+
+    /** The shards that may list a volume which no answering node has. */
+    List<Integer> uncheckedShards() {
+        return takesOlderOnTrust() ? List.of() : shards.unchecked();
+    }
+
+    /** Nodes of 0.4.0 prove nothing, and no list would be complete during an upgrade. */
+    private boolean takesOlderOnTrust() {
+        return !older.isEmpty()
+                && silent().isEmpty()
+                && inquiry.search().silent().isEmpty();
     }
 
     List<String> doubtful() {

@@ -10,21 +10,30 @@ import org.jspecify.annotations.Nullable;
  *
  * @param next where the next page starts, or null if this is the last
  * @param complete false if too many nodes were silent, or have lost their disks, to rule out that a volume is missing
+ * @param doubt what keeps the page from being complete, and what to do about it, for the user
  * @param refusal what stood against the caller's credential, if that is why the page is not complete
  */
 public record VolumePage(
         List<Volume> volumes,
         @Nullable String next,
         boolean complete,
-        @Nullable Denial refusal) {
+        @Nullable Denial refusal,
+        @Nullable String doubt) {
+    static final String TOO_MANY_SILENT =
+            "too many nodes are silent or have lost their disks; `tidepool status` says what to do";
+
     public static final VolumePage UNANSWERED = new VolumePage(List.of(), null, false);
 
     public VolumePage(List<Volume> volumes, @Nullable String next, boolean complete) {
-        this(volumes, next, complete, null);
+        this(volumes, next, complete, null, complete ? null : TOO_MANY_SILENT);
+    }
+
+    static VolumePage of(List<Volume> volumes, @Nullable String next, @Nullable String doubt) {
+        return new VolumePage(volumes, next, doubt == null, null, doubt);
     }
 
     public VolumePage explainedBy(Denial why) {
-        return complete ? this : new VolumePage(volumes, next, false, why);
+        return complete ? this : new VolumePage(volumes, next, false, why, why.sentence());
     }
 
     /** The record is from some moment of the call. It is null if the cell did not answer, so that it may not match. */

@@ -86,6 +86,12 @@ public final class ReplicaRow implements Writable {
         return slot;
     }
 
+    long generation() {
+        WireReader in = readerAt(stateAt + Long.BYTES);
+        in.varint(); // The slot.
+        return in.varint();
+    }
+
     /** As {@link Replica#seat}. */
     public @Nullable Seat seat() {
         return seat;

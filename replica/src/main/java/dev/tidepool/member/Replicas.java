@@ -141,6 +141,12 @@ public final class Replicas {
         return replica == null ? null : replica.state();
     }
 
+    /** Of {@link #state}, which it does not decode; or -1 if there is none. */
+    public long generation(long cell) {
+        ReplicaRow row = quarantine.callOrNull(cell, () -> row(cell));
+        return row == null ? -1 : row.generation();
+    }
+
     /** Forgets the cell. To the others that is a dead member, which costs slack and never safety. */
     public void drop(long cell) {
         Replica before = get(cell);

@@ -21,7 +21,7 @@ import picocli.CommandLine.Option;
         header = "List volumes: all, or those that meet every condition given.",
         description = {
             "Each record is read while the command runs. With a condition the volumes come in the order of their names. With --json, each page is one line.",
-            "Exits with 5 if a volume did not answer, or if too many nodes were silent to be sure that none is missing."
+            "Exits with 5 if a volume did not answer, or if one may be missing because its nodes are silent or have lost their disks."
         })
 public final class ListCommand extends ClusterCommand {
     @Option(names = "--prefix", paramLabel = "TEXT", description = "Only names that start with this.")
@@ -46,7 +46,7 @@ public final class ListCommand extends ClusterCommand {
     public Integer call() throws IOException {
         VolumeQuery query = BadInput.guard(
                 () -> new VolumeQuery(prefix, server, oneCopy, after, limit == null ? VolumeQuery.MAX_LIMIT : limit));
-        boolean complete = true;
+        String doubt = null;
         boolean allRead = true;
         long count = 0;
         try (TidepoolClient client = cluster.client()) {
@@ -58,20 +58,20 @@ public final class ListCommand extends ClusterCommand {
                     throw new CommandFailure(Exit.NOT_APPLIED, page.refusal().sentence());
                 }
                 console.lines(page.volumes().stream().map(ListCommand::line).toList(), page);
-                complete &= page.complete();
+                doubt = doubt == null ? page.doubt() : doubt;
                 allRead &= page.volumes().stream().allMatch(volume -> volume.record() != null);
                 count += page.volumes().size();
                 next = page.next();
             } while (next != null && limit == null);
-            if (count == 0 && server != null && complete && !isKnown(client, server)) {
+            if (count == 0 && server != null && doubt == null && !isKnown(client, server)) {
                 throw new BadInputException("there is no storage server named " + server);
             }
             console.note(Words.count(count, "volume") + (next == null ? "" : "; for more, give --after " + next));
         }
-        if (!complete) {
-            console.note("too many nodes are silent, so volumes may be missing; see `tidepool status`");
+        if (doubt != null) {
+            console.note("volumes may be missing: " + doubt);
         }
-        return complete && allRead ? Exit.OK : Exit.UNHEALTHY;
+        return doubt == null && allRead ? Exit.OK : Exit.UNHEALTHY;
     }
 
     public static String line(VolumePage.Volume volume) {

@@ -67,7 +67,7 @@ sealed interface InventoryOrder extends Order {
                     done.accept(Answer.plain(
                             Code.UNAVAILABLE,
                             "no_majority",
-                            "too many nodes are silent to list every volume; `partial` gives those that were found"));
+                            "volumes may be missing, and `partial` gives those that were found: " + page.doubt()));
                     return;
                 }
                 Reply.Builder reply = Answer.reply(Code.OK).setComplete(page.complete());

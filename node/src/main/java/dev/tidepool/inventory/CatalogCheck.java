@@ -1,0 +1,262 @@
+package dev.tidepool.inventory;
+
+import dev.tidepool.catalog.Shards;
+import dev.tidepool.cell.CatalogEntry;
+import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Location;
+import dev.tidepool.cell.Seat;
+import dev.tidepool.consensus.Vote;
+import dev.tidepool.env.LongMap;
+import dev.tidepool.env.Scheduler;
+import dev.tidepool.member.Replica;
+import dev.tidepool.member.Replicas;
+import dev.tidepool.rpc.BoundedWork;
+import dev.tidepool.rpc.Priority;
+import dev.tidepool.rpc.Rpc;
+import dev.tidepool.wire.Bytes;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes sure that a search overlooks no cell, as only the catalog knows of one whose members are all silent or wiped.
+ * For each volume in this node's shards it finds a holder: an answering node that has a row, which that node then
+ * judges. A holder is remembered until the cell moves, or the holder falls silent or gets a new incarnation.
+ */
+final class CatalogCheck {
+    /** Bounds the memory of a first search, which has no holder for any volume. */
+    private static final int SOUGHT_AT_ONCE = 8_192;
+
+    /** Like a slice of a pass, it holds up a promote for about a tenth of a millisecond. */
+    private static final int CELLS_PER_QUERY = 256;
+
+    private static final int QUERIES_AT_ONCE = 32;
+    private static final long TIMEOUT_NS = Scheduler.SECOND;
+
+    private final Replicas replicas;
+    private final Rpc rpc;
+    private final IntPredicate isUp;
+    private final Map<Long, Holders> byShardCell = new HashMap<>();
+
+    /** Of the volumes of one shard, as of one slot. */
+    private static final class Holders {
+        /** Entries that are only a vote may yet be replaced in the same slot. */
+        static final long UNDECIDED = -1;
+
+        final long slot;
+        final long[] locations;
+        /** Only the node and the incarnation matter. */
+        final @Nullable Seat[] seats;
+
+        Holders(long slot, int volumes) {
+            this.slot = slot;
+            locations = new long[volumes];
+            seats = new Seat[volumes];
+        }
+    }
+
+    private record Entry(Bytes name, Location location) {
+        long digest() {
+            return location.cell() + location.generation();
+        }
+    }
+
+    /** A volume with no holder, and the members that have denied having it. */
+    private record Sought(Entry entry, Holders holders, int index, List<Integer> denied) {}
+
+    private record Query(int node, List<Sought> volumes) {}
+
+    CatalogCheck(Replicas replicas, Rpc rpc, IntPredicate isUp) {
+        this.replicas = replicas;
+        this.rpc = rpc;
+        this.isUp = isUp;
+    }
+
+    HeldCells held(HeldCells.Query query) {
+        return new HeldCells(
+                replicas.trust().incarnation(),
+                query.cells().stream()
+                        .map(cell -> replicas.generation(cell.id()) >= cell.generation())
+                        .toList());
+    }
+
+    void forgetHolders() {
+        byShardCell.clear();
+    }
+
+    /** One at a time. {@code done} runs once, later. */
+    void run(Set<Long> shardCells, Coverage coverage, Runnable done) {
+        byShardCell.keySet().retainAll(shardCells);
+        new Run(shardCells.iterator(), coverage, done).next();
+    }
+
+    private final class Run {
+        private final Iterator<Long> shardCells;
+        private final Coverage coverage;
+        private final Runnable done;
+        private final List<Sought> sought = new ArrayList<>();
+        private final Set<Integer> unanswering = new HashSet<>();
+
+        Run(Iterator<Long> shardCells, Coverage coverage, Runnable done) {
+            this.shardCells = shardCells;
+            this.coverage = coverage;
+            this.done = done;
+        }
+
+        void next() {
+            rpc.scheduler().after(0, () -> {
+                if (coverage.givenUp() || (!shardCells.hasNext() && sought.isEmpty())) {
+                    done.run();
+                } else if (shardCells.hasNext() && sought.size() < SOUGHT_AT_ONCE) {
+                    long cell = shardCells.next();
+                    replicas.quarantine().run(cell, () -> visitShard(cell));
+                    next();
+                } else {
+                    BoundedWork.over(planQueries(), QUERIES_AT_ONCE, this::ask, this::next);
+                }
+            });
+        }
+
+        /** A creation that was granted may be no more than a vote on every member. */
+        private void visitShard(long cell) {
+            Replica replica = replicas.read(cell);
+            CellState decided = replica == null ? null : replica.state();
+            if (replica == null || decided == null) {
+                return;
+            }
+            Vote vote = replicas.pledge(decided).vote();
+            CellState shard = vote == null ? decided : vote.value().applyTo(decided);
+            Seat seat = new Replica(replica.grants(), shard).seat(replicas.node());
+            if (seat == null) {
+                return;
+            }
+            Holders known = byShardCell.get(cell);
+            if (known == null || known.slot != shard.slot() || vote != null || !countsOnAll(known)) {
+                byShardCell.put(cell, renew(known, shard, vote == null ? shard.slot() : Holders.UNDECIDED));
+            }
+            coverage.checked(new Findings.ShardSeat(
+                    Shards.numberOf(shard),
+                    cell + shard.membership().hashCode(),
+                    replicas.trust().standing(seat.incarnation())));
+        }
+
+        private boolean countsOnAll(Holders holders) {
+            for (Seat seat : holders.seats) {
+                if (seat == null || !coverage.countsOn(seat)) {
+                    return false;
+                }
+            }
+            return true;
+        }
+
+        private Holders renew(@Nullable Holders known, CellState shard, long slot) {
+            var kept = new LongMap<Seat>();
+            for (int i = 0; known != null && i < known.seats.length; i++) {
+                Seat seat = known.seats[i];
+                if (seat != null && coverage.countsOn(seat)) {
+                    kept.put(known.locations[i], seat);
+                }
+            }
+            var entries = new ArrayList<Entry>();
+            shard.keys().forEach((name, value) -> {
+                Location location = CatalogEntry.decode(value).location();
+                if (location != null) {
+                    entries.add(new Entry(name, location));
+                }
+            });
+            var holders = new Holders(slot, entries.size());
+            for (int i = 0; i < entries.size(); i++) {
+                Entry entry = entries.get(i);
+                holders.locations[i] = entry.digest();
+                holders.seats[i] = kept.get(entry.digest());
+                if (holders.seats[i] == null) {
+                    sought.add(new Sought(entry, holders, i, new ArrayList<>()));
+                }
+            }
+            return holders;
+        }
+
+        /** Puts each volume to one more of its members, or doubts it if none is left. */
+        private List<Query> planQueries() {
+            var queries = new ArrayList<Query>();
+            var open = new LinkedHashMap<Integer, Query>();
+            for (Sought volume : sought) {
+                Integer node = nextToAsk(volume, open.keySet());
+                if (node == null) {
+                    coverage.doubt(volume.entry.name());
+                    continue;
+                }
+                Query query = open.computeIfAbsent(node, first -> new Query(first, new ArrayList<>()));
+                query.volumes.add(volume);
+                if (query.volumes.size() == CELLS_PER_QUERY) {
+                    queries.add(open.remove(node));
+                }
+            }
+            sought.clear();
+            queries.addAll(open.values());
+            return queries;
+        }
+
+        /** A node that is asked anyway costs no message, and one that is down costs a timeout. */
+        private @Nullable Integer nextToAsk(Sought volume, Set<Integer> askedAnyway) {
+            Integer best = null;
+            for (Integer node : volume.entry.location().nodes()) {
+                if (coverage.mayAnswer(node) && !unanswering.contains(node) && !volume.denied.contains(node)) {
+                    if (askedAnyway.contains(node)) {
+                        return node;
+                    }
+                    best = best != null && isUp.test(best) ? best : node;
+                }
+            }
+            return best;
+        }
+
+        private void ask(Query query, Runnable then) {
+            var cells = new HeldCells.Query(query.volumes.stream()
+                    .map(volume -> volume.entry.location())
+                    .map(location -> new HeldCells.Cell(location.cell(), location.generation()))
+                    .toList());
+            rpc.askOrElse(
+                    query.node,
+                    HeldCells.METHOD,
+                    Priority.CLIENT,
+                    cells,
+                    TIMEOUT_NS,
+                    reply -> {
+                        if (reply == null || reply.held().size() != query.volumes.size()) {
+                            unanswering.add(query.node);
+                            sought.addAll(query.volumes);
+                        } else {
+                            take(query, reply.incarnation(), reply.held()::get);
+                        }
+                        then.run();
+                    },
+                    () -> {
+                        // A node of 0.4.0 cannot tell, and counts only while every node answers.
+                        take(query, coverage.incarnationOf(query.node), index -> true);
+                        then.run();
+                    });
+        }
+
+        private void take(Query query, int incarnation, IntPredicate held) {
+            var holder = new Seat(query.node, incarnation, 0);
+            for (int i = 0; i < query.volumes.size(); i++) {
+                Sought volume = query.volumes.get(i);
+                if (held.test(i)) {
+                    volume.holders.seats[volume.index] = holder;
+                } else {
+                    volume.denied.add(query.node);
+                    sought.add(volume);
+                }
+            }
+            coverage.relyOn(holder);
+        }
+    }
+}

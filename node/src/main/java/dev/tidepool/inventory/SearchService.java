@@ -90,6 +90,11 @@ public final class SearchService {
             responder.busy(0);
             return;
         }
+        // The asker sends only one request to a node that it takes for silent, and would be gone before a long pass
+        // ends.
+        if (search.silent().contains(replicas.node())) {
+            responder.busy(0);
+        }
         var pass = new Pass(inquiry, responder, answer);
         waiting.put(search.id(), pass);
         if (waiting.size() == 1) {

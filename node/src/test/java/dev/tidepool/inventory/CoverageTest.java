@@ -26,6 +26,7 @@ import dev.tidepool.wire.Bytes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
@@ -196,6 +197,26 @@ class CoverageTest {
 
         assertThat(page(inventory, ON_S3).complete()).isFalse();
         assertThat(barS3()).isEqualTo(ServerChange.Status.UNKNOWN);
+    }
+
+    /** A first search takes the nodes a round trip of their own, so no answer comes within the asker's first wait. */
+    @Test
+    void nodesThatWereSilentAreWaitedForOnceTheyAreBack() {
+        pool.network.delay(SECOND / 25, SECOND / 24);
+        var search = new Candidates.Search(
+                1,
+                Bytes.EMPTY,
+                Bytes.utf8("s3"),
+                false,
+                Bytes.EMPTY,
+                10,
+                roster.nodeIds().subList(0, 15));
+        List<NodeInfo> asked = roster.nodes().subList(0, 15);
+
+        SearchRound round = pool.await(done -> new SearchRound(
+                        pool.client, asked, Set.of(), search, false, pool.clock.nowNs() + 5 * SECOND, done)
+                .start());
+        assertThat(round.silent()).isEmpty();
     }
 
     @Test

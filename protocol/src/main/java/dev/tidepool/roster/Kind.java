@@ -111,6 +111,11 @@ enum Kind {
             return new Server(in.text(), in.optional(Site::read));
         }
 
+        static boolean isRemoved(WireReader in) {
+            in.skipBytes();
+            return !in.bool();
+        }
+
         @Override
         public void write(WireWriter out) {
             out.text(name).optional(site, WireWriter::value);

@@ -81,7 +81,12 @@ public final class RosterView {
         Kind.NODE.forEach(ledger, this::apply);
         Kind.ROLE.forEach(ledger, this::apply);
         Kind.SETTING.forEach(ledger, this::apply);
-        Kind.SERVER.forEach(ledger, this::apply);
+        Kind.SERVER.forEach(ledger, entry -> {
+            // Decoding every server would delay a node's start.
+            if (Server.isRemoved(entry.value().reader())) {
+                apply(entry);
+            }
+        });
         ledger.onChange(this::apply);
     }
 

@@ -3,7 +3,10 @@ package dev.tidepool.roster;
 import dev.tidepool.consensus.Standing;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,10 +17,13 @@ public record Standings(Map<Integer, Standing> byIncarnation) {
     public static final Standings USUAL = new Standings(Map.of());
 
     private static final String SETTING_PREFIX = "standings.";
+    private static final Pattern SETTING = Pattern.compile("standings\\.-?\\d{1,10}");
+    private static final Pattern PAIR = Pattern.compile("(-?\\d{1,10})=("
+            + Stream.of(Standing.values()).map(Standing::name).collect(Collectors.joining("|")) + ")");
 
     /** The node whose standings a setting holds, or null. */
     public static @Nullable Integer nodeOf(String setting) {
-        return setting.matches("standings\\.-?\\d{1,10}")
+        return SETTING.matcher(setting).matches()
                 ? (int) Long.parseLong(setting.substring(SETTING_PREFIX.length()))
                 : null;
     }
@@ -33,10 +39,9 @@ public record Standings(Map<Integer, Standing> byIncarnation) {
         }
         var known = new TreeMap<Integer, Standing>();
         for (String pair : text.split(" ", -1)) {
-            for (Standing standing : Standing.values()) {
-                if (pair.matches("-?\\d{1,10}=" + standing)) {
-                    known.put((int) Long.parseLong(pair.substring(0, pair.indexOf('='))), standing);
-                }
+            Matcher parts = PAIR.matcher(pair);
+            if (parts.matches()) {
+                known.put((int) Long.parseLong(parts.group(1)), Standing.valueOf(parts.group(2)));
             }
         }
         return new Standings(known);

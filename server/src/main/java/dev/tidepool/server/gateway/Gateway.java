@@ -9,8 +9,10 @@ import dev.tidepool.server.gateway.api.Quota;
 import dev.tidepool.server.gateway.api.VolumeApi;
 import dev.tidepool.server.gateway.http.HttpServer;
 import dev.tidepool.server.gateway.http.Routes;
+import dev.tidepool.server.gateway.http.Tls;
 import dev.tidepool.server.gateway.http.TokenDoorman;
 import dev.tidepool.server.monitor.MonitorApi;
+import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.util.NetUtil;
 import java.io.IOException;
@@ -76,11 +78,11 @@ public final class Gateway implements AutoCloseable {
     public Gateway(NodeProcess process, Config config) throws IOException {
         InetSocketAddress udp = process.transport().localAddress();
         String host = config.hostBeside(udp);
-        SslContextBuilder tls = config.supplied();
+        SslContext tls = config.supplied() == null ? null : Tls.of(config.supplied());
         if (tls == null && config.needsTls()) {
             Authority authority = Authority.read(config.clusterFile());
             long clusterId = process.cluster().clusterId();
-            tls = authority.serverFor(List.of(config.host(), host), clusterId);
+            tls = Tls.of(authority.serverFor(List.of(config.host(), host), clusterId));
             if (!authority.permits(host)) {
                 LOG.warn(
                         "The cluster's authority may not sign for {}, so TLS callers can reach this node only as {}. `tidepool authority` widens it",

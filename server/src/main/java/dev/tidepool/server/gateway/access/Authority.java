@@ -2,7 +2,6 @@ package dev.tidepool.server.gateway.access;
 
 import dev.tidepool.transport.AddressBook;
 import dev.tidepool.transport.PrivateFile;
-import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.io.StringReader;
 import java.io.StringWriter;
@@ -24,6 +23,7 @@ import java.util.Collection;
 import java.util.Date;
 import java.util.List;
 import java.util.stream.Stream;
+import javax.net.ssl.KeyManager;
 import javax.security.auth.x500.X500Principal;
 import org.bouncycastle.asn1.ASN1OctetString;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
@@ -147,16 +147,16 @@ public record Authority(PrivateKey key, X509Certificate certificate) {
         return constraints == null ? List.of() : PermittedNames.listedIn(constraints);
     }
 
-    /** A TLS server with a new key that never leaves memory, certified for the cluster's name and the permitted hosts. */
-    public SslContextBuilder serverFor(List<String> hosts, long clusterId) throws IOException {
+    /** A new key for a TLS server, which never leaves memory, certified for the cluster's name and the permitted hosts. */
+    public KeyManager serverFor(List<String> hosts, long clusterId) throws IOException {
         try {
             KeyPair pair = newKeyPair();
             String clusterName = nameOf(clusterId);
-            return SslContextBuilder.forServer(new NodeCertificates(
+            return new NodeCertificates(
                     pair.getPrivate(),
                     clusterName,
                     certify(pair.getPublic(), Stream.of(clusterName)),
-                    certify(pair.getPublic(), Stream.concat(hosts.stream().distinct(), Stream.of(clusterName)))));
+                    certify(pair.getPublic(), Stream.concat(hosts.stream().distinct(), Stream.of(clusterName))));
         } catch (GeneralSecurityException | OperatorCreationException | IllegalArgumentException e) {
             throw new IOException("cannot issue a certificate for " + hosts.get(0) + ": " + e.getMessage(), e);
         }

@@ -10,10 +10,7 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerDomainSocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
-import io.netty.handler.ssl.ApplicationProtocolConfig;
-import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
@@ -24,13 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One TCP port or Unix socket, and its one thread, which sleeps while nobody calls. An idle connection stays open until room is short. */
 public final class HttpServer implements AutoCloseable {
-    private static final ApplicationProtocolConfig ALPN = new ApplicationProtocolConfig(
-            ApplicationProtocolConfig.Protocol.ALPN,
-            ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE,
-            ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT,
-            ApplicationProtocolNames.HTTP_2,
-            ApplicationProtocolNames.HTTP_1_1);
-
     /** How long an evicted connection whose caller reads nothing may keep its descriptor. */
     private static final long GOODBYE_MS = 100;
 
@@ -39,11 +29,8 @@ public final class HttpServer implements AutoCloseable {
     private Channel listener;
 
     /** Listens before it returns. With {@code tls}, nothing is answered in the clear. */
-    public HttpServer(SocketAddress bind, @Nullable SslContextBuilder tls, Doorman doorman, Routes routes)
-            throws IOException {
-        SslContext secure =
-                tls == null ? null : tls.applicationProtocolConfig(ALPN).build();
-        Rehearsal.play(doorman, secure);
+    public HttpServer(SocketAddress bind, @Nullable SslContext tls, Doorman doorman, Routes routes) throws IOException {
+        Rehearsal.play(doorman, tls);
         var room = new Room();
         thread = new MultiThreadIoEventLoopGroup(
                 1, new DefaultThreadFactory("gateway", true), NioIoHandler.newFactory());
@@ -51,8 +38,8 @@ public final class HttpServer implements AutoCloseable {
             @Override
             protected void initChannel(Channel connection) {
                 room.connected(connection);
-                if (secure != null) {
-                    SslHandler handler = secure.newHandler(connection.alloc());
+                if (tls != null) {
+                    SslHandler handler = tls.newHandler(connection.alloc());
                     handler.setCloseNotifyFlushTimeoutMillis(GOODBYE_MS);
                     connection.pipeline().addLast(handler);
                 }

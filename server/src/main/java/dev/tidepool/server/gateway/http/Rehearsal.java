@@ -9,13 +9,10 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.security.GeneralSecurityException;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.function.Supplier;
-import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
-import javax.net.ssl.TrustManager;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,16 +48,10 @@ final class Rehearsal {
         server.finishAndReleaseAll();
     }
 
-    /** It trusts nobody, and only ever says hello. */
+    /** It only ever says hello. */
     private static SSLEngine clientEngine() throws IOException {
-        try {
-            SSLContext context = SSLContext.getInstance("TLS");
-            context.init(null, new TrustManager[0], null);
-            SSLEngine engine = context.createSSLEngine();
-            engine.setUseClientMode(true);
-            return engine;
-        } catch (GeneralSecurityException e) {
-            throw new IOException("this JDK has no TLS", e);
-        }
+        SSLEngine engine = Tls.trustingNobody().createSSLEngine();
+        engine.setUseClientMode(true);
+        return engine;
     }
 }

@@ -79,6 +79,7 @@ class BlockingCallsTest {
                         // It reads /dev/urandom, which never waits.
                         "KernelRandom",
                         // On other threads.
+                        "CompilerThreads",
                         "FileDisk",
                         "HostGauges",
                         "KeptCredential",

@@ -7,8 +7,8 @@ import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Has a warm-up work in short spells. After each it waits for the compiler, which runs behind all other threads. On few
- * cores the warm-up would otherwise be interpreted to its end, at several times the cost.
+ * Has a warm-up work in short spells. After each it waits for the compiler. On few cores much of the warm-up would
+ * otherwise be interpreted, at several times the cost.
  */
 final class Breaks {
     private static final long SPELL_NS = 100 * Scheduler.MS;

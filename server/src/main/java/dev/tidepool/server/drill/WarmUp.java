@@ -11,6 +11,8 @@ import dev.tidepool.store.LogStore;
 import dev.tidepool.transport.Daemons;
 import dev.tidepool.transport.KeyRing;
 import dev.tidepool.transport.RingSigner;
+import dev.tidepool.transport.system.CompilerThreads;
+import java.io.IOException;
 import java.util.SplittableRandom;
 import org.slf4j.LoggerFactory;
 
@@ -47,8 +49,11 @@ public final class WarmUp {
             // Its garbage fills half of a small node's old generation. Left there, it would stop all nodes in one
             // storm.
             System.gc();
-        } catch (RuntimeException failure) {
-            LoggerFactory.getLogger(WarmUp.class).warn("The drill failed, so the first storm will be slower", failure);
+            // Until now the node needed its compiler. From now on, what is left to compile can wait for requests.
+            CompilerThreads.lowerPriority();
+        } catch (IOException | RuntimeException failure) {
+            LoggerFactory.getLogger(WarmUp.class)
+                    .warn("The warm-up failed, so the first storm will be slower", failure);
         }
     }
 

@@ -23,6 +23,7 @@ final class Libc {
     static final CFunction WRITE = function("write");
     static final CFunction CLOSE = function("close");
     static final CFunction GETRANDOM = function("getrandom");
+    static final CFunction SETPRIORITY = function("setpriority");
     private static final CFunction STRERROR = function("strerror");
 
     /** Flags of a new descriptor: it never blocks, and no child inherits it. */

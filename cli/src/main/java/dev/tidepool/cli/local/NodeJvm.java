@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The JVM of a node that this program starts: the flags of {@code node-jvm.options}, and a heap for its share.
@@ -18,6 +19,13 @@ public record NodeJvm(long heapMiB, boolean rehearses) {
     /** More flags, for a profiler or an experiment. */
     private static final String EXTRA_FLAGS = "TIDEPOOL_NODE_JAVA_OPTS";
 
+    /** The launcher's archive of classes, which may not have been made yet. */
+    private static final @Nullable String ARCHIVE = System.getProperty("tidepool.archive");
+
+    /** The archive fits only the product's own jar. Tests run without the launcher. */
+    private static final String CLASS_PATH = System.getProperty("tidepool.jar", System.getProperty("java.class.path"));
+
+    private static final String JNI_FOLDER = "jffi.boot.library.path";
     private static final String DIRECTIVES = "node-jvm.directives";
 
     private static final long BASE_HEAP_MIB = 128;
@@ -58,10 +66,16 @@ public record NodeJvm(long heapMiB, boolean rehearses) {
         command.add("-Xmx" + heapMiB + "m");
         Path directives = Files.writeString(folder.resolve(DIRECTIVES), Resources.text(DIRECTIVES));
         command.add("-XX:CompilerDirectivesFile=" + directives.toAbsolutePath());
+        if (System.getProperty(JNI_FOLDER) != null) {
+            command.add("-D" + JNI_FOLDER + "=" + System.getProperty(JNI_FOLDER));
+        }
+        if (ARCHIVE != null && Files.exists(Path.of(ARCHIVE))) {
+            command.addAll(List.of("-XX:SharedArchiveFile=" + ARCHIVE, "-XX:+VerifySharedSpaces"));
+        }
         Stream.of(System.getenv().getOrDefault(EXTRA_FLAGS, "").split("\\s+"))
                 .filter(flag -> !flag.isEmpty())
                 .forEach(command::add);
-        String classPath = Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
+        String classPath = Stream.of(CLASS_PATH.split(File.pathSeparator))
                 .map(entry -> Path.of(entry).toAbsolutePath().toString())
                 .collect(Collectors.joining(File.pathSeparator));
         command.addAll(List.of("-cp", classPath, "dev.tidepool.cli.Tidepool"));

@@ -65,6 +65,20 @@ class OverloadTest {
         assertThat(Crowd.percentileMs(after, 100)).isLessThan(10);
     }
 
+    /** By asking four of the seven, clients get 160 to 170% out of the nodes. So the backlog is a second's work at most. */
+    @ParameterizedTest
+    @CsvSource({"300, 170, 10, 1000", "3000, 170, 10, 5000", "3000, 200, 4, 5000"})
+    void aLittleMoreThanTheNodesCanServeIsServedWhole(int clients, int percent, int seconds, int mostMs) {
+        var crowd = new Crowd(1, clients);
+        int count = seconds * Crowd.CAPACITY_PER_SECOND * percent / 100;
+        List<Ended> reads =
+                crowd.stream(0, 1_000 * seconds, count, crowd::anyClient, crowd::anyCell, () -> Transaction.READ);
+        crowd.run();
+
+        assertThat(reads).hasSize(count);
+        assertThat(Crowd.percentileMs(reads, 100)).isLessThan(mostMs);
+    }
+
     @Test
     void retriesAreAllAnsweredAndDoNotProlongAFlood() {
         var crowd = new Crowd(9, 300);
@@ -100,6 +114,16 @@ class OverloadTest {
 
         assertThat(flood).hasSize(count).allMatch(each -> each.answered() || isRefusedWithHint(each));
         assertThat(flood).anyMatch(OverloadTest::isRefusedWithHint);
+    }
+
+    @Test
+    void callersWithLittleTimeAreNotServedJustAsItRunsOut() {
+        var crowd = new Crowd(18, 300);
+        crowd.timeoutNs = 300 * Scheduler.MS;
+        List<Ended> flood = floodOfReads(crowd, FLOOD_SECONDS * 10 * Crowd.CAPACITY_PER_SECOND);
+        crowd.run();
+
+        assertThat(Crowd.goodput(flood, FLOOD_SECONDS)).isGreaterThan(Crowd.CAPACITY_PER_SECOND);
     }
 
     @Test

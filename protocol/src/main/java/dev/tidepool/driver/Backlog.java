@@ -112,6 +112,11 @@ final class Backlog {
         return scheduler.nowNs() - waiting.get(0).startNs;
     }
 
+    /** How long the first operation may still wait. */
+    long leftNs() {
+        return waiting.get(0).request.timeoutNs() - ageNs();
+    }
+
     /** Whether the first operation is an attach that would take effect on this state. */
     boolean startsWithAttachTo(CellState state) {
         Operation first = waiting.get(0);

@@ -40,6 +40,11 @@ final class RoundAdmission implements ClientLimiter.Round {
     }
 
     @Override
+    public long leftNs() {
+        return backlog.leftNs();
+    }
+
+    @Override
     public void go() {
         proposer.guard(proposer::prepare);
     }

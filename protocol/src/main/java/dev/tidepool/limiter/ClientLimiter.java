@@ -12,12 +12,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Holds back a driver's client rounds while most members of their cells have queues, or have fallen silent. A flood then
- * waits, and is refused, where that costs no packet. The newest round goes first, so a backlog delays nobody once the
- * flood is over. Failovers never come here, and a hot or slow minority of a cell holds nothing back.
+ * waits, and is refused, where that costs no packet. Rounds go in order, and the newest first only while the oldest
+ * is running out of time. Failovers never come here, and a hot or slow minority of a cell holds nothing back.
  */
 public final class ClientLimiter {
-    /** This many held rounds wait in order, or a hot volume's, which is always the newest, would starve the others. */
-    private static final int FEW = 4;
+    /** So many held rounds may be chance, and are no sign that the party asks for more than its share. */
+    static final int FEW = 16;
 
     /** Reports of a queue over this many times what a round has just taken are out of date. */
     private static final int MAX_GROWTH = 8;
@@ -40,6 +40,9 @@ public final class ClientLimiter {
 
         /** How many would be refused with it. */
         int operations();
+
+        /** Until its oldest operation times out. */
+        long leftNs();
 
         /** It was held, and now has a place in the window. */
         void go();
@@ -163,7 +166,7 @@ public final class ClientLimiter {
             recall(nowNs);
         }
         while (!held.isEmpty()) {
-            boolean inOrder = held.size() <= FEW;
+            boolean inOrder = !held.getFirst().isLate(nowNs);
             Place next = inOrder ? held.getFirst() : held.getLast();
             boolean waits = next.isHeld() && !mayGo(next, true, nowNs);
             if (waits && !setAsideIfSilenced(next, nowNs)) {
@@ -218,6 +221,11 @@ public final class ClientLimiter {
 
         public boolean isHeld() {
             return stage == Stage.HELD;
+        }
+
+        /** Behind such a round, all would get their turns just as their time ran out, and none would be answered. */
+        private boolean isLate(long nowNs) {
+            return isHeld() && round.leftNs() < nowNs - sinceNs;
         }
 
         /**

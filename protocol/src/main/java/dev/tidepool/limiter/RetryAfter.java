@@ -14,6 +14,9 @@ final class RetryAfter {
     /** So is one that is shrinking fast enough to clear within this, which the usual timeout still allows. */
     private static final long LONGEST_BURST_NS = 9 * Scheduler.SECOND;
 
+    /** A backlog that takes less than this to serve is a queue, however long it stands. A retry would be served later. */
+    private static final long LONGEST_QUEUE_NS = Scheduler.SECOND;
+
     private static final long TREND_OVER_NS = Scheduler.SECOND;
 
     /** In a flood, a round that has been held this long is refused. */
@@ -56,10 +59,17 @@ final class RetryAfter {
         }
         untilNs = nowNs + GAP_NS;
         if (nowNs - lookedNs >= TREND_OVER_NS || nowNs == sinceNs) {
-            flood |= nowNs - sinceNs >= SHORT_BURST_NS && !clearsInTime(held, nowNs);
+            flood |= nowNs - sinceNs >= SHORT_BURST_NS
+                    && (held - ClientLimiter.FEW) * turnNs(nowNs) > LONGEST_QUEUE_NS
+                    && !clearsInTime(held, nowNs);
             heldAtLook = held;
             lookedNs = nowNs;
         }
+    }
+
+    /** How long the backlog has taken to serve a round. */
+    private long turnNs(long nowNs) {
+        return untilNs - nowNs > 0 ? (nowNs - sinceNs) / (served + 1) : 0;
     }
 
     private boolean clearsInTime(int held, long nowNs) {
@@ -85,8 +95,7 @@ final class RetryAfter {
         if (startNs >= BOOKED_AHEAD_NS) {
             return BOOKED_AHEAD_NS + random.nextLong(BOOKED_AHEAD_NS);
         }
-        long turnNs = untilNs - nowNs > 0 ? (nowNs - sinceNs) / (served + 1) : 0;
-        long lengthNs = Math.min(TURNS_PER_RETRY * turnNs * operations, BOOKED_AHEAD_NS);
+        long lengthNs = Math.min(TURNS_PER_RETRY * turnNs(nowNs) * operations, BOOKED_AHEAD_NS);
         bookedUntilNs = nowNs + startNs + lengthNs;
         return startNs + random.nextLong(Math.max(LEAST_HINT_NS, lengthNs));
     }

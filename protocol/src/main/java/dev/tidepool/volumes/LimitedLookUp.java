@@ -84,7 +84,8 @@ final class LimitedLookUp implements ClientLimiter.Round {
         scheduler.soon(() -> done.accept(reply));
     }
 
-    private long leftNs() {
+    @Override
+    public long leftNs() {
         return Math.max(0, deadlineNs - scheduler.nowNs());
     }
 }

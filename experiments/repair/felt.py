@@ -49,14 +49,20 @@ def cpu_of_children(parent, seen):
     return sum(seen.values())
 
 
-def replay(launcher, folder):
-    """Returns the nodes' CPU time, by seconds since the first event."""
-    command = [launcher, "replay", folder, "--history", folder / "run.csv"]
+def start_replay(launcher, folder, *options):
+    """Returns the process once it plays the first event. If it ends before that, exits with its log."""
+    command = [launcher, "replay", folder, "--history", folder / "run.csv", *options]
     process = subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True)
     log = ""
     while "playing" not in log:
         line = process.stderr.readline()
         log += line or sys.exit(log)
+    return process
+
+
+def replay(launcher, folder):
+    """Returns the nodes' CPU time, by seconds since the first event."""
+    process = start_replay(launcher, folder)
     samples, seen, start = [], {}, time.monotonic()
     while process.poll() is None:
         samples.append((time.monotonic() - start, cpu_of_children(process.pid, seen)))

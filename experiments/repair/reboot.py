@@ -15,7 +15,7 @@ import time
 from collections import Counter
 from pathlib import Path
 
-from felt import TICK_S, rows
+from felt import TICK_S, rows, start_replay
 
 START_S = 4
 
@@ -45,9 +45,7 @@ def main(launcher, nodes, seconds="40"):
     with tempfile.TemporaryDirectory() as name:
         folder = Path(name)
         write_workload(launcher, folder, int(nodes), int(seconds))
-        command = [launcher, "replay", folder, "--history", folder / "run.csv", "--retry-seconds", "60"]
-        process = subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True)
-        next(line for line in process.stderr if "playing" in line)
+        process = start_replay(launcher, folder, "--retry-seconds", "60")
         start = time.monotonic() + START_S
         for at_s in (5, 10, 20, int(seconds) - 1):
             time.sleep(max(0, start + at_s - time.monotonic()))

@@ -15,17 +15,12 @@ import time
 from collections import defaultdict
 from pathlib import Path
 
-from felt import TICK_S, cpu_of_children, rows
+from felt import TICK_S, cpu_of_children, rows, start_replay
 
 
 def replay(launcher, folder):
     """Returns the CPU seconds of the player and of the nodes, by seconds since the first event."""
-    command = [launcher, "replay", folder, "--history", folder / "run.csv"]
-    process = subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True)
-    log = ""
-    while "playing" not in log:
-        line = process.stderr.readline()
-        log += line or sys.exit(log)
+    process = start_replay(launcher, folder)
     samples, seen, start = {}, {}, time.monotonic()
     while process.poll() is None:
         fields = Path(f"/proc/{process.pid}/stat").read_text().rsplit(")", 1)[1].split()

@@ -50,7 +50,7 @@ final class Coverage {
     }
 
     /** A node that answers speaks for a seat only as far as it would count in a vote: not at all, if it was wiped. */
-    void visitCell(List<Seat> seats, byte[] row) {
+    void visitCell(List<Seat> seats, byte[] row, boolean needsAll) {
         if (givenUp()) {
             return;
         }
@@ -64,7 +64,7 @@ final class Coverage {
         if (allAnswer) {
             return;
         }
-        if (new CellHealth(members).commits()) {
+        if (needsAll ? members.stream().allMatch(Presence.VOTING::equals) : new CellHealth(members).commits()) {
             for (int i = 0; i < seats.size(); i++) {
                 assume(seats.get(i), members.get(i));
             }

@@ -17,6 +17,7 @@ final class RowFilter {
     private final byte[] server;
     private final byte[] after;
     private final boolean oneCopy;
+    private final boolean everyVote;
     private final Coverage coverage;
     private final TreeSet<Bytes> names = new TreeSet<>();
     private final Set<Long> shardCells = new TreeSet<>();
@@ -28,6 +29,7 @@ final class RowFilter {
         server = search.server().toArray();
         oneCopy = search.oneCopy();
         after = search.after().toArray();
+        everyVote = inquiry.everyVote();
         this.coverage = coverage;
     }
 
@@ -55,7 +57,7 @@ final class RowFilter {
         var seats = new WireReader(row);
         seats.skip(seatsAt);
         // A former member may be the only one that answers and knows who took its seat.
-        coverage.visitCell(seats.list(Seat::read), row);
+        coverage.visitCell(seats.list(Seat::read), row, everyVote && grants > 0);
         if (grants == 0) {
             return;
         }
@@ -65,6 +67,13 @@ final class RowFilter {
         boolean hasCopy = server.length == 0 || isServer(row, primaryAt) || (hasSecondary && isServer(row, at + 1));
         if (hasCopy && !(oneCopy && hasSecondary)) {
             add(row, nameAt, nameEnd);
+        }
+    }
+
+    void visitHiddenVote(String volume) {
+        if (everyVote) {
+            byte[] name = Bytes.utf8(volume).toArray();
+            add(name, 0, name.length);
         }
     }
 

@@ -7,6 +7,7 @@ import dev.tidepool.env.Scheduler;
 import dev.tidepool.health.Health;
 import dev.tidepool.health.NodeState;
 import dev.tidepool.member.PassPace;
+import dev.tidepool.member.Pledge;
 import dev.tidepool.member.Replica;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.roster.Roster;
@@ -57,7 +58,7 @@ public final class SearchService {
         dispatcher.serve(Findings.METHOD, (inquiry, responder) -> onSearch(inquiry, responder, responder::answer));
         dispatcher.serve(Candidates.METHOD, (search, responder) -> {
             var inquiry = new Findings.Inquiry(
-                    search, Findings.Inquiry.digestOf(roster.view().nodeIds()), false);
+                    search, Findings.Inquiry.digestOf(roster.view().nodeIds()), false, false);
             onSearch(inquiry, responder, findings -> responder.answer(findings.unconfirmed()));
         });
         dispatcher.serve(HeldCells.METHOD, (query, responder) -> {
@@ -138,8 +139,15 @@ public final class SearchService {
         private void visitVote(long cell) {
             Replica replica = replicas.get(cell);
             CellState state = replica == null ? null : replica.state();
-            Vote vote = state == null ? null : replicas.pledge(state).vote();
-            if (replica != null && state != null && vote != null) {
+            if (replica == null || state == null) {
+                return;
+            }
+            Pledge pledge = replicas.pledge(state);
+            Vote vote = pledge.vote();
+            if (pledge.mayHideVote() && !state.isSystem()) {
+                filter.visitHiddenVote(state.name());
+            }
+            if (vote != null) {
                 filter.visit(cell, new Replica(replica.grants(), vote.value().applyTo(state)).encode());
             }
         }

@@ -125,7 +125,8 @@ public final class Node {
         dispatcher.checkCredentialsWith(access);
         acceptor.serve(
                 dispatcher,
-                new Permissions(replicas, access, access::nowSeconds, new SlotFinisher(replicas, driver(), rpc)));
+                new Permissions(
+                        replicas, access, access::nowSeconds, SlotFinisher.forReaders(replicas, driver(), rpc)));
         catalog = new Catalog(roster, replicas, volumes.driver(), rpc, dispatcher);
 
         repair = new Repair(store, replicas, rpc, dispatcher, driver(), roster, health, catalog, config.repair());
@@ -157,6 +158,7 @@ public final class Node {
                 .follow(
                         server -> view.barred(server) || view.removed(server),
                         server -> roster.ready() && view.server(server) == null);
+        replicas.bars().onVeto(SlotFinisher.afterVetoes(replicas, driver(), rpc));
         dispatcher.serve(
                 TimeOfDay.METHOD,
                 (nothing, responder) ->

@@ -14,6 +14,9 @@ public record Batch(List<Command> commands) implements Writable {
     /** The only value that ballot 0 ever carries. */
     public static final Batch TAKEOVER = new Batch(List.of(new Command(Command.ANONYMOUS, 0, new Action.Takeover())));
 
+    /** It changes nothing and leaves no receipt, and every release reads it and passes it on. */
+    private static final Command OVERRIDE = new Command(Command.ANONYMOUS, 0, Transaction.REFUSAL);
+
     /**
      * These commands as the value for the slot after this state. A switchover becomes the secondary's promote and its
      * attach, or else a refusal. That is exact, since a value is applied to no state but this one.
@@ -47,6 +50,17 @@ public record Batch(List<Command> commands) implements Writable {
     @Override
     public void write(WireWriter out) {
         out.list(commands);
+    }
+
+    /** A value with the same effect, which no member vetoes. It is for one that may have been decided already. */
+    public Batch overridingVeto() {
+        var marked = new ArrayList<>(commands);
+        marked.add(OVERRIDE);
+        return new Batch(marked);
+    }
+
+    public boolean overridesVeto() {
+        return !commands.isEmpty() && commands.get(commands.size() - 1).equals(OVERRIDE);
     }
 
     /** The state of the next slot. Commands that were, or may have been, applied before are skipped. */

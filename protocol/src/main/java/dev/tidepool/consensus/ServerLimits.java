@@ -19,8 +19,8 @@ public final class ServerLimits {
     private static final int MAX_VALUE_BYTES = 48 * 1024;
     private static final int MAX_STATE_BYTES = 64 * 1024;
 
-    /** A full batch, if each of its commands were spelled as two. */
-    private static final int MAX_COMMANDS = 64;
+    /** A full batch, if each of its commands were spelled as two and it overrode a veto. */
+    private static final int MAX_COMMANDS = 65;
 
     /** A member that is further behind takes another member's word for the state. */
     private static final int MAX_SLOTS_CARRIED = 1_024;

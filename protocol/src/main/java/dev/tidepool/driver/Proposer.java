@@ -17,6 +17,7 @@ import dev.tidepool.env.Scheduler;
 import dev.tidepool.limits.Pressure;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -51,8 +52,11 @@ final class Proposer {
     /** An outline has turned out not to be enough. */
     private boolean needsWholeState;
 
-    /** A value that members will not vote for in the open slot. */
-    private @Nullable Batch vetoed;
+    /** The values that members will not vote for in the open slot. */
+    private final List<Batch> vetoed = new ArrayList<>(0);
+
+    /** No quorum of promises got around them. */
+    private boolean overrides;
 
     private int failedHelps;
     private long nextLocateNs;
@@ -225,10 +229,16 @@ final class Proposer {
 
     /** A quorum has promised the ballot. It must carry the highest vote that they show, or else may carry the backlog. */
     private void chooseValue(CellState state, Tally tally, Ballot ballot) {
-        if (vetoed != null && !getsAround(vetoed, tally, ballot)) {
-            return;
+        Vote earlier = tally.highestVoteAmongPromises(ballot);
+        if (earlier != null && vetoed.contains(earlier.value())) {
+            // Any quorum of promises will do. If each has a voter for such a value, it may have been decided.
+            tally.leaveOutVotersFor(vetoed);
+            if (!tally.promised(ballot)) {
+                overrideVeto(state, new Vote(ballot, earlier.value().overridingVeto()));
+                return;
+            }
+            earlier = tally.highestVoteAmongPromises(ballot);
         }
-        Vote earlier = tally.highestVote(reply -> reply.promised().equals(ballot));
         if (earlier != null) {
             acceptUnlessResumed(state, new Vote(ballot, earlier.value()), priorityToFinish(), false);
         } else if (!pressure().atLeast(Pressure.FULL) || backlog.refuseGrowth(state, pressure())) {
@@ -238,23 +248,23 @@ final class Proposer {
         }
     }
 
-    /** Any quorum of promises will do. If each has a voter for the value, it may be decided, and is soon tried again. */
-    private boolean getsAround(Batch value, Tally tally, Ballot ballot) {
-        tally.leaveOutVotersFor(value);
-        if (!tally.promised(ballot)) {
+    /** Only after a round in which the slower members had time to promise. */
+    private void overrideVeto(CellState state, Vote vote) {
+        if (overrides) {
+            acceptUnlessResumed(state, vote, priorityToFinish(), false);
+        } else {
             fallback.set(QuorumCall.LONGEST_GRACE_NS, () -> {
-                vetoed = null;
+                overrides = true;
                 nextRound();
             });
         }
-        return tally.promised(ballot);
     }
 
     /** The other members may still decide the value. Otherwise the slot is closed with another. */
     void onVeto() {
         if (phase instanceof Accepting accepting) {
             fallback.set(accepting.call().graceNs(), () -> {
-                vetoed = accepting.vote().value();
+                vetoed.add(accepting.vote().value());
                 if (accepting.original()) {
                     backlog.vetoProposed();
                 }
@@ -332,7 +342,8 @@ final class Proposer {
         long generation = route.location().generation();
         route.learn(decided);
         failedHelps = 0;
-        vetoed = null;
+        vetoed.clear();
+        overrides = false;
         duels.slotClosed();
         fallback.cancel();
         if (route.location().generation() > generation && (mayWait || phase instanceof Preparing)) {

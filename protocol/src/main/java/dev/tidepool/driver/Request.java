@@ -3,7 +3,9 @@ package dev.tidepool.driver;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Command;
+import dev.tidepool.cell.Transaction;
 import dev.tidepool.rpc.Priority;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +39,12 @@ public record Request(
     /** A client's request: a promote goes before all other work. */
     public static Request of(Action action, long timeoutNs) {
         return new Request(action, action instanceof Action.Promote ? Priority.FAILOVER : Priority.CLIENT, timeoutNs);
+    }
+
+    /** Changes nothing, but has a slot decided, as any write with a key does. That ends all that was proposed before. */
+    public static Request closingSlotAfter(CellState state, long timeoutNs, RandomGenerator random) {
+        var key = new Key(random.nextLong() | 1, Math.max(1, state.receipts().nextStamp()));
+        return new Request(Transaction.REFUSAL, Priority.CLIENT, timeoutNs, key);
     }
 
     /**

@@ -32,11 +32,11 @@ public final class Tally {
         }
     }
 
-    /** From now on, counts as silent the members that know of a vote for this value. */
-    void leaveOutVotersFor(Batch value) {
+    /** From now on, counts as silent the members that know of a vote for one of these values. */
+    void leaveOutVotersFor(List<Batch> values) {
         voters.removeIf(reply -> {
             Vote vote = knownTo(reply);
-            return vote != null && vote.value().equals(value);
+            return vote != null && values.contains(vote.value());
         });
     }
 
@@ -89,6 +89,11 @@ public final class Tally {
             }
         }
         return highest;
+    }
+
+    @Nullable
+    Vote highestVoteAmongPromises(Ballot ballot) {
+        return highestVote(reply -> reply.promised().equals(ballot));
     }
 
     public Ballot highestPromise() {

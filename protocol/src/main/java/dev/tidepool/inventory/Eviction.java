@@ -4,7 +4,6 @@ import dev.tidepool.catalog.Entries;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Amendment;
 import dev.tidepool.cell.Result;
-import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.Verdict;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.driver.Outcome;
@@ -91,7 +90,7 @@ final class Eviction {
         boolean isPrimary = plan.evicted().equals(record.primary());
         String other = isPrimary ? record.secondary() : record.primary();
         if (other != null && !plan.barred().test(other)) {
-            submit(name, new Action.Promote(other, record.epoch()), null, granted -> {
+            submit(name, new Action.Promote(other, record.epoch()), granted -> {
                 handedOver += granted != null && granted.verdict() == Verdict.OK ? 1 : 0;
                 then.run();
             });
@@ -99,23 +98,19 @@ final class Eviction {
         }
         // Only the primary can attach. If that is another barred server, the volume goes to its stand-in.
         String heir = isPrimary ? plan.heir() : Names.standInFor(record.primary());
-        submit(name, new Action.Attach(record.primary(), record.epoch(), heir), null, attached -> {
+        submit(name, new Action.Attach(record.primary(), record.epoch(), heir), attached -> {
             if (attached != null && attached.verdict() == Verdict.OK) {
-                submit(name, new Action.Promote(heir, attached.record().epoch()), null, promoted -> then.run());
+                submit(name, new Action.Promote(heir, attached.record().epoch()), promoted -> then.run());
             } else {
                 then.run();
             }
         });
     }
 
-    /** A member has named the evicted for this volume, perhaps by a vote or a creation that could still be completed. */
+    /** A vote or a creation that names the evicted may be under way for this volume, and could still be completed. */
     private void defeatLateWriter(String name, Outcome read, Runnable then) {
         if (read instanceof Outcome.Answered answered) {
-            // A write with a key always takes a slot.
-            var key = new Request.Key(
-                    rpc.random().nextLong() | 1,
-                    Math.max(1, answered.state().receipts().nextStamp()));
-            submit(name, Transaction.REFUSAL, key, result -> {
+            submit(name, Request.closingSlotAfter(answered.state(), TIMEOUT_NS, rpc.random()), result -> {
                 settled &= result != null && !result.record().hasCopyOn(plan.evicted());
                 then.run();
             });
@@ -131,10 +126,14 @@ final class Eviction {
         }
     }
 
-    private void submit(String name, Action action, Request.@Nullable Key key, Consumer<@Nullable Result> then) {
+    private void submit(String name, Action action, Consumer<@Nullable Result> then) {
+        submit(name, new Request(action, Priority.CLIENT, TIMEOUT_NS), then);
+    }
+
+    private void submit(String name, Request request, Consumer<@Nullable Result> then) {
         volumes.submit(
                 name,
-                new Request(action, Priority.CLIENT, TIMEOUT_NS, key),
+                request,
                 outcome -> then.accept(outcome instanceof Outcome.Answered answered ? answered.result() : null));
     }
 

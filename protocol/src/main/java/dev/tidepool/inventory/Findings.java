@@ -30,19 +30,20 @@ record Findings(
     /**
      * @param asked the {@link #digestOf} of the nodes that the search is put to
      * @param thorough whether to name every assumption, as some node's roster has been found out of date
+     * @param everyVote a single vote matters, and not only a quorum's, so a cell that lacks any member is doubtful
      */
-    record Inquiry(Candidates.Search search, long asked, boolean thorough) implements Writable {
+    record Inquiry(Candidates.Search search, long asked, boolean thorough, boolean everyVote) implements Writable {
         static long digestOf(List<Integer> nodes) {
             return nodes.stream().mapToLong(Integer::toUnsignedLong).sum();
         }
 
         static Inquiry read(WireReader in) {
-            return new Inquiry(Candidates.Search.read(in), in.int64(), in.bool());
+            return new Inquiry(Candidates.Search.read(in), in.int64(), in.bool(), in.bool());
         }
 
         @Override
         public void write(WireWriter out) {
-            out.value(search).int64(asked).bool(thorough);
+            out.value(search).int64(asked).bool(thorough).bool(everyVote);
         }
     }
 

@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /** Lists volumes and storage servers, and bars and removes servers, for any party. Each callback runs once, later. */
 public final class Inventory {
@@ -77,7 +78,7 @@ public final class Inventory {
                     unreached -> evict(
                             server,
                             Names.standInFor(server),
-                            unreached,
+                            listing -> listing.discounting(unreached).seekingEveryVote(),
                             report -> barred(server, enforced, report, done)));
         });
     }
@@ -86,8 +87,8 @@ public final class Inventory {
         String message = server + " is barred; volumes handed to their other copy: " + report.handedOver();
         if (!enforced || !report.settled()) {
             String doubt = enforced
-                    ? "; some cells did not answer, and it may still promote there, so bar it again."
-                            + " If that lasts with all nodes up, keep the server off, unbar it, and bar it again"
+                    ? "; some cells or their members did not answer, and could still give it a copy, so bar it again"
+                            + " once those nodes are back or repair has replaced them"
                     : "; nodes of 0.4.0 could still give it a copy, so bar it again after `tidepool upgrade finish`";
             done.accept(new ServerChange(ServerChange.Status.UNKNOWN, message + doubt, report.unanswered()));
             return;
@@ -121,13 +122,13 @@ public final class Inventory {
                 () -> change(
                         new RosterChange().barServer(server, false),
                         done,
-                        unreached -> evict(Names.standInFor(server), server, Set.of(), reply)));
+                        unreached -> evict(Names.standInFor(server), server, listing -> listing, reply)));
     }
 
-    private void evict(String evicted, String heir, Set<Integer> unaware, Consumer<Eviction.Report> done) {
-        Set<Integer> unheard = new TreeSet<>(unaware);
+    private void evict(String evicted, String heir, UnaryOperator<Listing> search, Consumer<Eviction.Report> done) {
+        Set<Integer> unheard = new TreeSet<>();
         Eviction.Lister lister = (query, then) ->
-                new Listing(rpc, volumes, roster().nodes(), unheard, query, TIMEOUT_NS, then).discounting(unaware);
+                search.apply(new Listing(rpc, volumes, roster().nodes(), unheard, query, TIMEOUT_NS, then));
         new Eviction(rpc, volumes, lister, new Eviction.Plan(evicted, heir, roster()::barred), done).start();
     }
 

@@ -56,6 +56,7 @@ final class Listing {
     private final Set<Integer> unconfirmed = new TreeSet<>();
     private Set<Integer> discounted = Set.of();
     private BiConsumer<String, Outcome> onPassedOver = (name, read) -> {};
+    private boolean everyVote;
     private boolean thorough;
     private int shardRetries;
 
@@ -84,6 +85,15 @@ final class Listing {
     /** The page is then complete only if each cell has a quorum without these nodes. */
     Listing discounting(Set<Integer> unwanted) {
         discounted = unwanted;
+        return this;
+    }
+
+    /**
+     * The page is then complete only if no discounted node is a member of any cell. Each cell in which a vote for a
+     * matching record may be out of sight is {@linkplain #onPassedOver passed over}.
+     */
+    Listing seekingEveryVote() {
+        everyVote = true;
         return this;
     }
 
@@ -150,7 +160,7 @@ final class Listing {
                 // A server's cells gather on the few nodes of its rack.
                 query.server() != null ? query.limit() : Math.min(share, query.limit()),
                 List.copyOf(silent));
-        new SearchRound(rpc, nodes, discounted, search, thorough, halfTimeNs, this::searched).start();
+        new SearchRound(rpc, nodes, discounted, search, thorough, everyVote, halfTimeNs, this::searched).start();
     }
 
     /** Every granted change is on a quorum of its cell, so it is seen if the members that answered are one too. */
@@ -223,8 +233,11 @@ final class Listing {
         fetch(name, outcome -> {
             if (outcome instanceof Outcome.Answered answered) {
                 List<Integer> members = answered.state().membership().nodes();
-                if (members.stream().filter(discounted::contains).count() >= Seat.MAJORITY) {
+                long unaware = members.stream().filter(discounted::contains).count();
+                if (unaware >= Seat.MAJORITY) {
                     doubt = noQuorum("volume " + name);
+                } else if (unaware > 0 && everyVote) {
+                    doubt = "a member of volume " + name + " did not answer, and repair has yet to replace it";
                 }
                 if (query.matches(answered.result().record())) {
                     round.offer(name);

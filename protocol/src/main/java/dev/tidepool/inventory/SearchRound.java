@@ -58,6 +58,7 @@ final class SearchRound implements Rpc.Listener<Findings> {
             Set<Integer> discounted,
             Candidates.Search search,
             boolean thorough,
+            boolean everyVote,
             long deadlineNs,
             Consumer<SearchRound> done) {
         this.discounted = discounted;
@@ -77,7 +78,8 @@ final class SearchRound implements Rpc.Listener<Findings> {
         this.inquiry = new Findings.Inquiry(
                 search,
                 Findings.Inquiry.digestOf(nodes.stream().map(NodeInfo::id).toList()),
-                thorough);
+thorough,
+                everyVote);
         this.deadlineNs = deadlineNs;
         this.done = done;
         nodes.forEach(node -> awaited.put(node.id(), PATIENCE));

@@ -114,9 +114,6 @@ public final class Acceptor {
         if (row == null) {
             return Answer.NO_SUCH_CELL;
         }
-        if (replicas.bars().vetoes(accept.vote(), row) && !hasVotedFor(accept)) {
-            return Answer.VETOED;
-        }
         Member member = member(accept.cell(), row, accept.slot() - 1, false, forFailover);
         if (member == null) {
             return Answer.withoutSeat(row.slot(), news(row, accept.slot() - 1));
@@ -127,17 +124,15 @@ public final class Acceptor {
         if (pledge.slot() != accept.slot() || repeated || member.forbids(vote.ballot())) {
             return show(member, withoutValue(pledge));
         }
+        if (replicas.bars().vetoes(vote, row)) {
+            replicas.bars().vetoedIn(accept.cell());
+            return Answer.VETOED;
+        }
         Limits limits = replicas.limits();
         if (limits.shortage() != null && !limits.admitsVote(vote.value(), row.state(), forFailover)) {
             return Answer.NO_ROOM;
         }
         return sync(member, new Pledge(pledge.slot(), vote.ballot(), vote), false, false);
-    }
-
-    /** A value that was decided before a bar must still get a quorum in a later ballot. */
-    private boolean hasVotedFor(Accept accept) {
-        Vote own = replicas.pledge(accept.cell(), accept.slot()).vote();
-        return own != null && own.value().equals(accept.vote().value());
     }
 
     private void apply(Decision decision) {

@@ -5,16 +5,26 @@ import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Command;
 import dev.tidepool.consensus.Ballot;
 import dev.tidepool.consensus.Vote;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a member refuses for the sake of barred storage servers, from memory. Withholding a vote is always safe, and a
- * bar succeeds only once each cell has too few other members left to make a quorum. See journal/bars.md.
+ * What a member refuses for the sake of barred storage servers, from memory. It never refuses a value that may have been
+ * decided, so a bar succeeds only once no member has such a vote, or would cast one. See journal/bars.md.
  */
 public final class Bars {
     private Predicate<String> barred = server -> false;
     private Predicate<String> unknown = server -> false;
+    private LongConsumer onVeto = cell -> {};
+
+    public void onVeto(LongConsumer listener) {
+        onVeto = listener;
+    }
+
+    void vetoedIn(long cell) {
+        onVeto.accept(cell);
+    }
 
     public void follow(Predicate<String> isBarred, Predicate<String> isUnknown) {
         barred = isBarred;
@@ -34,6 +44,9 @@ public final class Bars {
 
     /** Whether the vote would give a barred server an epoch or a copy, or let it hand its own data on. */
     boolean vetoes(Vote vote, ReplicaRow row) {
+        if (vote.value().overridesVeto()) {
+            return false;
+        }
         for (Command command : vote.value().commands()) {
             Action action = command.action();
             if ((action instanceof Action.Promote promote && barred.test(promote.server()))

@@ -37,6 +37,11 @@ public record Pledge(
         return in != null && in.varint() == slot ? Ballot.read(in) : Ballot.NONE;
     }
 
+    /** Whether it may have replaced or lost a vote, which some proposer has seen and may still finish. */
+    public boolean mayHideVote() {
+        return hearsay != null || votedIn().outranks(Ballot.KEPT);
+    }
+
     Pledge promising(Ballot ballot) {
         return new Pledge(slot, ballot, vote, hearsay);
     }

@@ -22,6 +22,7 @@ class SimulatorTest {
                 Sweep.run(Level.CELL, 1, 3_000, 1),
                 "slot: takeover",
                 "slot: new seats",
+                "slot: a veto was overridden",
                 "an answer from an outline",
                 "an accept in the kept ballot",
                 "slot: decided again by another driver",

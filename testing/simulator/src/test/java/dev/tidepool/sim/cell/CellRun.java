@@ -75,7 +75,6 @@ public final class CellRun implements Nemesis.Targets {
 
         traffic.end();
         nemesis.freeze();
-        cell.bars.clear();
         new Rescue(world, cell, chronicle, testimony).run(usualShortcuts);
         if (world.chance(0.3)) {
             nemesis.heal(); // Lets late messages and forgotten votes do their worst.

@@ -104,7 +104,11 @@ public final class Chronicle {
         Violation.unless(life != null && slot <= life.states.size(), "a slot was skipped: %s", decision);
         if (slot < life.states.size()) {
             Batch first = life.values.get(slot - 1);
-            Violation.unless(first.equals(decision.value()), "two values for one slot: %s, then %s", first, decision);
+            Violation.unless(
+                    marked(first).equals(marked(decision.value())),
+                    "two values for one slot: %s, then %s",
+                    first,
+                    decision);
             return;
         }
         CellState before = life.states.get(slot - 1);
@@ -113,6 +117,9 @@ public final class Chronicle {
         life.values.add(decision.value());
         life.states.add(after);
         world.reach(decision.value().equals(Batch.TAKEOVER) ? "slot: takeover" : "slot: ordinary");
+        if (decision.value().overridesVeto()) {
+            world.reach("slot: a veto was overridden");
+        }
         if (after.generation() > before.generation()) {
             world.reach("slot: new seats");
         }
@@ -123,6 +130,11 @@ public final class Chronicle {
                 checkOnce(life, command, before, after);
             }
         }
+    }
+
+    /** The mark changes no state, which {@link #witness} checks. */
+    private static Batch marked(Batch value) {
+        return value.overridesVeto() ? value : value.overridingVeto();
     }
 
     private void checkOnce(Life life, Command command, CellState before, CellState after) {

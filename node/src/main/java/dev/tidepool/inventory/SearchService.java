@@ -12,6 +12,7 @@ import dev.tidepool.member.Replica;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.roster.Roster;
 import dev.tidepool.roster.RosterListener;
+import dev.tidepool.roster.ServerStanding;
 import dev.tidepool.rpc.Denial;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Responder;

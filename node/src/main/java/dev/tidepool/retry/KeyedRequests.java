@@ -2,7 +2,6 @@ package dev.tidepool.retry;
 
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.CellState;
-import dev.tidepool.cell.Result;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.Verdict;
 import dev.tidepool.clock.ClusterClock;
@@ -15,7 +14,6 @@ import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.volumes.Volumes;
-import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -56,8 +54,9 @@ public final class KeyedRequests {
             if (outcome instanceof Outcome.Unknown unknown && unknown.reason() == Outcome.Reason.GONE) {
                 new NameFence(means, name, request, deadlineNs, again, done).start();
             } else if (outcome instanceof Outcome.Answered answered
-                    && answered.result().verdict() == Verdict.NO_SUCH_SERVER) {
-                write(name, like(request, Transaction.REFUSAL, deadlineNs), left -> done.accept(asNoSuchServer(left)));
+                    && answered.result().verdict().refusesServer()) {
+                Verdict why = answered.result().verdict();
+                write(name, like(request, Transaction.REFUSAL, deadlineNs), left -> done.accept(refusedAs(why, left)));
             } else {
                 done.accept(outcome);
             }
@@ -108,10 +107,9 @@ public final class KeyedRequests {
     }
 
     /** The receipt may be that of an earlier try, which was granted. */
-    private static Outcome asNoSuchServer(Outcome outcome) {
+    private static Outcome refusedAs(Verdict why, Outcome outcome) {
         if (outcome instanceof Outcome.Answered answered && answered.result().verdict() == Verdict.REFUSED) {
-            var refusal = new Result(Verdict.NO_SUCH_SERVER, answered.result().record(), List.of());
-            return new Outcome.Answered(refusal, answered.state(), answered.effort());
+            return answered.refusedAs(why);
         }
         return outcome;
     }

@@ -6,16 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidepool.catalog.Contacts;
 import dev.tidepool.catalog.ShardMap;
 import dev.tidepool.cell.Action;
-import dev.tidepool.cell.Batch;
-import dev.tidepool.cell.Command;
 import dev.tidepool.cell.Result;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.Verdict;
 import dev.tidepool.cell.VolumeRecord;
-import dev.tidepool.consensus.Accept;
-import dev.tidepool.consensus.Ballot;
-import dev.tidepool.consensus.Consensus;
-import dev.tidepool.consensus.Vote;
 import dev.tidepool.creation.Creation;
 import dev.tidepool.creation.Creator;
 import dev.tidepool.creation.NewVolume;
@@ -119,7 +113,8 @@ class InventoryTest {
         assertThat(change(inventory::bar, "s1").status()).isEqualTo(ServerChange.Status.NO_SUCH_SERVER);
 
         var lateAttach = new Action.Attach("s0", 2, "s1");
-        assertThat(pool.answer(0, lateAttach).result().verdict()).isEqualTo(Verdict.NO_SUCH_SERVER);
+        assertThat(pool.answer(0, lateAttach).result().verdict().refusesServer())
+                .isTrue();
         pool.change(new RosterChange().addServer("s1", new Site("z0", "r1")));
         assertThat(pool.answer(0, lateAttach).result().verdict()).isEqualTo(Verdict.OK);
     }
@@ -173,40 +168,6 @@ class InventoryTest {
     }
 
     @Test
-    void aVoteFromBeforeTheBarIsClearedAwayOrElseTheBarDoesNotSucceed() {
-        List<Integer> members = pool.members(0);
-        var value = new Batch(List.of(new Command(1, 1, new Action.Attach("s0", 1, "s3"))));
-        var vote = new Vote(Ballot.draw(1, false, new SplittableRandom(1)), value);
-        pool.change(new RosterChange().stopRepair(true));
-        pool.ask(members.get(0), Consensus.ACCEPT, new Accept(pool.routes.get(0).cell(), 1, vote, null));
-        List<Integer> away = members.subList(4, 7);
-
-        pool.network.isolate(away::contains);
-        assertThat(change(inventory::bar, "s3").status()).isEqualTo(ServerChange.Status.UNKNOWN);
-        pool.network.heal();
-        assertThat(change(inventory::bar, "s3").status()).isEqualTo(ServerChange.Status.OK);
-
-        away.forEach(pool::kill);
-        assertThat(pool.answer(0, new Action.Promote("s0", 1)).result().record())
-                .isEqualTo(new VolumeRecord(2, "s0", null));
-    }
-
-    @Test
-    void theVotesOfMembersThatMissedABarNeitherWinNorBlockTheCell() {
-        List<Integer> away = pool.members(0).subList(4, 7);
-        pool.change(new RosterChange().stopRepair(true));
-        pool.network.isolate(away::contains);
-        assertThat(change(inventory::bar, "s3").status()).isEqualTo(ServerChange.Status.OK);
-        pool.network.heal();
-        pool.network.cut(from -> from >= 0, away::contains);
-
-        assertThat(pool.answer(0, new Action.Attach("s0", 1, "s3")).result())
-                .isEqualTo(new Result(Verdict.NO_SUCH_SERVER, new VolumeRecord(1, "s0", "s1"), List.of()));
-        assertThat(pool.answer(0, new Action.Promote("s1", 1)).result().verdict())
-                .isEqualTo(Verdict.OK);
-    }
-
-    @Test
     void beforeItsVolumesAreHandedOverABarredServerWinsNoEpochAndHoldsUpNobody() {
         pool.change(new RosterChange().barServer("s1", true));
         var driver = new Driver(pool.client, (lost, priority) -> {});
@@ -226,7 +187,7 @@ class InventoryTest {
         pool.run(RACKS, new Action.Promote("s1", 1));
         assertThat(recordOf(RACKS)).isEqualTo(new VolumeRecord(1, "s0", "s1"));
         assertThat(pool.answer(1, new Action.Attach("s1", 1, "s4")).result().verdict())
-                .isEqualTo(Verdict.NO_SUCH_SERVER);
+                .isEqualTo(Verdict.BARRED);
     }
 
     @ParameterizedTest

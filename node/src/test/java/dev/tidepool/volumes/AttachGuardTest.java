@@ -51,6 +51,14 @@ class AttachGuardTest {
     }
 
     @Test
+    void aBarredServerIsRefusedAsBarredWithOrWithoutALookUp() {
+        pool.change(new RosterChange().barServer("s2", true));
+        assertThat(run(client, attach("s2"))).isEqualTo(new Result(Verdict.BARRED, FIRST, List.of()));
+        run(client, new Action.Promote("s0", 1));
+        assertThat(run(client, new Action.Attach("s0", 2, "s2")).verdict()).isEqualTo(Verdict.BARRED);
+    }
+
+    @Test
     void aMistypedServerDoesNotSlipThroughWhileTheClientIsCutOff() {
         pool.network.isolate(party -> party == CLIENT);
         pool.clock.after(5 * SECOND, pool.network::heal);

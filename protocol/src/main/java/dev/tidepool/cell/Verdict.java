@@ -11,8 +11,15 @@ public enum Verdict {
     TOO_LARGE,
     /** The volume was deleted. */
     DELETED,
-    /** It would give a copy or an epoch to a storage server that the cluster lacks or has barred. No cell decides this, so it is never stored. */
-    NO_SUCH_SERVER;
+    /** It would give a copy to a storage server that the cluster lacks. No cell decides this, so it is never stored. */
+    NO_SUCH_SERVER,
+    /** It would give a copy or an epoch to a barred server, or pass that server's data on. It is never stored either. */
+    BARRED;
 
     static final List<Verdict> ALL = List.of(values());
+
+    /** Whether it is for the sake of a server that the action names, and the cell's own rules may have allowed it. */
+    public boolean refusesServer() {
+        return this == NO_SUCH_SERVER || this == BARRED;
+    }
 }

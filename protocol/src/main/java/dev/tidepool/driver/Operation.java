@@ -114,7 +114,7 @@ final class Operation {
         }
         CellState then = CellState.first(state.cell(), state.membership().seats(), state.name(), result.record());
         boolean onlyVetoed = action.applyTo(then).result().verdict() == Verdict.OK;
-        return onlyVetoed ? new Result(Verdict.NO_SUCH_SERVER, result.record(), List.of()) : result;
+        return onlyVetoed ? new Result(Verdict.BARRED, result.record(), List.of()) : result;
     }
 
     boolean forgottenBy(CellState state) {

@@ -2,6 +2,8 @@ package dev.tidepool.driver;
 
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Result;
+import dev.tidepool.cell.Verdict;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** How a request ended. */
@@ -19,7 +21,11 @@ public sealed interface Outcome {
      * @param state a decided state, from the slot of the answer or a later one. For a promote or an attach
      *     without a key it may be an {@linkplain CellState#outline outline}
      */
-    record Answered(Result result, CellState state, Effort effort) implements Outcome {}
+    record Answered(Result result, CellState state, Effort effort) implements Outcome {
+        public Answered refusedAs(Verdict why) {
+            return new Answered(new Result(why, result.record(), List.of()), state, effort);
+        }
+    }
 
     /** The request changed nothing, and never will. */
     record NotApplied(Reason reason, long retryAfterNs, Effort effort) implements Outcome {}

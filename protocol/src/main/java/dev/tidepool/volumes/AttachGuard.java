@@ -3,7 +3,6 @@ package dev.tidepool.volumes;
 import dev.tidepool.catalog.Contacts;
 import dev.tidepool.catalog.Shards;
 import dev.tidepool.cell.Action;
-import dev.tidepool.cell.Result;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.Verdict;
 import dev.tidepool.driver.Driver;
@@ -12,6 +11,8 @@ import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.roster.ServerSearch;
+import dev.tidepool.roster.ServerStanding;
+import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.topology.Names;
 import java.util.ArrayList;
@@ -30,6 +31,7 @@ final class AttachGuard {
     /** A server that was found is not asked about again for this long, after which it may be barred or removed. */
     private static final long REMEMBERED_NS = 5 * Scheduler.SECOND;
 
+    private static final long EXPLAIN_NS = Scheduler.SECOND / 2;
     private static final int MAX_REMEMBERED = 1_024;
 
     private final Rpc rpc;
@@ -54,6 +56,33 @@ final class AttachGuard {
     }
 
     void submit(String name, Request request, Action.Attach attach, Consumer<Outcome> done) {
+        long deadlineNs = rpc.scheduler().nowNs() + request.timeoutNs();
+        run(name, request, attach, deadlineNs, outcome -> {
+            if (outcome instanceof Outcome.Answered answered
+                    && answered.result().verdict().refusesServer()) {
+                explain(answered, attach.secondary(), deadlineNs, done);
+            } else {
+                done.accept(outcome);
+            }
+        });
+    }
+
+    /** Neither a veto nor a look-up tells a barred secondary from an unknown one. */
+    private void explain(Outcome.Answered refusal, String secondary, long deadlineNs, Consumer<Outcome> done) {
+        rpc.ask(
+                refusal.state().membership().nodes(),
+                ServerStanding.METHOD,
+                Priority.CLIENT,
+                new ServerStanding.Query(secondary),
+                Math.min(EXPLAIN_NS, leftNs(deadlineNs)),
+                standing -> done.accept(
+                        standing == null || standing == ServerStanding.ADMITTED
+                                ? refusal
+                                : refusal.refusedAs(
+                                        standing == ServerStanding.BARRED ? Verdict.BARRED : Verdict.NO_SUCH_SERVER)));
+    }
+
+    private void run(String name, Request request, Action.Attach attach, long deadlineNs, Consumer<Outcome> done) {
         String server = attach.secondary();
         if (rpc.scheduler().nowNs() - foundSinceNs > REMEMBERED_NS) {
             found.clear();
@@ -62,7 +91,6 @@ final class AttachGuard {
             runner.run(name, request, done);
             return;
         }
-        long deadlineNs = rpc.scheduler().nowNs() + request.timeoutNs();
         Route route = routes.get(name);
         // A veto may come of members that are behind, and would bind a keyed request for good.
         if (route == null || request.key() != null || !driver.keepsBallotFor(route, attach)) {
@@ -71,7 +99,7 @@ final class AttachGuard {
         }
         runner.run(name, request, outcome -> {
             if (outcome instanceof Outcome.Answered answered
-                    && answered.result().verdict() == Verdict.NO_SUCH_SERVER) {
+                    && answered.result().verdict().refusesServer()) {
                 lookUpFirst(name, request, attach, deadlineNs, done);
             } else {
                 done.accept(outcome);
@@ -105,8 +133,7 @@ final class AttachGuard {
         } else if (answered.result().record().epoch() > attach.epoch()) {
             goAhead.run();
         } else {
-            var refusal = new Result(Verdict.NO_SUCH_SERVER, answered.result().record(), List.of());
-            done.accept(new Outcome.Answered(refusal, answered.state(), answered.effort()));
+            done.accept(answered.refusedAs(Verdict.NO_SUCH_SERVER));
         }
     }
 

@@ -1,6 +1,5 @@
 package dev.tidepool.harborline;
 
-import dev.tidepool.cell.Verdict;
 import dev.tidepool.client.Reply;
 import dev.tidepool.client.TidepoolClient;
 import java.io.IOException;
@@ -90,8 +89,9 @@ final class Steward {
         if (reply instanceof Reply.Answered answer) {
             copy.learn(answer.record());
             promotingFromEpoch = -1;
-            // The attach is repeated until an operator adds the recruit to the cluster.
-            boolean unlisted = answer instanceof Reply.Refused refused && refused.why() == Verdict.NO_SUCH_SERVER;
+            // The attach is repeated until an operator adds the recruit to the cluster, or unbars it.
+            boolean unlisted =
+                    answer instanceof Reply.Refused refused && refused.why().refusesServer();
             pause = answer.record().hasCopyOn(self) && !unlisted ? Duration.ZERO : PEER_LOST_AFTER;
             answeredOnce = true;
         }

@@ -27,7 +27,7 @@ class SimulatorTest {
                 "an accept in the kept ballot",
                 "slot: decided again by another driver",
                 "outcome: DELETED",
-                "outcome: NO_SUCH_SERVER",
+                "outcome: BARRED",
                 "outcome: unknown, FORGOTTEN",
                 "a member ruled out a forgotten key",
                 "outcome: a retry got the first result",

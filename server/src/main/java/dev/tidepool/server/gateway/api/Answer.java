@@ -95,10 +95,12 @@ record Answer(Code code, Reply reply) {
                         "too_large",
                         "a volume's keys and values take at most " + CellState.MAX_VOLUME_KEY_BYTES + " bytes");
             case NO_SUCH_SERVER ->
+                reply(code, "no_such_server", "the cluster has no such storage server; see `tidepool servers`");
+            case BARRED ->
                 reply(
                         code,
-                        "no_such_server",
-                        "a storage server that it names is unknown or barred; see `tidepool servers`");
+                        "barred",
+                        "it would give a copy or an epoch to a barred server, or copy that server's data; see `tidepool servers`");
             case REFUSED, DELETED ->
                 reply(code, "condition_failed", "the server, the epoch or an expected value is not the current one");
         };

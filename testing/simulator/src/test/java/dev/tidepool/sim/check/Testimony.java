@@ -100,12 +100,12 @@ public final class Testimony {
 
         private void answer(Outcome.Answered answered) {
             Result news = answered.result();
-            boolean refusal = news.verdict() == Verdict.REFUSED || news.verdict() == Verdict.NO_SUCH_SERVER;
+            boolean refusal = news.verdict() == Verdict.REFUSED || news.verdict() == Verdict.BARRED;
             if (vetoes && refusal && !(question.action() instanceof Transaction)) {
                 // A veto explains a refusal only in the request's epoch, or of a promote's repeat in the next.
                 long since = news.record().epoch() - question.action().lastEpoch();
                 boolean byVeto = since == 0 || (since == 1 && question.action() instanceof Action.Promote);
-                news = new Result(byVeto ? Verdict.NO_SUCH_SERVER : Verdict.REFUSED, news.record(), news.values());
+                news = new Result(byVeto ? Verdict.BARRED : Verdict.REFUSED, news.record(), news.values());
             }
             chronicle.witness(answered.state(), "a client");
             Violation.unless(

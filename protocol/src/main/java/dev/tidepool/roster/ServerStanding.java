@@ -1,7 +1,6 @@
-package dev.tidepool.inventory;
+package dev.tidepool.roster;
 
 import dev.tidepool.env.Role;
-import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;

@@ -1,0 +1,161 @@
+package dev.tidepool.inventory;
+
+import static dev.tidepool.env.Scheduler.MS;
+import static dev.tidepool.env.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidepool.catalog.ShardMap;
+import dev.tidepool.cell.Action;
+import dev.tidepool.cell.Batch;
+import dev.tidepool.cell.Command;
+import dev.tidepool.cell.Result;
+import dev.tidepool.cell.Transaction;
+import dev.tidepool.cell.Verdict;
+import dev.tidepool.cell.VolumeRecord;
+import dev.tidepool.consensus.Accept;
+import dev.tidepool.consensus.Ballot;
+import dev.tidepool.consensus.Consensus;
+import dev.tidepool.consensus.Vote;
+import dev.tidepool.inventory.ServerChange.Status;
+import dev.tidepool.repair.Pool;
+import dev.tidepool.roster.RosterChange;
+import dev.tidepool.roster.RosterView;
+import dev.tidepool.rpc.Priority;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Bars that meet an open slot. The one volume is on s0 and s1. */
+class BarTest {
+    private static final VolumeRecord FIRST = new VolumeRecord(1, "s0", "s1");
+    private static final Batch PROMOTE = valueOf(new Action.Promote("s0", 1));
+    private static final Batch ATTACH = valueOf(new Action.Attach("s0", 1, "s3"));
+
+    private final Pool pool = new Pool(1, 30, 6, 1, 1);
+    private final long cell = pool.routes.get(0).cell();
+    private final List<Integer> members = pool.members(0);
+    private final RosterView roster = pool.at(pool.id(0)).node().roster().view();
+    private final Inventory inventory =
+            new Inventory(pool.client, new ShardMap(roster, null), roster::nodes, roster.nodeIds(), node -> {});
+
+    @Test
+    void aGrantedPromoteWhoseVoterIsWipedIsKeptAndThenHandedOn() {
+        pool.change(new RosterChange().stopRepair(true));
+        askVotes(members.subList(0, 4), 1, PROMOTE);
+        wipe(members.get(3));
+
+        assertThat(bar("s0")).isEqualTo(Status.IN_USE);
+        assertThat(record()).isEqualTo(new VolumeRecord(4, "barred:s0", null));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aMarkThatNobodyFollowsUpStopsNeitherTheVolumeNorItsRepair(boolean removed) {
+        askVotes(members.subList(0, 4), 1, ATTACH);
+        pool.change(removed ? new RosterChange().removeServer("s3") : new RosterChange().barServer("s3", true));
+        wipe(members.get(3));
+
+        pool.becomesWholeWithin(30 * SECOND);
+        assertThat(record()).isEqualTo(new VolumeRecord(2, "s0", "s3"));
+    }
+
+    @Test
+    void aFailoverGetsPastALoneVoteWithOnlyFourMembersUp() {
+        askVotes(members.subList(0, 1), 1, valueOf(new Action.Promote("s3", 1)));
+        pool.change(new RosterChange().barServer("s3", true));
+        members.subList(4, 7).forEach(pool::kill);
+
+        assertThat(pool.answer(0, new Action.Promote("s1", 1)).result().record())
+                .isEqualTo(new VolumeRecord(2, "s1", null));
+    }
+
+    @Test
+    void aBarClearsAwayALoneVote() {
+        askVotes(members.subList(0, 1), 1, ATTACH);
+        assertThat(bar("s3")).isEqualTo(Status.OK);
+
+        members.subList(4, 7).forEach(pool::kill);
+        assertThat(record()).isEqualTo(FIRST);
+    }
+
+    @Test
+    void aBarSucceedsOnlyOnceAMemberThatMissedItIsReplaced() {
+        pool.change(new RosterChange().stopRepair(true));
+        pool.kill(members.get(6));
+        assertThat(bar("s3")).isEqualTo(Status.UNKNOWN);
+
+        pool.change(new RosterChange().stopRepair(false));
+        pool.becomesWholeWithin(30 * SECOND);
+        assertThat(bar("s3")).isEqualTo(Status.OK);
+    }
+
+    @Test
+    void theVotesOfMembersThatMissedABarNeitherWinNorBlockAWholeCell() {
+        List<Integer> away = members.subList(4, 7);
+        pool.change(new RosterChange().stopRepair(true));
+        pool.network.isolate(away::contains);
+        assertThat(bar("s3")).isEqualTo(Status.UNKNOWN);
+        pool.network.heal();
+        pool.network.cut(from -> from >= 0, away::contains);
+
+        assertThat(pool.answer(0, new Action.Attach("s0", 1, "s3")).result())
+                .isEqualTo(new Result(Verdict.BARRED, FIRST, List.of()));
+        assertThat(pool.answer(0, new Action.Promote("s1", 1)).result().verdict())
+                .isEqualTo(Verdict.OK);
+    }
+
+    /** A proposer has seen the vote and is paused. By the time of the bar, no member has that vote any more. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anOverrideThatWasUnderWayComesTooLate(boolean voterIsWiped) {
+        pool.change(new RosterChange().stopRepair(true));
+        askVotes(members.subList(0, 1), 1, ATTACH);
+        if (voterIsWiped) {
+            wipe(members.get(0));
+        } else {
+            askVotes(members.subList(0, 1), 3, valueOf(Transaction.REFUSAL));
+        }
+        assertThat(bar("s3")).isEqualTo(Status.OK);
+
+        askVotes(members, 2, ATTACH.overridingVeto());
+        assertThat(record()).isEqualTo(FIRST);
+    }
+
+    @Test
+    void membersCloseTheSlotForAClientThatHearsNoVeto() {
+        askVotes(members.subList(0, 1), 1, ATTACH);
+        pool.change(new RosterChange().barServer("s3", true));
+        askVotes(members, 2, ATTACH);
+        pool.clock.runFor(SECOND);
+
+        assertThat(pool.newest(cell).slot()).isPositive();
+        assertThat(record()).isEqualTo(FIRST);
+    }
+
+    private static Batch valueOf(Action action) {
+        return new Batch(List.of(new Command(1, 1, action)));
+    }
+
+    /** As a proposer would that then dies. */
+    private void askVotes(List<Integer> voters, long round, Batch value) {
+        var accept = new Accept(cell, 1, new Vote(new Ballot(round, 2), value), null);
+        voters.forEach(node ->
+                pool.client.ask(List.of(node), Consensus.ACCEPT, Priority.CLIENT, accept, 10 * MS, reply -> {}));
+        pool.clock.runFor(20 * MS);
+    }
+
+    private void wipe(int node) {
+        pool.kill(node);
+        pool.startEmpty(node);
+        pool.clock.runFor(5 * SECOND);
+    }
+
+    private Status bar(String server) {
+        return pool.<ServerChange>await(done -> inventory.bar(server, done)).status();
+    }
+
+    private VolumeRecord record() {
+        return pool.answer(0, Transaction.READ).result().record();
+    }
+}

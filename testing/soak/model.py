@@ -78,7 +78,7 @@ def answered(state: State, operation: Operation) -> State | None:
         return None if call["server"] in state[1:3] else state
     if reply.get("reason") == "no_such_volume":
         return None if state.primary else state
-    if reply.get("reason") == "no_such_server":
+    if reply.get("reason") in ("barred", "no_such_server"):
         return state if vetoed(state, operation) and record in (None, state[:3]) else None
     if call["op"] == "create":
         if reply["outcome"] == "refused":

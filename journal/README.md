@@ -66,7 +66,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | [server-credentials](server-credentials.md) | Each server has a credential that members enforce, with no handshake | Current, but agents now [renew theirs](credential-renewal.md) |
 | [credential-renewal](credential-renewal.md) | Agents renew their own credentials, and keep what works | Current |
 | [switchover-and-bars](switchover-and-bars.md) | Both are made of promotes and attaches, which old clients can read | Current for switchovers. Bars are replaced by [bars](bars.md) |
-| [bars](bars.md) | Members veto any value that gives a barred server a copy | Current |
+| [bars](bars.md) | Members veto any value that gives a barred server a copy, unless it may have been decided | Current |
 | [watch](watch.md) | Members tell watchers of their votes | Current |
 | [listing](listing.md) | A list is a search of the nodes' rows, confirmed by reads | Current |
 | [harborline](harborline.md) | The sample block store copies first and attaches last | Current |

@@ -20,39 +20,70 @@ No cell names the server yet, so no write to a cell can fence such an attach. On
 | Members refuse in the first phase | The promises can be older than the bar, and the kept ballot has no first phase |
 | Members vote if another member attests that it has | One node that missed the bar lets the value in |
 | A flag on accepts that only finish another's value | The same, in a cell with silent members. It also needs a new form of accept |
-| **Members veto the value, unless they have voted for it themselves** | Chosen |
+| **Members veto the value, unless they have voted for it themselves** | Chosen at first. It [blocked cells](#a-veto-that-blocked-a-cell) |
 
 The first design feared two things of this. One was the roster on a promote's path: it is a set of hashes in memory, and usually empty.
 The other was a cell blocked by a value that has some votes and can get no more. But any quorum of promises will do in Paxos, so the proposer leaves out the
 members that have voted for it, and closes the slot with a refusal. If four have voted for it, they vote again and decide it.
 
-**What is left.** If one to three members have voted for it, and with the silent ones they make four, nobody can tell whether it was decided. The cell then waits for a
-silent member, or for `unbar`, and `bar` reports unknown. We chose that over a grant. If the silent member was wiped, the wait has no end but `unbar`, as `bar` says. To keep it rare, `bar` closes every slot in which it finds such a vote.
-
-`bar` saves the mark on every node, and then searches with the nodes that did not save it counted as silent. A complete search thus shows that each cell has at most three members
-that could still vote for the server. Members also refuse a new cell's first state that names it, and `bar` defeats the claim of any that was installed before.
+That left a gap. If one to three members had voted for it, and with the silent ones they made four, nobody could tell whether it was decided, and the cell waited.
+`bar` succeeded once each cell had at most three members without the mark. Members also refuse a new cell's first state that names it, and `bar` defeats the claim of any that was installed before.
 A removed server is vetoed too, since removal clears the bar.
 
 The simulator has members disagree about bars in 15% of its runs of one cell.
 
-### Why a wiped voter's cell still waits
+## A veto that blocked a cell
 
-A test found the wait with no end: the volume answered nothing after 5 minutes, with six members up. We looked for a rule that lets members finish the vote, and there is none in what they hold today.
-Take members A to G, and two histories:
+If the silent member was wiped, that wait had no end but `unbar`. We knew of it from a test, and guessed that it was rare, as it seemed to need a wipe between a grant and its announcement.
+That was wrong. A soak of 37bdfb9 with seed 7007 met it in two minutes: two members had just been wiped, and the primary sent a promote while its `bar` was spreading.
+The volume answered nothing for the remaining 3 minutes, its cell was not repaired, and `status` said that every cell could commit.
+Seed 8101 met it with a promote that had been refused 9 s before the bar, and a disk that was rolled back.
 
-1. A to D grant the server a promote. D is wiped before the decision is announced, and the server is barred.
-2. A to C miss the bar, which succeeds through D to G. A to C vote for the server's promote, and then hear of the bar. D is wiped.
+Take members A to G, of which only A, E, F and G answer, and A alone shows a vote for an attach of the server. There are two histories:
 
-Both leave the same rows and rosters. In the first, the slot must be decided for the server, which has been told so. In the second, that would be a grant after a successful bar.
-So "vote if no quorum can get around the value" breaks the bar, and "count a wiped seat as not having voted" loses an acknowledged promote.
+1. A to D decided the attach, and its caller was told so. Then the server was barred.
+2. A missed the bar, and cast its vote afterwards.
 
-The missing fact is whether the bar has ever succeeded. A design that has it, which we have not built or simulated:
+The cell must answer, and the first history forbids any value but the attach. So either the second history never follows a successful bar, or something has to tell the two apart.
 
-- A bar is first *begun*, and members veto as now. In that state only, they take a new form of accept from the cluster key, with which `bar` finishes a slot that no quorum gets around. It then hands the volume over as usual.
-- `bar` next saves the mark as *final*, which ends that exception, and only then makes the search on which its success rests.
-- That ends the first history, but a slot that turns up only in the last search, or the second history, would still wait. To close those with a refusal, members also need a record, written after success, that no vote for the server was decided.
+| Option | Trouble |
+| --- | --- |
+| A second mark, written after success, which says that votes for the server may be ignored. We had planned this | It breaks consensus. After `unbar`, B to D can complete A's vote, while a proposer that heard the old mark from E decides something else |
+| A second mark, after which members veto even a value that may be decided | The second history still blocks, and so does a `bar` that dies between its marks |
+| Members refuse in the first phase, and never in the second | The kept ballot has no first phase, and clients of 0.4.0 do not say there what they want |
+| An attach needs more than four votes, or else a second round | A dead rack costs each attach of its wave a round, and clients of 0.4.0 take four votes for a decision |
+| Decide the attach and, with the same votes, a promote in the next slot that undoes it | The attach is still granted and can be read. A member would hold votes in two slots |
+| **Finish any value that may be decided, and let `bar` succeed only once no such vote exists or can be cast** | Chosen |
 
-That takes two more states in the roster, a new accept and a protocol level. The wait needs a wipe between a grant and its announcement, or three members that missed a bar, and it gives no wrong answer. So `unbar` stays the way out.
+We reasoned about the first five, and built none of them.
+
+**The override.** A proposer that finds no quorum around a vetoed value waits 100 ms for slower members. It then sends the value with one more command, which changes nothing and leaves no receipt.
+Members veto no value that ends so. Both forms give the same state, so it does not matter which is decided. The mark is in the value and not in the message, so 0.4.0 reads it and passes it on.
+No message or stored form of a cell changed, and a promote that meets no veto does the same work as before. The rule that let a member vote again for its own value is gone.
+
+Reading the proposer showed two more ways to block. It remembered one vetoed value, so with two it could go from one to the other for ever. It now keeps all of the slot's.
+And a client of 0.4.0 hears no veto, and repeats its accept. A member that vetoes now closes the slot itself if nobody else has within 100 ms, and tells a caller that is behind of the newer state before it considers a veto.
+
+**When `bar` succeeds.** One vote is now enough to force a value, so a quorum of marks no longer is. The search of a bar requires three things:
+
+- No member of any cell lacks the mark.
+- A cell that lacks a member, or has a rebooted one, gets a slot decided. A paused proposer may have seen a vote that was lost since.
+- So does a cell with an open vote in a drawn ballot, which may have replaced the vote that such a proposer saw.
+
+**The price.** `bar` exits with 4 while a silent node still has seats, where it used to succeed. For a dead node that lasts until repair has replaced it, and for a dead rack through the 10 minutes' hold as well.
+It hands the volumes over all the same, and the members that have the mark veto. We chose an honest "unknown" for an operator over a volume that cannot fail over.
+
+**What is left.** A node without the mark can become a member after the success, if it is given a seat before gossip reaches it, or if its disk is restored.
+If it then votes for an attach of the server, and the proposer finds no quorum without it, the attach is granted. That takes three more members that are silent or rebooted, within the same time. Running `bar` again hands that volume back.
+
+**Checks.** `BarTest` has each of these cases, and `BarRaceTest` runs a real `bar` among half-done writes, wipes and cuts. With members that ignore the override, a volume goes unanswered in 17 of its 30 seeds.
+With the old rule for success, a volume names the server after a successful bar in 13. The cell simulator used to lift all bars before its test of progress, which is why it never saw the fault. It now leaves them.
+`bar.pml` checks the rule for success. Its search for the replaced vote needs 5 members and 4 ballots, and did not end in 30 s, so only `BarTest` shows that the third condition is needed.
+
+## Saying that it is barred
+
+The refusal of an attach was `no_such_server` for both causes, as neither a veto nor the look-up tells them apart, and clients of 0.4.0 drop a look-up's reply that has a new field.
+After such a refusal the client now asks one member for the server's standing, as the agent's readiness does. A granted attach pays nothing for it.
 
 ## The only copy
 
@@ -144,9 +175,3 @@ asks for the generation, and gives generation 0 if no node answers, which any re
 | A token, on a node that was down at the revocation | It answers 503 until its roster has been level with another's. A credential needs no such rule, as one member is no quorum |
 
 If most nodes' clocks are set back, expired credentials work again. Following a jump back at once is what ends an outage after a jump ahead, and we kept that.
-
-## A soak met the blocked volume
-
-The volume that waits for `unbar` is not only a constructed case. A soak of 37bdfb9 with seed 7007 ended on one after two minutes, with no wrong answer in 40,302 calls.
-Two members had just been wiped, and the primary sent a promote while its `bar` was spreading. The promote ended as unknown, `bar` exited with 4, and the volume answered nothing for the remaining 3 minutes.
-We read the cause from the history, and did not try `unbar` there. `status` showed only one cell that was short of members, and said that every cell could commit.

@@ -79,4 +79,4 @@ It found four wrong answers, which are mended. A keyed put at a revoked agent bl
 A Java `create` under a retired key blamed the catalog. An agent told its caller to try another node. And a node whose key was retired was still ready.
 Two earlier ones are mended too: such a node answered 401, as if the caller's token were bad, and a Java `bar` with a server's credential ended as unknown.
 
-An `attach` of a barred server still says `no_such_server`, with a message that names both causes, since a member's veto does not tell them apart.
+An `attach` of a barred server went on saying `no_such_server`, until it got [a reason of its own](bars.md#saying-that-it-is-barred).

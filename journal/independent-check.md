@@ -560,7 +560,7 @@ records, abandon tries after a few milliseconds, and send answered writes again.
 | `6c8059d`, 7006 | 14 of 30 | 158,379 | 11; 4; 2 | No wrong answer. **`status` counted one cell as short for 180 s**, which ends a run |
 | `79bb555`, 7007 | 7 of 12 | 83,490 | 5; 1; 1 | No wrong answer. **Every cell was whole, but one node stayed "rebooted" for 180 s** |
 | `37bdfb9`, 7006 | 17 | 171,853 | 19; 7; 3 | Passed |
-| `37bdfb9`, 7007 | 2 of 11 | 40,302 | 2; 0; 1 | No wrong answer. **One volume stayed [blocked after a bar](bars.md#a-soak-met-the-blocked-volume)** |
+| `37bdfb9`, 7007 | 2 of 11 | 40,302 | 2; 0; 1 | No wrong answer. **One volume stayed [blocked after a bar](bars.md#a-veto-that-blocked-a-cell)** |
 
 The faults of `6c8059d` and `79bb555` were not isolated. Both probably came from a creation that was cut off, whose cell repair had set aside.
 `d0c438b` gives such a cell a try at mending, and the one run after it here is too short to prove that. No soak of 30 minutes has passed on the final code.

@@ -16,6 +16,7 @@ import dev.tidepool.topology.Names;
 import dev.tidepool.volumes.Volumes;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,8 @@ final class Eviction {
     /** A record may change between its listing and its promote. The last pass only has to find nothing. */
     private static final int MAX_PASSES = 4;
 
+    private static final String UNSETTLED = "some volumes did not answer, or kept changing";
+
     private final Rpc rpc;
     private final Volumes volumes;
     private final Lister lister;
@@ -39,6 +42,7 @@ final class Eviction {
     private int passes;
     private int handedOver;
     private boolean settled;
+    private String doubt = UNSETTLED;
 
     /** Prepares the listing of one page. */
     interface Lister {
@@ -48,8 +52,8 @@ final class Eviction {
     /** The heir gets each volume that has no other copy, or only one that is barred. */
     record Plan(String evicted, String heir, Predicate<String> barred) {}
 
-    /** If it is settled, no volume names the evicted, and nothing that is under way can make one do so. */
-    record Report(boolean settled, int handedOver, List<VolumePage.Volume> unanswered) {}
+    /** If it is settled, no volume names the evicted, and nothing that is under way can make one do so. If not, {@code doubt} says why. */
+    record Report(boolean settled, String doubt, int handedOver, List<VolumePage.Volume> unanswered) {}
 
     Eviction(Rpc rpc, Volumes volumes, Lister lister, Plan plan, Consumer<Report> done) {
         this.rpc = rpc;
@@ -63,6 +67,7 @@ final class Eviction {
         passes++;
         unanswered.clear();
         settled = true;
+        doubt = UNSETTLED;
         list("");
     }
 
@@ -70,6 +75,7 @@ final class Eviction {
         var steps = new ArrayList<Consumer<Runnable>>();
         lister.of(VolumeQuery.ALL.onServer(plan.evicted()).startingAfter(after), page -> {
                     settled &= page.complete() && page.volumes().isEmpty();
+                    doubt = Objects.requireNonNullElse(page.doubt(), doubt);
                     for (VolumePage.Volume volume : page.volumes()) {
                         VolumeRecord record = volume.record();
                         if (record != null) {
@@ -141,7 +147,7 @@ final class Eviction {
         if (!settled && passes < MAX_PASSES) {
             start();
         } else {
-            done.accept(new Report(settled, handedOver, List.copyOf(unanswered)));
+            done.accept(new Report(settled, doubt, handedOver, List.copyOf(unanswered)));
         }
     }
 }

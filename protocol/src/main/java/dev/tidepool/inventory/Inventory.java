@@ -87,8 +87,7 @@ public final class Inventory {
         String message = server + " is barred; volumes handed to their other copy: " + report.handedOver();
         if (!enforced || !report.settled()) {
             String doubt = enforced
-                    ? "; some cells or their members did not answer, and could still give it a copy, so bar it again"
-                            + " once those nodes are back or repair has replaced them"
+                    ? "; it could still get a copy, so bar it again: " + report.doubt()
                     : "; nodes of 0.4.0 could still give it a copy, so bar it again after `tidepool upgrade finish`";
             done.accept(new ServerChange(ServerChange.Status.UNKNOWN, message + doubt, report.unanswered()));
             return;
@@ -113,8 +112,9 @@ public final class Inventory {
                         ? ServerChange.of(ServerChange.Status.OK, server + " may take copies again")
                         : new ServerChange(
                                 ServerChange.Status.UNKNOWN,
-                                server + " may take copies again; some cells did not answer, and it may lack volumes"
-                                        + " that had no other copy, so unbar it again",
+                                server
+                                        + " may take copies again; it may lack volumes that had no other copy, so unbar it again: "
+                                        + report.doubt(),
                                 report.unanswered()));
         ifKnown(
                 server,
@@ -167,8 +167,7 @@ public final class Inventory {
                         ServerChange.Status.IN_USE, server + " still has copies of volumes", page.volumes()));
             } else if (!page.complete()) {
                 refused.accept(ServerChange.of(
-                        ServerChange.Status.UNKNOWN,
-                        "too many nodes are silent to tell whether " + server + " has copies"));
+                        ServerChange.Status.UNKNOWN, server + " may still have copies: " + page.doubt()));
             } else {
                 then.run();
             }

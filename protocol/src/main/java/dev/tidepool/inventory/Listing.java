@@ -39,6 +39,9 @@ final class Listing {
 
     private static final int MAX_SHARD_RETRIES = 3;
 
+    private static final String MEMBERS_MISSING =
+            "some cells have a member that is silent, wiped or rebooted; wait until `tidepool status` shows them whole";
+
     private final Rpc rpc;
     private final Volumes volumes;
     private final List<NodeInfo> nodes;
@@ -178,7 +181,7 @@ final class Listing {
             thorough |= !changed;
             search();
         } else if (!sound) {
-            doubt = VolumePage.TOO_MANY_SILENT;
+            doubt = everyVote ? MEMBERS_MISSING : VolumePage.TOO_MANY_SILENT;
             readPage(ended);
         } else if (ended.uncheckedShards().isEmpty()) {
             BoundedWork.over(
@@ -237,7 +240,7 @@ final class Listing {
                 if (unaware >= Seat.MAJORITY) {
                     doubt = noQuorum("volume " + name);
                 } else if (unaware > 0 && everyVote) {
-                    doubt = "a member of volume " + name + " did not answer, and repair has yet to replace it";
+                    doubt = MEMBERS_MISSING;
                 }
                 if (query.matches(answered.result().record())) {
                     round.offer(name);

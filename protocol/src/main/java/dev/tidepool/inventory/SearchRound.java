@@ -78,7 +78,7 @@ final class SearchRound implements Rpc.Listener<Findings> {
         this.inquiry = new Findings.Inquiry(
                 search,
                 Findings.Inquiry.digestOf(nodes.stream().map(NodeInfo::id).toList()),
-thorough,
+                thorough,
                 everyVote);
         this.deadlineNs = deadlineNs;
         this.done = done;

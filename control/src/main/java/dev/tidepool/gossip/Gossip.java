@@ -43,6 +43,9 @@ public final class Gossip {
     /** But news that never lets up must not hide an entry that went astray. */
     private static final long LONG_BURST_NS = Scheduler.SECOND;
 
+    /** And this for each node. Such a pull fetches whole buckets, which grow with the cluster. */
+    private static final long LONG_BURST_NS_PER_NODE = 2 * Scheduler.MS;
+
     /** Further newcomers are sent elsewhere, so that a seed does not ship everything to everyone. */
     private static final int MAX_NEWCOMERS_PER_SECOND = 6;
 
@@ -154,7 +157,9 @@ public final class Gossip {
             caughtUp = true;
             onLevel.accept(node);
         }
-        if (root != ledger.root() && (isQuiet() || scheduler.nowNs() - burstFromNs >= LONG_BURST_NS)) {
+        long longBurstNs = Math.max(LONG_BURST_NS, peers.all().size() * LONG_BURST_NS_PER_NODE);
+        if (root != ledger.root() && (!caughtUp || isQuiet() || scheduler.nowNs() - burstFromNs >= longBurstNs)) {
+            burstFromNs = scheduler.nowNs();
             pullFrom(node);
             // The difference may be this node's own new address, without which the peer could never pull in turn.
             List<Entry> own = peers.introduce(peers.self());

@@ -27,6 +27,7 @@ public final class Health {
     private final Diagnoses diagnoses = new Diagnoses();
     private final Gossip gossip;
     private final Prober prober;
+    private final Patience patience;
     private final Judge judge;
     private final Observer observer;
     private final DiskWatch disk;
@@ -34,6 +35,7 @@ public final class Health {
     private final LoadGauge load = new LoadGauge();
     private final List<IntConsumer> listeners = new ArrayList<>();
     private long ringBuiltAt = -1;
+    private boolean awaitedReturns = true;
 
     public Health(Roster roster, Store store, Rpc rpc, Dispatcher dispatcher, HealthSettings settings) {
         this.roster = roster;
@@ -42,11 +44,12 @@ public final class Health {
         this.rpc = rpc;
         gossip = new Gossip(rpc, dispatcher, HealthMethods.DIAGNOSES, diagnoses.ledger, new Members(self, view));
         prober = new Prober(rpc);
+        patience = new Patience(rpc.scheduler());
         judge = new Judge(view, rpc.scheduler(), settings, this::changed);
-        observer = new Observer(roster.self(), prober, diagnoses, judge, settings.graceNs(), this::heard);
+        observer = new Observer(roster.self(), prober, patience, diagnoses, judge, settings.graceNs(), this::heard);
         twins = new TwinCheck(rpc, roster);
         disk = new DiskWatch(store, load);
-        diagnoses.onChange(node -> judge.heard(node, diagnoses.of(node)));
+        diagnoses.onChange(node -> judge.heard(node, diagnoses.of(node), !gossip.caughtUp()));
         gossip.avoid(judge::silent);
         rpc.takeForSilent(judge::silent);
         roster.gossip().avoid(judge::silent);
@@ -112,11 +115,17 @@ public final class Health {
         return judge.rejoining();
     }
 
+    /** Whether more nodes of a silent rack or zone are likely to return soon. Just after its start a node cannot tell. */
+    public boolean awaitsReturns() {
+        return judge.awaitsReturns() || !gossip.caughtUp();
+    }
+
     public LoadGauge load() {
         return load;
     }
 
-    /** The listener hears the id of a node whose state, role, incarnation or standings may have changed. */
+    /** The listener hears the id of a node whose state, role, incarnation or standings may have changed, and this node's own
+     * when {@link #awaitsReturns} has. */
     public void onChange(IntConsumer listener) {
         listeners.add(listener);
     }
@@ -143,6 +152,10 @@ public final class Health {
         }
         observer.tick();
         judge.review();
+        if (awaitedReturns != awaitsReturns()) {
+            awaitedReturns = !awaitedReturns;
+            changed(self);
+        }
     }
 
     private void heard(int node, HealthMethods.Heartbeat heartbeat) {
@@ -174,6 +187,7 @@ public final class Health {
         public void settingChanged(String name) {
             Integer node = Standings.nodeOf(name);
             if (node != null && view.node(node) != null) {
+                patience.rebooted(node); // Its standings change when it has rebooted.
                 changed(node);
             }
         }

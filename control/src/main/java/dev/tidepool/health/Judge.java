@@ -29,6 +29,11 @@ final class Judge {
 
     private static final int FLAPS_TO_WAIT = 2;
 
+    /** Each return from an outage is a reason to expect more for this long. Those of many add up, to a limit. */
+    private static final long NEXT_RETURN_NS = 2 * Scheduler.SECOND;
+
+    private static final long LAST_RETURN_NS = 10 * Scheduler.SECOND;
+
     private final RosterView roster;
     private final Scheduler scheduler;
     private final HealthSettings settings;
@@ -39,7 +44,9 @@ final class Judge {
     private long cutOffUntilNs;
     private long spreadingUntilNs;
     private long rejoiningUntilNs;
+    private long returnsUntilNs;
     private long reviewedAtNs;
+    private boolean holdsExpected;
     private boolean cutOff;
     private boolean reviewDue;
 
@@ -48,7 +55,7 @@ final class Judge {
         this.scheduler = scheduler;
         this.settings = settings;
         this.onChange = onChange;
-        cutOffUntilNs = spreadingUntilNs = rejoiningUntilNs = reviewedAtNs = scheduler.nowNs();
+        cutOffUntilNs = spreadingUntilNs = rejoiningUntilNs = returnsUntilNs = reviewedAtNs = scheduler.nowNs();
     }
 
     void use(Ring next) {
@@ -66,6 +73,11 @@ final class Judge {
 
     boolean rejoining() {
         return rejoiningUntilNs - scheduler.nowNs() > 0;
+    }
+
+    /** Whether the nodes of an outage are returning one by one, and some are still held. */
+    boolean awaitsReturns() {
+        return holdsExpected && returnsUntilNs - scheduler.nowNs() > 0;
     }
 
     Diagnosis diagnosis(int node) {
@@ -105,15 +117,20 @@ final class Judge {
         return failure != null && failure.diagnosis.silent() && scheduler.nowNs() - failure.sinceNs >= APART_NS;
     }
 
-    void heard(int node, Diagnosis diagnosis) {
+    /** @param atStart whether the diagnosis may be from before this node's start */
+    void heard(int node, Diagnosis diagnosis, boolean atStart) {
         Failure failure = failures.get(node);
         if (diagnosis == Diagnosis.FIT) {
             failures.remove(node);
             if (failure != null) {
                 returns.put(node, new Return(scheduler.nowNs(), failure.recentReturns + 1));
+                if (failure.expected) {
+                    long leftNs = Math.max(0, returnsUntilNs - scheduler.nowNs());
+                    returnsUntilNs = scheduler.nowNs() + Math.min(leftNs + NEXT_RETURN_NS, LAST_RETURN_NS);
+                }
             }
         } else if (failure == null) {
-            failures.put(node, begin(node, diagnosis));
+            failures.put(node, begin(node, diagnosis, atStart));
         } else {
             failure.diagnosis = diagnosis;
         }
@@ -123,19 +140,28 @@ final class Judge {
         if ((diagnosis == Diagnosis.FIT) != (failure == null)) {
             onChange.accept(node);
         }
-        if (!reviewDue) {
+        // A review counts all failures, and a zone's come thick. Most news can wait for the next tick's.
+        boolean pressing = diagnosis == Diagnosis.FIT ? cutOff || failures.isEmpty() : diagnosis == Diagnosis.SILENT;
+        if (pressing && !reviewDue) {
             reviewDue = true;
             scheduler.soon(this::review);
         }
     }
 
-    /** Replacing a node that keeps coming back only adds to the load that most likely makes it flap. */
-    private Failure begin(int node, Diagnosis diagnosis) {
+    private Failure begin(int node, Diagnosis diagnosis, boolean atStart) {
         long nowNs = scheduler.nowNs();
         Return last = returns.remove(node);
         var failure = new Failure(diagnosis, nowNs, last != null && nowNs - last.atNs < FLAP_NS ? last.inARow : 0);
+        // Replacing a node that keeps coming back only adds to the load that most likely makes it flap.
         if (failure.recentReturns >= FLAPS_TO_WAIT) {
             failure.holdFor(nowNs, FLAP_NS);
+        }
+        // A node that returns late from an outage finds too few still away to tell that there was one. The others'
+        // grace for them has already begun.
+        if (atStart && diagnosis == Diagnosis.SILENT_WITH_OTHERS) {
+            failure.holdFor(nowNs, settings.graceNs() - SETTLE_NS);
+            failure.expected = holdsExpected = true;
+            returnsUntilNs = nowNs + NEXT_RETURN_NS;
         }
         return failure;
     }
@@ -170,9 +196,11 @@ final class Judge {
         rejoiningUntilNs = wasCutOff && !cutOff ? nowNs + SETTLE_NS : rejoiningUntilNs;
         long holdNs = failures.isEmpty() ? 0 : holdNs();
         var changed = new ArrayList<Integer>();
+        holdsExpected = false;
         failures.forEach((id, failure) -> {
             if (failure.rack != null && !failure.alone && failure.rack.inOutage()) {
                 failure.holdFor(nowNs, Math.max(SETTLE_NS, settings.graceNs()));
+                failure.expected = true;
             } else if (cutOff) {
                 failure.holdFor(nowNs, SETTLE_NS);
             } else if (failure.diagnosis == Diagnosis.SILENT_WITH_OTHERS) {
@@ -187,6 +215,7 @@ final class Judge {
             failure.writtenOff |= ageNs >= Math.max(SETTLE_NS, holdNs);
             boolean held = ageNs < leastWaitNs(failure.diagnosis) || failure.heldUntilNs - nowNs > 0;
             NodeState state = held && !failure.writtenOff ? NodeState.HELD : NodeState.DOWN;
+            holdsExpected |= failure.expected && state == NodeState.HELD;
             if (state != failure.state) {
                 failure.state = state;
                 failure.changedAtNs = nowNs;
@@ -271,6 +300,10 @@ final class Judge {
         long changedAtNs;
         long heldUntilNs;
         boolean alone;
+
+        /** Whether it has been held with its rack or zone. */
+        boolean expected;
+
         boolean writtenOff;
 
         /** In the latest tally, if the node is known. */

@@ -14,6 +14,7 @@ final class Observer {
 
     private final NodeInfo self;
     private final Prober prober;
+    private final Patience patience;
     private final Diagnoses diagnoses;
     private final Judge judge;
     private final long graceNs;
@@ -33,12 +34,14 @@ final class Observer {
     Observer(
             NodeInfo self,
             Prober prober,
+            Patience patience,
             Diagnoses diagnoses,
             Judge judge,
             long graceNs,
             BiConsumer<Integer, HealthMethods.Heartbeat> onHeartbeat) {
         this.self = self;
         this.prober = prober;
+        this.patience = patience;
         this.diagnoses = diagnoses;
         this.judge = judge;
         this.graceNs = graceNs;
@@ -81,8 +84,9 @@ final class Observer {
         awaited.add(id);
         long startedAtNs = prober.nowNs();
         long version = diagnoses.version(id);
-        prober.ping(id, heartbeat -> {
+        prober.ping(id, patience.forNode(id), heartbeat -> {
             if (heartbeat != null) {
+                patience.answered(id, prober.nowNs() - startedAtNs);
                 onHeartbeat.accept(id, heartbeat);
                 heardAgain(id);
             }

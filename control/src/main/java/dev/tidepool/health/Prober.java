@@ -65,7 +65,11 @@ final class Prober {
     }
 
     void ping(int node, Consumer<HealthMethods.@Nullable Heartbeat> done) {
-        rpc.ask(List.of(node), HealthMethods.PING, Priority.HEARTBEAT, Nothing.NOTHING, PING_TIMEOUT_NS, heartbeat -> {
+        ping(node, PING_TIMEOUT_NS, done);
+    }
+
+    void ping(int node, long timeoutNs, Consumer<HealthMethods.@Nullable Heartbeat> done) {
+        rpc.ask(List.of(node), HealthMethods.PING, Priority.HEARTBEAT, Nothing.NOTHING, timeoutNs, heartbeat -> {
             if (heartbeat != null) {
                 everHeard.add(node);
             }

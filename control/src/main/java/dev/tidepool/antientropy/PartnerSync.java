@@ -24,6 +24,7 @@ import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,11 +46,20 @@ public final class PartnerSync {
     private static final long PROBE_NS = 200 * Scheduler.MS;
     private static final long PROBE_EVERY_NS = Scheduler.SECOND;
 
+    /** Each round for partners that are back costs a pass, and those of a zone return one after another. */
+    private static final int PAUSE_PER_PASS = 10;
+
+    private static final long LONGEST_PAUSE_NS = 10 * Scheduler.SECOND;
+    private static final int MOST_REQUESTS = 32;
+    private static final long PLACE_NS = 40 * Scheduler.MS;
+    private static final int ALLOWANCE_PER_LATENESS = 4;
+
     private final Store store;
     private final Replicas replicas;
     private final Health health;
     private final Scheduler scheduler;
     private final Mode mode;
+    private final RequestWindow window;
 
     /** Those of the pass under way. */
     private final Map<Integer, Partner> partners = new LinkedHashMap<>();
@@ -62,9 +72,9 @@ public final class PartnerSync {
     private IntPredicate wanted = node -> true;
     private Scheduler.Timer nextRound = () -> {};
     private @Nullable Runnable heldSlice;
+    private long passNs;
     private int queued;
     private int probes;
-    private int requests;
     private boolean begun;
     private boolean scanned;
     private boolean firstSlice;
@@ -79,7 +89,7 @@ public final class PartnerSync {
 
         /** How many may be under way. */
         default int mostRequests() {
-            return Integer.MAX_VALUE;
+            return MOST_REQUESTS;
         }
 
         void pause(Runnable nextSlice);
@@ -91,6 +101,7 @@ public final class PartnerSync {
         this.health = health;
         this.scheduler = scheduler;
         this.mode = mode;
+        window = new RequestWindow(scheduler, mode.mostRequests());
     }
 
     /** Takes every partner's states, promises and votes, at full speed. Whatever an old disk has lost was also on three of them. */
@@ -139,6 +150,7 @@ public final class PartnerSync {
 
     private void beginRound() {
         nextRound.cancel();
+        passNs = 0;
         scanned = false;
         if (!begun) {
             begun = true;
@@ -155,7 +167,7 @@ public final class PartnerSync {
                 missed.stream().filter(node -> !health.diagnosis(node).silent()).toList();
         probes = asked.size();
         for (int node : asked) {
-            mode.ask(node, List.of(), PROBE_NS, reply -> {
+            ask(node, List::of, PROBE_NS, reply -> {
                 if (reply != null) {
                     back.add(node);
                     missed.remove(node);
@@ -172,6 +184,23 @@ public final class PartnerSync {
         }
     }
 
+    private void ask(
+            int node, Supplier<List<Known>> cells, long patienceNs, Consumer<SyncRequest.@Nullable Reply> done) {
+        window.add(
+                () -> PLACE_NS + allowanceNs(node),
+                ended -> mode.ask(node, cells.get(), patienceNs + allowanceNs(node), reply -> {
+                    ended.run();
+                    done.accept(reply);
+                }));
+    }
+
+    /** On a late loop every answer seems late. */
+    private long allowanceNs(int node) {
+        return health.diagnosis(node).silent()
+                ? 0
+                : ALLOWANCE_PER_LATENESS * health.load().lateNs();
+    }
+
     private void endRound() {
         partners.clear();
         store.whenDurable(() -> scheduler.soon(() -> {
@@ -179,7 +208,8 @@ public final class PartnerSync {
             if (!waiting.isEmpty()) {
                 beginRound();
             } else if (!missed.isEmpty() && !stopped) {
-                nextRound = scheduler.after(PROBE_EVERY_NS, () -> catchUp(() -> {}));
+                long pauseNs = Math.max(PROBE_EVERY_NS, Math.min(PAUSE_PER_PASS * passNs, LONGEST_PAUSE_NS));
+                nextRound = scheduler.after(pauseNs, () -> catchUp(() -> {}));
             }
             done.run();
         }));
@@ -187,7 +217,11 @@ public final class PartnerSync {
 
     private void scan() {
         firstSlice = true;
-        replicas.pass(this::whenSliceIsDue, this::visit, this::endScan);
+        long fromNs = scheduler.nowNs();
+        replicas.pass(this::whenSliceIsDue, this::visit, () -> {
+            passNs = scheduler.nowNs() - fromNs;
+            endScan();
+        });
     }
 
     private void whenSliceIsDue(IntConsumer slice) {
@@ -212,7 +246,7 @@ public final class PartnerSync {
         if (row != null) {
             var known = new Known(cell, row.slot());
             for (int node : mode.partnersAmong(row.seats())) {
-                if (wanted.test(node)) {
+                if (node != replicas.node() && wanted.test(node)) {
                     enqueue(node, known);
                 }
             }
@@ -224,18 +258,17 @@ public final class PartnerSync {
         goOn();
     }
 
-    private void enqueue(int node, Known known) {
-        if (node != replicas.node()) {
-            Partner partner = partners.computeIfAbsent(node, Partner::new);
-            if (!partner.silent) {
-                partner.questions.add(known);
-                queued++;
-            }
+    private Partner enqueue(int node, Known known) {
+        Partner partner = partners.computeIfAbsent(node, Partner::new);
+        if (!partner.silent) {
+            partner.questions.add(known);
+            queued++;
         }
+        return partner;
     }
 
     private void goOn() {
-        List.copyOf(partners.values()).forEach(Partner::ask);
+        List.copyOf(partners.values()).forEach(Partner::askIfWorthIt);
         finishIfDone();
     }
 
@@ -248,23 +281,25 @@ public final class PartnerSync {
         }
     }
 
-    /** Returns whether the cell has new members, who may know more. */
-    private boolean take(SyncRequest.News news) {
+    private void take(SyncRequest.News news) {
         CellState before = replicas.state(news.cell());
         Replica replica = replicas.catchUp(news.cell(), news.state());
         CellState state = replica == null ? null : replica.state();
         if (before == null || replica == null || state == null || replica.seat(replicas.node()) == null) {
-            return false;
+            return;
         }
         if (news.pledge() != null && replicas.overhear(state, news.pledge())) {
             onOpenSlot.accept(state.cell());
         }
-        boolean moved = state.generation() > before.generation();
-        if (moved) {
-            mode.partnersAmong(state.membership().seats())
-                    .forEach(node -> enqueue(node, new Known(state.cell(), state.slot())));
+        // The cell's new members may know more.
+        if (state.generation() > before.generation()) {
+            List<Integer> asked = mode.partnersAmong(before.membership().seats());
+            for (int node : mode.partnersAmong(state.membership().seats())) {
+                if (node != replicas.node() && !asked.contains(node)) {
+                    enqueue(node, new Known(state.cell(), state.slot())).askIfWorthIt();
+                }
+            }
         }
-        return moved;
     }
 
     private final class Partner {
@@ -278,21 +313,19 @@ public final class PartnerSync {
             this.node = node;
         }
 
-        /** The first request goes at once, so that all silent partners are waited for at the same time. */
-        void ask() {
+        /** The first request does not wait for the pass, so that silent partners are waited for meanwhile. */
+        void askIfWorthIt() {
             boolean worthIt = !heard || scanned || heldSlice != null || questions.size() >= SyncRequest.MAX_CELLS;
-            if (asked || questions.isEmpty() || !worthIt || requests == mode.mostRequests()) {
+            if (asked || questions.isEmpty() || !worthIt) {
                 return;
             }
             asked = true;
-            requests++;
-            List<Known> cells = questions.stream().limit(SyncRequest.MAX_CELLS).toList();
-            mode.ask(node, cells, heard ? LATER_ANSWER_NS : FIRST_ANSWER_NS, this::answered);
+            Supplier<List<Known>> cells =
+                    () -> questions.stream().limit(SyncRequest.MAX_CELLS).toList();
+            ask(node, cells, heard ? LATER_ANSWER_NS : FIRST_ANSWER_NS, this::answered);
         }
 
         private void answered(SyncRequest.@Nullable Reply reply) {
-            boolean othersWait = requests-- == mode.mostRequests();
-            asked = false;
             heard = true;
             silent = reply == null || reply.compared() == 0;
             if (silent) {
@@ -301,16 +334,12 @@ public final class PartnerSync {
             for (int left = silent || reply == null ? questions.size() : reply.compared(); left > 0; left--) {
                 queued -= questions.poll() == null ? 0 : 1;
             }
-            boolean moved = false;
-            for (SyncRequest.News news : reply == null ? List.<SyncRequest.News>of() : reply.news()) {
-                moved |= take(news);
+            if (reply != null) {
+                reply.news().forEach(PartnerSync.this::take);
             }
-            if (moved || othersWait) {
-                goOn();
-            } else {
-                ask();
-                finishIfDone();
-            }
+            asked = false;
+            askIfWorthIt();
+            finishIfDone();
         }
     }
 }

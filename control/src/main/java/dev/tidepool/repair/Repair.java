@@ -189,11 +189,17 @@ public final class Repair {
 
     /** Runs the task once none of this node's cells waits for a swap, or after {@code mostNs}, but not in a storm. */
     public void whenSettled(long mostNs, Runnable task) {
-        if (mostNs <= 0 || (scanner.upToDate() && cellsInNeed() == 0)) {
+        if (mostNs <= 0 || isSettled()) {
             pacer.whenCalm(task);
         } else {
             scheduler.after(SETTLED_CHECK_NS, () -> whenSettled(mostNs - SETTLED_CHECK_NS, task));
         }
+    }
+
+    /** A node that is cut off, or awaits the rest of its zone, has found no cell in need only because it cannot mend one yet. */
+    private boolean isSettled() {
+        ClusterView view = cluster.now();
+        return scanner.upToDate() && cellsInNeed() == 0 && !view.cutOff() && !view.awaitsReturns();
     }
 
     /** Other background work goes by it too. */

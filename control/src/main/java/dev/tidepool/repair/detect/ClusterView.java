@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What one node believed of all nodes at one moment. It never changes, so a pass over the cells sees one world. */
 public final class ClusterView {
-    public static final ClusterView UNKNOWN = of(List.of(), false);
+    public static final ClusterView UNKNOWN = of(List.of(), false, false);
 
     /** In ascending order. A pass looks up seven for each row, so these need no boxed key. */
     private final int[] ids;
@@ -23,6 +23,7 @@ public final class ClusterView {
     private final Belief[] beliefs;
     private final int usableCount;
     private final boolean cutOff;
+    private final boolean awaitsReturns;
     private @Nullable Placement placement;
 
     /** The incarnation is 0 until the node has announced one. */
@@ -72,24 +73,26 @@ public final class ClusterView {
         }
     }
 
-    private ClusterView(int[] ids, Belief[] beliefs, int usableCount, boolean cutOff) {
+    private ClusterView(int[] ids, Belief[] beliefs, int usableCount, boolean cutOff, boolean awaitsReturns) {
         this.ids = ids;
         this.beliefs = beliefs;
         this.usableCount = usableCount;
         this.cutOff = cutOff;
+        this.awaitsReturns = awaitsReturns;
     }
 
     /** The beliefs must be in order of id. */
-    public static ClusterView of(List<Belief> beliefs, boolean cutOff) {
+    public static ClusterView of(List<Belief> beliefs, boolean cutOff, boolean awaitsReturns) {
         return new ClusterView(
                 beliefs.stream().mapToInt(belief -> belief.info().id()).toArray(),
                 beliefs.toArray(Belief[]::new),
                 (int) beliefs.stream().filter(Belief::usable).count(),
-                cutOff);
+                cutOff,
+                awaitsReturns);
     }
 
     /** With new beliefs of some known nodes, whose labels are the same. All that is known of the others is shared. */
-    public ClusterView with(List<Belief> news) {
+    public ClusterView with(List<Belief> news, boolean nowAwaitsReturns) {
         Belief[] next = beliefs.clone();
         var usableById = new HashMap<Integer, Boolean>();
         int count = usableCount;
@@ -99,13 +102,16 @@ public final class ClusterView {
             usableById.put(ids[at], belief.usable());
             next[at] = belief;
         }
-        var view = new ClusterView(ids, next, count, cutOff);
+        var view = new ClusterView(ids, next, count, cutOff, nowAwaitsReturns);
         view.placement = placement == null ? null : placement.with(usableById);
         return view;
     }
 
     public SeatHealth of(Seat seat) {
-        Belief belief = beliefIn(seat.node());
+        return conditionOf(seat, beliefIn(seat.node()));
+    }
+
+    static SeatHealth conditionOf(Seat seat, @Nullable Belief belief) {
         if (belief == null || belief.state() == NodeState.HELD) {
             return SeatHealth.HELD;
         }
@@ -119,8 +125,7 @@ public final class ClusterView {
     }
 
     /** What the seat is worth to its cell, where {@link #of} says what repair can do about it. */
-    Presence presenceOf(Seat seat) {
-        Belief belief = beliefIn(seat.node());
+    static Presence presenceOf(Seat seat, @Nullable Belief belief) {
         return belief == null || belief.state() != NodeState.UP
                 ? Presence.ABSENT
                 : Presence.of(seat, belief.incarnation(), belief.standings().byIncarnation());
@@ -142,7 +147,8 @@ public final class ClusterView {
     }
 
     public boolean callsForSwapsSince(ClusterView earlier) {
-        return changesSince(earlier).stream().anyMatch(Change::callsForSwaps);
+        return (earlier.awaitsReturns && !awaitsReturns)
+                || changesSince(earlier).stream().anyMatch(Change::callsForSwaps);
     }
 
     /** At most so many of a cell's members can have ceased to be healthy. */
@@ -155,7 +161,7 @@ public final class ClusterView {
     /** Whether some nodes that were up are now held, and nothing else has changed. */
     public boolean onlyHoldsMoreThan(ClusterView earlier) {
         List<Change> changes = changesSince(earlier);
-        return cutOff == earlier.cutOff
+        return sameOverall(earlier)
                 && !changes.isEmpty()
                 && changes.stream().allMatch(change -> change.worsens() && !change.callsForSwaps());
     }
@@ -173,8 +179,17 @@ public final class ClusterView {
         return cutOff;
     }
 
+    /** As {@link dev.tidepool.health.Health#awaitsReturns}. */
+    public boolean awaitsReturns() {
+        return awaitsReturns;
+    }
+
     public boolean sameAs(ClusterView earlier) {
-        return cutOff == earlier.cutOff && changesSince(earlier).isEmpty();
+        return sameOverall(earlier) && changesSince(earlier).isEmpty();
+    }
+
+    private boolean sameOverall(ClusterView earlier) {
+        return cutOff == earlier.cutOff && awaitsReturns == earlier.awaitsReturns;
     }
 
     public Placement placement() {
@@ -196,7 +211,8 @@ public final class ClusterView {
         return changes;
     }
 
-    private @Nullable Belief beliefIn(int node) {
+    @Nullable
+    Belief beliefIn(int node) {
         int at = Arrays.binarySearch(ids, node);
         return at < 0 ? null : beliefs[at];
     }

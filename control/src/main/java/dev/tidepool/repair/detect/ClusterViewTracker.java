@@ -2,6 +2,7 @@ package dev.tidepool.repair.detect;
 
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.health.Health;
+import dev.tidepool.health.NodeState;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.Roster;
 import dev.tidepool.roster.RosterListener;
@@ -16,7 +17,7 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Follows health and the roster, and keeps a {@link ClusterView} that is at most a second or two behind them. */
+/** Follows health and the roster, and keeps a {@link ClusterView} that is at most a few seconds behind them. */
 public final class ClusterViewTracker {
     /** Lets the news of a whole machine or rack arrive as one change. */
     private static final long GATHER_NS = 50 * Scheduler.MS;
@@ -27,6 +28,14 @@ public final class ClusterViewTracker {
     /** Each change costs every node a pass, and a larger cluster has more changes. 2,800 take one in at most every 1.4 s. */
     private static final long REST_NS_PER_NODE = Scheduler.MS / 2;
 
+    /** A pass costs a late loop more, so it rests this many times its lateness, up to a limit. */
+    private static final int REST_PER_LATENESS = 20;
+
+    private static final long LONGEST_REST_IF_LATE_NS = 1_500 * Scheduler.MS;
+
+    /** While a zone returns there is news all the time, and only that of a death is pressing. */
+    private static final int RESTS_AMID_RETURNS = 4;
+
     private final Roster roster;
     private final Health health;
     private final Trust trust;
@@ -36,6 +45,7 @@ public final class ClusterViewTracker {
     private final Set<Integer> changed = new HashSet<>();
     private ClusterView view = ClusterView.UNKNOWN;
     private long restUntilNs;
+    private int rests;
     private @Nullable Long gatherHoldsUntilNs;
     private boolean refreshDue;
     private boolean allChanged;
@@ -88,14 +98,20 @@ public final class ClusterViewTracker {
         if (!allChanged && changed.isEmpty()) {
             return;
         }
+        if (onlyMoreReturns() && ++rests < RESTS_AMID_RETURNS) {
+            rest();
+            refreshSoon();
+            return;
+        }
         ClusterView before = view;
         ClusterView after = allChanged || health.cutOff() != before.cutOff()
-                ? ClusterView.of(beliefsIn(nodes.keySet()), health.cutOff())
-                : before.with(beliefsIn(changed));
+                ? ClusterView.of(beliefsIn(nodes.keySet()), health.cutOff(), health.awaitsReturns())
+                : before.with(beliefsIn(changed), health.awaitsReturns());
         if (!allChanged && after.onlyHoldsMoreThan(before) && gathersHolds()) {
             return;
         }
-        restUntilNs = scheduler.nowNs() + nodes.size() * REST_NS_PER_NODE;
+        rest();
+        rests = 0;
         gatherHoldsUntilNs = null;
         allChanged = false;
         changed.clear();
@@ -103,6 +119,17 @@ public final class ClusterViewTracker {
             view = after;
             listeners.forEach(listener -> listener.accept(before, after));
         }
+    }
+
+    private void rest() {
+        long ifLateNs = Math.min(REST_PER_LATENESS * health.load().lateNs(), LONGEST_REST_IF_LATE_NS);
+        restUntilNs = scheduler.nowNs() + Math.max(nodes.size() * REST_NS_PER_NODE, ifLateNs);
+    }
+
+    private boolean onlyMoreReturns() {
+        return view.awaitsReturns()
+                && health.awaitsReturns()
+                && changed.stream().noneMatch(node -> health.state(node) == NodeState.DOWN);
     }
 
     private boolean gathersHolds() {

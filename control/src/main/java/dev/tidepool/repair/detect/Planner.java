@@ -33,14 +33,16 @@ public final class Planner {
         if (needs.nodes(SeatHealth.HELD).isEmpty() && !need.endangered()) {
             needs.answering().stream().filter(node -> !view.isUsable(node)).forEach(mustGo::add);
         }
-        List<Integer> nodes = view.placement()
-                .replace(
-                        state.cell(),
-                        primary(state),
-                        secondary(state),
-                        state.membership().nodes(),
-                        mustGo,
-                        welcome);
+        List<Integer> nodes = mustGo.isEmpty()
+                ? state.membership().nodes()
+                : view.placement()
+                        .replace(
+                                state.cell(),
+                                primary(state),
+                                secondary(state),
+                                state.membership().nodes(),
+                                mustGo,
+                                welcome);
         return Plan.of(state, nodes, needs.nodes(SeatHealth.STALE), mustGo.size() == dead);
     }
 

@@ -19,6 +19,8 @@ public final class RepairNeed {
     private final List<Seat> seats;
     private final ClusterView view;
     private final SeatHealth[] conditions = new SeatHealth[Seat.PER_CELL];
+    private final Presence[] presences = new Presence[Seat.PER_CELL];
+    private final int healthy;
 
     public RepairNeed(CellState state, ClusterView view) {
         this(state.cell(), state.membership().seats(), view);
@@ -29,14 +31,16 @@ public final class RepairNeed {
         this.seats = seats;
         this.view = view;
         for (int i = 0; i < conditions.length; i++) {
-            conditions[i] = view.of(seats.get(i));
+            Seat seat = seats.get(i);
+            ClusterView.Belief belief = view.beliefIn(seat.node());
+            conditions[i] = ClusterView.conditionOf(seat, belief);
+            presences[i] = ClusterView.presenceOf(seat, belief);
         }
+        healthy = count(SeatHealth.STALE) > 0 ? health().healthyMembers() : sound();
     }
 
     CellHealth health() {
-        var members = new Presence[Seat.PER_CELL];
-        Arrays.setAll(members, i -> view.presenceOf(seats.get(i)));
-        return new CellHealth(Arrays.asList(members));
+        return new CellHealth(Arrays.asList(presences));
     }
 
     /** Whether a swap is worth trying with these members alone. What a cell in doubt needs is unknown, so any four are. */
@@ -56,13 +60,13 @@ public final class RepairNeed {
 
     /** As {@link CellHealth#healthyMembers}, by which a stale seat counts for what its disk is worth. */
     public int healthy() {
-        return count(SeatHealth.STALE) > 0 ? health().healthyMembers() : sound();
+        return healthy;
     }
 
     /** Whether a seat that still votes is from before its node's reboot. */
     public boolean hasRebootedSeats() {
         return IntStream.range(0, seats.size())
-                .anyMatch(i -> conditions[i] == SeatHealth.STALE && view.presenceOf(seats.get(i)) != Presence.LOST);
+                .anyMatch(i -> conditions[i] == SeatHealth.STALE && presences[i] != Presence.LOST);
     }
 
     /** The seats that need no swap. */
@@ -74,7 +78,7 @@ public final class RepairNeed {
     public @Nullable RepairTask task() {
         int sound = sound();
         int stale = count(SeatHealth.STALE);
-        if (count(SeatHealth.HEALTHY) == Seat.PER_CELL || sound + stale < Seat.MAJORITY) {
+        if (count(SeatHealth.HEALTHY) == Seat.PER_CELL || sound + stale < Seat.MAJORITY || awaitsMembers()) {
             return null;
         }
         if (stale > 0 || (count(SeatHealth.DOWN) > 0 && hasSpare())) {
@@ -87,6 +91,18 @@ public final class RepairNeed {
             return slack == 0 ? RepairTask.MEND_NO_SLACK : slack == 1 ? RepairTask.MEND_TWO : RepairTask.MEND_ONE;
         }
         return sound == Seat.PER_CELL && hasSpare() ? RepairTask.DRAIN : null;
+    }
+
+    /** One swap renews all members, so a cell that has lost none waits for those that are about to be ready. */
+    private boolean awaitsMembers() {
+        return view.awaitsReturns()
+                && (hasHeldSeats() || health().count(Presence.SUSPECT) > 0)
+                && count(SeatHealth.DOWN) == 0
+                && health().count(Presence.LOST) == 0;
+    }
+
+    boolean hasHeldSeats() {
+        return count(SeatHealth.HELD) > 0;
     }
 
     /**
@@ -111,7 +127,7 @@ public final class RepairNeed {
     private int rankOf(int position) {
         return switch (conditions[position]) {
             case HEALTHY, DRAINING -> 0;
-            case STALE -> view.presenceOf(seats.get(position)) == Presence.LOST ? 2 : 1;
+            case STALE -> presences[position] == Presence.LOST ? 2 : 1;
             case HELD, DOWN -> -1;
         };
     }

@@ -40,7 +40,7 @@ public final class TaskSelector {
     /** Puts the cell in the queue, if it needs a swap and it is this node's turn. */
     boolean takesOn(long cell, RepairNeed needs, Seat own) {
         RepairTask need = needs.task();
-        if (need == null && needs.healthy() < Seat.MAJORITY && needs.turnOf(self) == 0) {
+        if (need == null && needs.healthy() < Seat.MAJORITY && !needs.hasHeldSeats() && needs.turnOf(self) == 0) {
             queue.add(RepairTask.LOOK_UP, cell);
         }
         if (need == null && lacksShortcuts(own)) {

@@ -129,7 +129,7 @@ public final class Reconfigurer {
 
     private boolean swap(CellState state, RepairNeed needs, @Nullable Plan whole, Runnable done, Runnable again) {
         boolean urgent = needs.task() == RepairTask.MEND_NO_SLACK;
-        Plan plan = whole == null ? null : withoutWaiting(whole, urgent);
+        Plan plan = whole == null ? null : askingThoseInReach(whole, state, urgent);
         if (plan == null || !needs.hasQuorumAmong(node -> links.haveRoomFor(node, urgent))) {
             again.run();
             return false;
@@ -146,9 +146,13 @@ public final class Reconfigurer {
         return true;
     }
 
-    /** A slow node gets its seat in a swap of its own, so that the others need not wait for theirs. */
-    private @Nullable Plan withoutWaiting(Plan whole, boolean urgent) {
-        Plan quick = whole.askingOnly(node -> !links.isSlow(node));
+    /**
+     * A slow node gets its seat in a swap of its own, so that the others need not wait for theirs. But a renewal with
+     * slack waits for it, or a zone that is slow all over would be renewed one seat at a time.
+     */
+    private @Nullable Plan askingThoseInReach(Plan whole, CellState state, boolean urgent) {
+        boolean mayWait = !urgent && whole.nodes().equals(state.membership().nodes());
+        Plan quick = mayWait ? null : whole.askingOnly(node -> !links.isSlow(node));
         return quick != null ? quick : whole.askingOnly(node -> links.haveRoomFor(node, urgent));
     }
 

@@ -68,8 +68,12 @@ public final class CatchUp {
         return wanted || running;
     }
 
+    /** While a zone returns, each of its nodes has several reasons to catch up, and one round after them will do. */
     private void startIfWanted() {
-        if (wanted && !running && cluster.now().usableCount() > 0) {
+        if (wanted
+                && !running
+                && cluster.now().usableCount() > 0
+                && !cluster.now().awaitsReturns()) {
             wanted = false;
             running = true;
             partners.catchUpAfresh(() -> {

@@ -1,0 +1,56 @@
+package dev.tidepool.antientropy;
+
+import dev.tidepool.env.Scheduler;
+import java.util.ArrayDeque;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+
+/**
+ * Lets a few requests be under way at a time. A slow node that asked a thousand partners at once would read their
+ * answers late, repeat every request, and take them all for silent.
+ */
+final class RequestWindow {
+    private final Scheduler scheduler;
+    private final ArrayDeque<Runnable> waiting = new ArrayDeque<>(0);
+    private int places;
+
+    RequestWindow(Scheduler scheduler, int places) {
+        this.scheduler = scheduler;
+        this.places = places;
+    }
+
+    /**
+     * The request is sent in its turn, and runs what it is given once it has ended. It gives up its place after
+     * {@code placeNs} in any case, so that silent partners are waited for together.
+     */
+    void add(LongSupplier placeNs, Consumer<Runnable> request) {
+        waiting.add(() -> request.accept(new Place(placeNs.getAsLong())));
+        sendNext();
+    }
+
+    private void sendNext() {
+        if (places > 0 && !waiting.isEmpty()) {
+            places--;
+            waiting.remove().run();
+        }
+    }
+
+    private final class Place implements Runnable {
+        private final Scheduler.Timer timer;
+        private boolean held = true;
+
+        Place(long forNs) {
+            timer = scheduler.after(forNs, this);
+        }
+
+        @Override
+        public void run() {
+            if (held) {
+                held = false;
+                timer.cancel();
+                places++;
+                sendNext();
+            }
+        }
+    }
+}

@@ -23,13 +23,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Where each node listens. Any thread may use it, and none waits for a name server: host names are looked up in the
- * background, and again as they are used, while the last address found stays in use.
+ * background, and again when their nodes stop answering, while the last address found stays in use.
  */
 public final class AddressBook implements AutoCloseable {
     private static final Pattern HOST_AND_PORT = Pattern.compile("(\\[[0-9a-fA-F:.]+]|[\\w.-]+):(\\d{1,5})");
     private static final Pattern NUMERIC_HOST =
             Pattern.compile("\\[.*]|((25[0-5]|2[0-4]\\d|1\\d\\d|[1-9]?\\d)(\\.(?!$)|$)){4}");
     private static final int LOOK_AGAIN_SECONDS = 10;
+    private static final long SILENCE_NS = TimeUnit.SECONDS.toNanos(1);
+    private static final long NEVER = Long.MIN_VALUE;
     private static final int MAX_LOOKUPS_AT_ONCE = 4;
 
     private final Map<Integer, Entry> entries = new ConcurrentHashMap<>();
@@ -124,10 +126,18 @@ public final class AddressBook implements AutoCloseable {
         if (entry == null || banned.contains(node)) {
             return null;
         }
-        if (entry.named && entry.isOld() && entry.awaited.compareAndSet(false, true)) {
+        if (entry.named && entry.mayHaveMoved() && entry.awaited.compareAndSet(false, true)) {
             resolver.execute(entry::lookUp);
         }
         return entry.address;
+    }
+
+    /** A node that answers is at its address, so its name need not be looked up for now. */
+    void answered(int node) {
+        Entry entry = entries.get(node);
+        if (entry != null && entry.named) {
+            entry.unansweredSinceNs = NEVER;
+        }
     }
 
     /** From now on the node has no address. A removed one may come back with cells that were recovered without it. */
@@ -156,7 +166,7 @@ public final class AddressBook implements AutoCloseable {
         resolver.shutdownNow();
     }
 
-    /** Names that are not in use take turns, about one a second, or the name server's load would be the nodes squared. */
+    /** Names take turns, about one a second, or the name server's load would be the nodes squared. */
     private void keepLookingUp(int node, Entry entry, Executor when) {
         when.execute(() -> {
             if (entry.equals(entries.get(node))) {
@@ -173,6 +183,7 @@ public final class AddressBook implements AutoCloseable {
         final AtomicBoolean awaited = new AtomicBoolean(true);
         volatile @Nullable Endpoint address;
         volatile boolean notFound;
+        volatile long unansweredSinceNs = NEVER;
         private volatile long lookedUpNs;
 
         Entry(String text, boolean named) {
@@ -180,8 +191,15 @@ public final class AddressBook implements AutoCloseable {
             this.named = named;
         }
 
-        boolean isOld() {
-            return clockNs.getAsLong() - lookedUpNs >= TimeUnit.SECONDS.toNanos(LOOK_AGAIN_SECONDS);
+        /** Call it for each use. */
+        boolean mayHaveMoved() {
+            long nowNs = clockNs.getAsLong();
+            long sinceNs = unansweredSinceNs;
+            if (sinceNs == NEVER) {
+                unansweredSinceNs = nowNs;
+                return false;
+            }
+            return nowNs - sinceNs >= SILENCE_NS && nowNs - lookedUpNs >= TimeUnit.SECONDS.toNanos(LOOK_AGAIN_SECONDS);
         }
 
         void lookUp() {

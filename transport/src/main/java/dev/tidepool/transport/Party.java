@@ -167,6 +167,7 @@ public final class Party implements Network {
 
     void deliver(Header header, SessionKey sealedWith, Endpoint source, byte[] message) {
         if (header.reply()) {
+            transport.addresses().answered(header.sender());
             replies.heard(header.sender(), message);
         } else {
             Claims claims = header.claims();

@@ -19,14 +19,22 @@ class AddressBookTest {
     private final AtomicInteger lookUpsOfFirst = new AtomicInteger();
 
     @Test
-    void inALargeBookANameIsLookedUpAgainOnceWhenItIsUsed() throws InterruptedException {
+    void inALargeBookANameIsLookedUpAgainOnlyWhenItsNodeStopsAnswering() throws InterruptedException {
         try (var book = new AddressBook(nowNs::get, this::portCountsLookUps)) {
             for (int node = 2_800; node >= 1; node--) {
                 book.put(node, "n" + node + ":7400");
             }
             awaitPortOfFirst(book, 1);
 
-            nowNs.set(10 * Scheduler.SECOND);
+            for (int use = 0; use < 100; use++) {
+                book.answered(1);
+                nowNs.addAndGet(Scheduler.SECOND);
+                var unused = book.get(1);
+                Thread.sleep(1);
+            }
+            assertThat(lookUpsOfFirst).hasValue(1);
+
+            nowNs.addAndGet(Scheduler.SECOND);
             awaitPortOfFirst(book, 2);
             assertThat(lookUpsOfFirst).hasValue(2);
         }

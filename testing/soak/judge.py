@@ -110,7 +110,7 @@ class Judge:
 
     def stalls(self) -> Iterator[str]:
         for entry in self.calls:
-            direct = entry["interface"] in DIRECT and entry["call"]["volume"].startswith("hot-")
+            direct = entry["interface"] in DIRECT and entry["call"]["volume"].startswith(("hot-", "cold-"))
             answered = entry["reply"]["outcome"] in ANSWERED or entry["reply"].get("reason") == "forbidden"
             if direct and entry["seconds"] >= 1 and not answered and entry["call"]["op"] != "watch":
                 spans = (
@@ -130,9 +130,8 @@ class Judge:
         volumes = defaultdict(list)
         for entry in self.calls:
             call, reply, start, end = entry["call"], entry["reply"], entry["start"], entry["end"]
-            known = reply["outcome"] in ANSWERED or (reply["outcome"], reply.get("reason")) == (
-                "not_applied",
-                "no_such_volume",
+            known = reply["outcome"] in ANSWERED or (
+                reply["outcome"] == "not_applied" and reply.get("reason") in ("no_such_volume", "forbidden")
             )
             if call["op"] == "watch":
                 # It may be late, so it is a read that could have been made at any earlier time.

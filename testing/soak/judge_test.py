@@ -79,6 +79,7 @@ WRONG = {
     "half a transaction": [swap(2, "write-both", "y", values=["x", ""]), get(3, "", "b")],
     "a refusal without cause": [call(2, "promote", "refused", PAIR, server="s2", epoch=1)],
     "an epoch that nobody asked for": [call(2, "read", "ok", ALONE)],
+    "a copy that is forbidden": [call(2, "promote", "not_applied", server="s2", epoch=1, reason="forbidden")],
     "a volume that vanishes": [call(2, "read", "not_applied", reason="no_such_volume")],
     "a deleted volume that answers": [DELETE, get(3, "x")],
     "a name used again in an old epoch": [DELETE, call(3, "create", "ok", PAIR, primary="s1", secondary="s2")],

@@ -76,6 +76,8 @@ def answered(state: State, operation: Operation) -> State | None:
     assert reply
     if call["op"] == "unlisted":
         return None if call["server"] in state[1:3] else state
+    if reply.get("reason") == "forbidden":
+        return None if call.get("server") in state[1:3] else state
     if reply.get("reason") == "no_such_volume":
         return None if state.primary else state
     if reply.get("reason") in ("barred", "no_such_server"):

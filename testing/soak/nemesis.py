@@ -244,7 +244,8 @@ class Nemesis:
 
     def _harmless(self, what: str, seconds: float) -> None:
         start = self.history.now()
-        time.sleep(seconds)
+        self.workload.wave(random.Random(self.chance.random()))
+        time.sleep(max(0, start + seconds - self.history.now()))
         self.history.add("harmless", what=what, start=start, end=self.history.now())
 
     def _members_apart(self) -> None:
@@ -266,10 +267,7 @@ class Nemesis:
         rack = self.chance.choice(RACKS)
         self.history.note(f"  switch dies: {' '.join(rack)}")
         self._isolate(rack)
-        wave = threading.Thread(target=self.workload.wave, args=(random.Random(self.chance.random()),))
-        wave.start()
         self._harmless("one rack is down", 14)
-        wave.join()
 
     def _mixed(self) -> None:
         for _ in range(self.chance.randint(4, 7)):

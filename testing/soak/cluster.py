@@ -6,8 +6,10 @@ import os
 import random
 import shutil
 import signal
+import socket
 import struct
 import subprocess
+import time
 from pathlib import Path
 
 NODES = [f"n{i}" for i in range(1, 10)]
@@ -15,6 +17,7 @@ SERVERS = [f"s{i}" for i in range(1, 7)]
 RACKS = [NODES[i::3] for i in range(3)]
 PORT = 7400
 IMAGE_BYTES = 2 << 30
+ETH_P_IP = 0x0800
 EXT4_IOC_SHUTDOWN = 0x8004587D
 EXT4_GOING_FLAGS_NOLOGFLUSH = 2
 
@@ -189,6 +192,20 @@ class Cluster:
             share = f"numgen random mod 100 < {percent}" if percent < 100 else ""
             rules.append(f"add rule ip cuts heard ip saddr {{ {pair[0]} }} ip daddr {{ {pair[1]} }} {share} drop")
         shell("nft", "-f", "-", given="\n".join(rules) + "\n")
+
+    def hold_packets(self, seconds: float) -> list[bytes]:
+        """Copies of the UDP packets that are sent meanwhile, also of those that a cut drops."""
+        packets, end = [], time.monotonic() + seconds
+        with socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM, socket.htons(ETH_P_IP)) as loopback:
+            while time.monotonic() < end:
+                packets.append(loopback.recv(1 << 16))
+        return [packet for packet in packets if packet[9] == socket.IPPROTO_UDP]
+
+    def deliver(self, packets: list[bytes]) -> None:
+        with socket.socket(socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_RAW) as raw:
+            for packet in packets:
+                # Loopback leaves the UDP checksum unfinished, and zero stands for none.
+                raw.sendto(packet[:26] + bytes(2) + packet[28:], (socket.inet_ntoa(packet[16:20]), 0))
 
     def _start_node(self, node: str, marks: str, *options: str) -> None:
         self._launch(node, "node", "--name", node, "--topology", self.work / "nodes.csv", "--marks", marks, *options)

@@ -35,6 +35,7 @@ class Nemesis:
         ]
         rounds += [self._one_node, self._mixed, self._mixed, self._mixed, self._old_disk, self._wipes]
         rounds += [self._bad_disks, self._damaged_disk, self._restored_folder, self._restored_cluster, self._one_rack]
+        rounds += [self._late_packets]
         if wanted := os.environ.get("SOAK_ROUNDS"):
             rounds = [getattr(self, f"_{name}") for name in wanted.split()]
         end = self.history.now() + seconds
@@ -199,6 +200,18 @@ class Nemesis:
         self._wait(5, 14)
         self.cluster.free_disks()
         self.cluster.lose_power(self.chance.choice([failed, nodes]))
+
+    def _late_packets(self) -> None:
+        """Packets arrive seconds late, in any order and some for the second time, at nodes that may have restarted."""
+        for _ in range(3):
+            self.cluster.cut([(NODES + SERVERS, NODES + SERVERS, 50)])
+            packets = self.cluster.hold_packets(1)
+            self.cluster.cut([])
+            self._go_down(self.chance.sample(NODES, 2))
+            self._start(NODES)
+            self._wait(0, 6)
+            self.history.note(f"  {len(packets)} packets arrive late")
+            self.cluster.deliver(random.sample(packets, len(packets)))
 
     def _clone(self) -> None:
         node, first, second = self._split("cloned")

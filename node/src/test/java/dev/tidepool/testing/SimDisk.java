@@ -183,7 +183,7 @@ public final class SimDisk {
         }
 
         @Override
-        public void sync(Done done) {
+        public void sync(long position, Done done) {
             Supplier<@Nullable DiskException> finish = beginLogSync();
             process.after(syncNs.getAsLong(), () -> done.done(finish.get()));
         }

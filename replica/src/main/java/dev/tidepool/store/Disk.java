@@ -17,7 +17,8 @@ public interface Disk {
 
     /**
      * Queues a write, which creates the file if need be. The next sync does the queued writes in order. Once
-     * one has failed, no more are done, and every sync fails, until {@link #abandonWrites}.
+     * one has failed, no more are done, and every sync fails, until {@link #abandonWrites}. A segment is written from front
+     * to back, so what follows the bytes in it may be overwritten.
      */
     void write(String name, int offset, byte[] bytes);
 
@@ -27,8 +28,10 @@ public interface Disk {
     /**
      * Syncs the writes since the last sync began, and the names of new files. Only one runs at a time. After a
      * failure those writes may be lost although they can still be read, and no later sync saves them.
+     *
+     * @param position how much of the log is synced if this succeeds
      */
-    void sync(Done done);
+    void sync(long position, Done done);
 
     /** Like {@link #sync}, but waits. Only for start-up. */
     void syncNow();

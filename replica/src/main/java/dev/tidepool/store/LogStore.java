@@ -23,6 +23,7 @@ public final class LogStore implements Store {
 
     private final Tables tables;
     private final DiskVerdict verdict;
+    private final long recoveredPosition;
     private final Segments segments;
     private final GroupCommit commits;
     private final Checkpointer checkpointer;
@@ -50,6 +51,7 @@ public final class LogStore implements Store {
     private LogStore(Host host, Mark.@Nullable Level marked, Inspection found) {
         LogReader recovered = found.log();
         verdict = found.verdict();
+        recoveredPosition = recovered.end().position();
         tables = recovered.tables();
         segments = new Segments(host.disk, recovered.logId(), host.segmentBytes, tables, found.earlierFiles());
         recovered.files().forEach(segments::adopt);
@@ -82,6 +84,11 @@ public final class LogStore implements Store {
     /** What this start found. */
     public DiskVerdict verdict() {
         return verdict;
+    }
+
+    /** Where the log ended at this start. */
+    public long recoveredPosition() {
+        return recoveredPosition;
     }
 
     /** How long each sync of the log has taken, as the loop saw it. */

@@ -92,7 +92,7 @@ final class LogWriter {
         LogPoint target = queued;
         long basePosition = segments.writtenBasePosition();
         syncing = true;
-        disk.sync(failed -> {
+        disk.sync(target.position(), failed -> {
             syncing = false;
             if (failed == null) {
                 reachSynced(target, basePosition);
@@ -110,7 +110,7 @@ final class LogWriter {
         rewriteUnsynced();
         long basePosition = segments.writtenBasePosition();
         syncing = true;
-        disk.sync(failed -> {
+        disk.sync(target.position(), failed -> {
             syncing = false;
             failure = failed;
             if (failed == null) {

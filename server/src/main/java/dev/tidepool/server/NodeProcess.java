@@ -235,7 +235,7 @@ public final class NodeProcess implements AutoCloseable {
                 self.name(),
                 config.dataDir(),
                 disk.store().verdict().explanation());
-        boolean copied = disk.store().verdict().keepsData() && looksCopied;
+        boolean copied = disk.store().verdict().keepsData() && (looksCopied || disk.wasRolledBack());
         if (copied) {
             LOG.info("{} was copied, restored or moved here", config.dataDir());
         }

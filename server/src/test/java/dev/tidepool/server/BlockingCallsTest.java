@@ -76,6 +76,7 @@ class BlockingCallsTest {
                         "SavedLocations",
                         "SharedMemoryMark",
                         "StatusPage",
+                        "WriteStamps",
                         // It reads /dev/urandom, which never waits.
                         "KernelRandom",
                         // On other threads.
@@ -87,6 +88,7 @@ class BlockingCallsTest {
                         "LocationsSaver",
                         "SegmentList",
                         "SetAside",
+                        "SyncedPosition",
                         "WriteQueue")
                 .contains("FileDisk");
     }

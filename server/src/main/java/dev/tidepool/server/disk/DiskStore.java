@@ -21,11 +21,13 @@ public final class DiskStore implements AutoCloseable {
     private final LogStore store;
     private final FileDisk disk;
     private final SharedMemoryMark mark;
+    private final boolean rolledBack;
 
-    private DiskStore(LogStore store, FileDisk disk, SharedMemoryMark mark) {
+    private DiskStore(LogStore store, FileDisk disk, SharedMemoryMark mark) throws IOException {
         this.store = store;
         this.disk = disk;
         this.mark = mark;
+        rolledBack = disk.syncedPosition.isAheadOf(store.recoveredPosition());
     }
 
     /**
@@ -93,6 +95,11 @@ public final class DiskStore implements AutoCloseable {
 
     public LogStore store() {
         return store;
+    }
+
+    /** Whether this folder once held more of the log than this start found. */
+    public boolean wasRolledBack() {
+        return rolledBack;
     }
 
     public SetAside setAside() {

@@ -28,6 +28,7 @@ final class FileDisk implements Disk, AutoCloseable {
     private static final int CLOSE_WAIT_SECONDS = 10;
 
     final SetAside setAside;
+    final SyncedPosition syncedPosition;
 
     private final Path folder;
     private final Executor loop;
@@ -43,6 +44,7 @@ final class FileDisk implements Disk, AutoCloseable {
         this.loop = loop;
         this.extraSyncMs = extraSyncMs;
         writes = new WriteQueue(folder);
+        syncedPosition = new SyncedPosition(folder);
         createDurably(folder.toAbsolutePath());
         lock = LockedFile.open(folder, LOCK_FILE, "another node is using the data folder " + folder);
         setAside = new SetAside(folder, choreThread);
@@ -86,8 +88,21 @@ final class FileDisk implements Disk, AutoCloseable {
     }
 
     @Override
-    public void sync(Done done) {
-        inBackground(syncThread, "sync the log in " + folder, this::syncLog, done);
+    public void sync(long position, Done done) {
+        syncThread.execute(() -> {
+            if (attemptAndTell("sync the log in " + folder, this::syncLog, done)) {
+                // The replies are on their way by now. A position that lags only says less.
+                attempt("note the log's position", () -> notePosition(position));
+            }
+        });
+    }
+
+    /** A tool that deletes a new segment leaves no trace in the others, so the position must then outlast a power cut. */
+    private void notePosition(long position) throws IOException {
+        syncedPosition.set(position);
+        if (writes.lastSyncMadeFile()) {
+            choreThread.execute(() -> attempt("sync the log's position", syncedPosition::sync));
+        }
     }
 
     @Override
@@ -111,15 +126,16 @@ final class FileDisk implements Disk, AutoCloseable {
     @Override
     public void prewrite(String name, int offset, int length, Done done) {
         Work work = () -> {
-            try (FileChannel file = FileChannel.open(folder.resolve(name), CREATE, WRITE)) {
-                writeFully(file, offset, ByteBuffer.allocate(length));
+            Path path = folder.resolve(name);
+            try (FileChannel file = FileChannel.open(path, CREATE, WRITE)) {
+                writeFully(file, offset, new WriteStamps(path).stamp(offset, new byte[length]));
                 file.force(false);
             }
             if (offset == 0) {
-                syncFolder(folder);
+                force(folder);
             }
         };
-        inBackground(choreThread, "pre-write " + folder.resolve(name), work, done);
+        choreThread.execute(() -> attemptAndTell("pre-write " + folder.resolve(name), work, done));
     }
 
     @Override
@@ -142,10 +158,9 @@ final class FileDisk implements Disk, AutoCloseable {
     @Override
     public void close() throws IOException {
         closed = true;
-        List<ExecutorService> threads = List.of(syncThread, choreThread);
-        threads.forEach(ExecutorService::shutdown);
         try {
-            for (ExecutorService thread : threads) {
+            for (ExecutorService thread : List.of(syncThread, choreThread)) {
+                thread.shutdown(); // In turn, as a sync may leave a chore.
                 if (!thread.awaitTermination(CLOSE_WAIT_SECONDS, TimeUnit.SECONDS)) {
                     return;
                 }
@@ -159,13 +174,12 @@ final class FileDisk implements Disk, AutoCloseable {
         }
     }
 
-    private void inBackground(Executor thread, String what, Work work, Done done) {
-        thread.execute(() -> {
-            DiskException failure = attempt(what, work);
-            if (!closed) {
-                loop.execute(() -> done.done(failure));
-            }
-        });
+    private boolean attemptAndTell(String what, Work work, Done done) {
+        DiskException failure = attempt(what, work);
+        if (!closed) {
+            loop.execute(() -> done.done(failure));
+        }
+        return failure == null;
     }
 
     private static @Nullable DiskException attempt(String what, Work work) {
@@ -196,11 +210,11 @@ final class FileDisk implements Disk, AutoCloseable {
         if (parent != null && !Files.isDirectory(path)) {
             createDurably(parent);
             PrivateFolder.create(path);
-            syncFolder(parent);
+            force(parent);
         }
     }
 
-    static void syncFolder(Path path) throws IOException {
+    static void force(Path path) throws IOException {
         try (FileChannel channel = FileChannel.open(path, READ)) {
             channel.force(true);
         }

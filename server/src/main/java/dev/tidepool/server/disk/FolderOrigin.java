@@ -28,8 +28,8 @@ import org.slf4j.LoggerFactory;
  * is a file, for tools that skip links. Both are replaced twice a second, and the file has another length each time, so
  * that no tool skips it as unchanged. It is all one hole, so a power cut leaves both valid with no sync.
  *
- * <p>A backup from just before a crash has the very notes that the folder has. Then the log's files show the restore.
- * See journal/five-until-renewed.md.
+ * <p>A backup from just before a crash has the very notes that the folder has. Then the log's files show the restore,
+ * by their inodes, their times or the {@link SyncedPosition}. See journal/restores-from-files.md.
  */
 public final class FolderOrigin implements AutoCloseable {
     private static final String FILE_NOTE = "store.made";
@@ -86,7 +86,8 @@ public final class FolderOrigin implements AutoCloseable {
                 return !isOriginal(FILE_NOTE)
                         || (has(LINK_NOTE) && !isOriginal(LINK_NOTE))
                         || segments.anyWasReplaced()
-                        || anySegmentWasBackdated();
+                        || anySegmentWasBackdated()
+                        || anySegmentWasRewritten();
             }
             return !has(NOTE_OF_0_4) && !(has(NOTE_OF_0_3) && isOriginalOf03());
         } catch (IOException failure) {
@@ -131,7 +132,7 @@ public final class FolderOrigin implements AutoCloseable {
             }
             segments.renew();
             if (sync) {
-                FileDisk.syncFolder(folder);
+                FileDisk.force(folder);
             }
         } catch (IOException failure) {
             // The last notes stay, and are still right.
@@ -165,6 +166,22 @@ public final class FolderOrigin implements AutoCloseable {
             Instant changed = time(segment, "unix:ctime");
             if (changed.isAfter(noted)
                     && changed.isAfter(time(segment, "lastModifiedTime").plus(LATEST))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /**
+     * A node's write has its stamp in the segment. A power cut may keep the write's time and lose its bytes, but a file
+     * system that saves times so readily has the notes of that moment too.
+     */
+    private boolean anySegmentWasRewritten() throws IOException {
+        Instant noted = time(folder.resolve(FILE_NOTE), "lastModifiedTime").plus(BACKDATED);
+        for (Path segment : segments.segments()) {
+            Instant begun = time(segment, "lastModifiedTime").minus(LATEST);
+            if (begun.isAfter(noted.plusMillis(RENEW_EVERY_MS))
+                    && WriteStamps.latestIn(segment).filter(begun::isAfter).isPresent()) {
                 return true;
             }
         }

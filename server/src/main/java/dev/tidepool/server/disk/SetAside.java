@@ -39,12 +39,12 @@ public final class SetAside {
     /** Durably moves the files, in this order, to a new set. */
     void add(List<String> names) throws IOException {
         Path set = Files.createTempDirectory(folder, PREFIX + "-" + TIME.format(Instant.now()) + "-");
-        FileDisk.syncFolder(folder);
+        FileDisk.force(folder);
         for (String name : names) {
             Files.move(folder.resolve(name), set.resolve(name));
         }
-        FileDisk.syncFolder(set);
-        FileDisk.syncFolder(folder);
+        FileDisk.force(set);
+        FileDisk.force(folder);
         count();
     }
 

@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.tidepool.store.DiskException;
+import dev.tidepool.store.LogStore;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -14,6 +15,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -29,23 +31,27 @@ final class WriteQueue implements AutoCloseable {
     /** The store bounds it, as it refuses work while much is unsynced. */
     private final Queue<Write> queued = new ConcurrentLinkedQueue<>();
 
-    private final Map<String, FileChannel> open = new HashMap<>();
+    private final Map<String, OpenFile> open = new HashMap<>();
     private final Set<String> dirty = new LinkedHashSet<>();
     private String lastWritten = "";
 
     /** It starts true, as the process before may have died between making a file and syncing its name. */
     private boolean namesDirty = true;
 
+    private boolean lastSyncMadeFile;
+
     private volatile @Nullable DiskException failure;
 
-    private record Write(String name, int offset, ByteBuffer bytes) {}
+    private record Write(String name, int offset, byte[] bytes) {}
+
+    private record OpenFile(FileChannel channel, WriteStamps stamps) {}
 
     WriteQueue(Path folder) {
         this.folder = folder;
     }
 
     void add(String name, int offset, byte[] bytes) {
-        queued.add(new Write(name, offset, ByteBuffer.wrap(bytes)));
+        queued.add(new Write(name, offset, bytes));
     }
 
     void abandon() {
@@ -72,15 +78,20 @@ final class WriteQueue implements AutoCloseable {
     void sync() throws IOException {
         writeQueued();
         List<FileChannel> files = new ArrayList<>(dirty.size());
-        dirty.forEach(name -> files.add(open.get(name)));
+        dirty.forEach(name -> files.add(Objects.requireNonNull(open.get(name)).channel));
         dirty.clear();
         for (FileChannel file : files) {
             file.force(false);
         }
+        lastSyncMadeFile = namesDirty;
         if (namesDirty) {
-            FileDisk.syncFolder(folder);
+            FileDisk.force(folder);
             namesDirty = false;
         }
+    }
+
+    boolean lastSyncMadeFile() {
+        return lastSyncMadeFile;
     }
 
     void closeFinishedFiles() throws IOException {
@@ -95,9 +106,9 @@ final class WriteQueue implements AutoCloseable {
 
     void forget(String name) throws IOException {
         dirty.remove(name);
-        FileChannel file = open.remove(name);
+        OpenFile file = open.remove(name);
         if (file != null) {
-            file.close();
+            file.channel.close();
         }
     }
 
@@ -109,14 +120,19 @@ final class WriteQueue implements AutoCloseable {
     }
 
     private void perform(Write write) throws IOException {
-        FileChannel file = open.get(write.name);
+        OpenFile file = open.get(write.name);
         if (file == null) {
-            namesDirty |= Files.notExists(folder.resolve(write.name));
-            file = FileChannel.open(folder.resolve(write.name), CREATE, WRITE);
+            Path path = folder.resolve(write.name);
+            namesDirty |= Files.notExists(path);
+            file = new OpenFile(FileChannel.open(path, CREATE, WRITE), new WriteStamps(path));
             open.put(write.name, file);
         }
         lastWritten = write.name;
         dirty.add(write.name);
-        FileDisk.writeFully(file, write.offset, write.bytes);
+        boolean isSegment = write.name.startsWith(LogStore.SEGMENT_PREFIX);
+        FileDisk.writeFully(
+                file.channel,
+                write.offset,
+                isSegment ? file.stamps.stamp(write.offset, write.bytes) : ByteBuffer.wrap(write.bytes));
     }
 }

@@ -45,7 +45,7 @@ final class Nowhere implements Disk, Mark {
     public void abandonWrites() {}
 
     @Override
-    public void sync(Done done) {
+    public void sync(long position, Done done) {
         scheduler.after(0, () -> done.done(null));
     }
 
@@ -54,7 +54,7 @@ final class Nowhere implements Disk, Mark {
 
     @Override
     public void prewrite(String name, int offset, int length, Done done) {
-        sync(done);
+        sync(0, done);
     }
 
     @Override

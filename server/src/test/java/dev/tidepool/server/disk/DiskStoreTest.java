@@ -224,6 +224,31 @@ class DiskStoreTest {
         }
     }
 
+    /** No time passes here, so only the position in the identity file's time can tell. */
+    @Test
+    void aLogThatLostItsLastSyncToARestoreInPlaceIsRolledBack() throws Exception {
+        Path data = root.resolve("data");
+        try (var node = new Node("data", 1)) {
+            node.save(1, 10);
+        }
+        try (var node = new Node("data", 1)) {
+            assertThat(node.opened.wasRolledBack()).isFalse();
+            node.save(2, 10);
+            copy(data, root.resolve("backup"));
+            node.save(3, 10);
+        }
+        try (var segments = Files.newDirectoryStream(root.resolve("backup"), "segment-*")) {
+            for (Path segment : segments) {
+                Files.write(data.resolve(segment.getFileName()), Files.readAllBytes(segment));
+            }
+        }
+        Files.delete(DiskStore.markPath(root, 7, 1));
+        try (var node = new Node("data", 1)) {
+            assertThat(node.store.verdict()).isEqualTo(DiskVerdict.NO_MARK);
+            assertThat(node.opened.wasRolledBack()).isTrue();
+        }
+    }
+
     private static void copy(Path from, Path to) throws IOException {
         Files.createDirectory(to);
         try (var files = Files.newDirectoryStream(from)) {

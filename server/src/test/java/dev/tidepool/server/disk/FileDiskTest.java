@@ -29,7 +29,7 @@ class FileDiskTest {
         try (var disk = new FileDisk(folder, Runnable::run, () -> 0)) {
             disk.write("hung", 0, BYTES);
             disk.write("next", 0, BYTES);
-            var synced = begin(disk::sync);
+            var synced = begin(done -> disk.sync(0, done));
             disk.delete("other");
             assertThat(disk.setAside.bytes()).isZero();
             assertThat(synced).isNotDone();
@@ -41,7 +41,7 @@ class FileDiskTest {
             disk.abandonWrites();
             disk.delete("hung");
             disk.write("again", 0, BYTES);
-            assertThat(begin(disk::sync).join()).isEmpty();
+            assertThat(begin(done -> disk.sync(0, done)).join()).isEmpty();
             assertThat(folder.resolve("again")).hasBinaryContent(BYTES);
             assertThat(folder.resolve("next")).doesNotExist();
         }

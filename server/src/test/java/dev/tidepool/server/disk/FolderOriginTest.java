@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -118,6 +121,56 @@ class FolderOriginTest {
         assertCopy(false);
     }
 
+    /** The notes that outlasted a power cut are those of the backup, and the tool writes in place and sets no times. */
+    @ParameterizedTest
+    @ValueSource(strings = {"segment-2", "segment-3"})
+    void aSegmentOrSpareThatWasWrittenOverIsNoticedAlsoAfterAChown(String segment) throws Exception {
+        write("segment-2", "epoch 1");
+        try (var disk = new FileDisk(data, Runnable::run, () -> 0)) {
+            disk.prewrite("segment-3", 0, 100, failure -> {});
+        }
+        run();
+        later("cp -a data backup && sleep 0.5");
+        write(segment, "epoch 2");
+        assertCopy(false);
+        later("cat backup/" + segment + " >data/" + segment);
+        assertCopy(true);
+        later("chown -R $(id -u) data");
+        assertCopy(true);
+        run();
+        assertCopy(false);
+    }
+
+    /** The write's time reached the disk, as did the notes before it, but its bytes did not. */
+    @Test
+    void aWriteThatAPowerCutTookAfterAPauseMakesNoCopy() throws Exception {
+        write("segment-2", "epoch 1");
+        later("sleep 0.5");
+        run();
+        Files.setLastModifiedTime(data.resolve("segment-2"), FileTime.from(Instant.now()));
+        assertCopy(false);
+    }
+
+    /** The segment was last written before the clock went back an hour, and that is the time which the power cut left. */
+    @Test
+    void aClockThatWentBackMakesNoCopy() throws Exception {
+        write("segment-2", "epoch 1");
+        later("touch -d '1 hour' data/segment-2 time");
+        write("segment-2", "epoch 2");
+        run();
+        later("touch -r time data/segment-2");
+        assertCopy(false);
+    }
+
+    /** It leaves the stamp standing, and renews no note if it refuses to run. */
+    @Test
+    void aSpareThatRelease04TookMakesNoCopy() throws Exception {
+        write("segment-2", "epoch 1");
+        run();
+        later("sleep 0.5 && printf HEADER 1<>data/segment-2");
+        assertCopy(false);
+    }
+
     @Test
     void theNoteOf04IsKeptWhileItIsRight() throws Exception {
         later("touch data/store.birth && echo \"$(stat -c %i data/store.birth) -\" >data/store.birth");
@@ -136,6 +189,13 @@ class FolderOriginTest {
         assertCopy(false);
         later("mv data old && cp -a old data");
         assertCopy(true);
+    }
+
+    private void write(String segment, String text) throws IOException {
+        try (var disk = new FileDisk(data, Runnable::run, () -> 0)) {
+            disk.write(segment, 0, ("header: " + text).getBytes(StandardCharsets.UTF_8));
+            disk.syncNow();
+        }
     }
 
     private void run() {

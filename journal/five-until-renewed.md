@@ -78,29 +78,21 @@ Of 16 real nodes on 3 cores, a zone of 10 with 10,000 volumes was killed and los
 - **That random faults would find the old bug.** With the rule removed, 200 simulated runs with 136 hidden rollbacks and clones gave no wrong answer. Faults overlapped, and callers carried the lost state to the members that lacked it.
   A scripted ending with random timing, and a caller that missed the write, gave one in 9 of 60 runs. With the rule, 500 runs gave none.
 
-## Noticing a restore from files
+## A zone that is restored from disk snapshots
 
-The note of 0.4.0 named its own inode and birth time, and was renewed each minute. Java before 17.0.11 reads no birth time, and ext4 gave the note the same two inodes in turn. A restore over the
-existing files within the minute changed nothing at all.
+Three of a node's nine witnesses are in other zones, so a restored zone was found old if it reached them within 0.8 s. Behind a cut its nodes confirmed each
+other, and in simulation it then served what it had held at the snapshot. I had expected that staying suspect until an outside witness spoke would close that.
+It does not: all seven members of a cell are usually in the zone, and seven suspects are a quorum.
 
-| option | outcome |
+| a rebooted node that has heard from no other zone | outcome |
 | --- | --- |
-| The change time alone | It sees every restore, but also the `chown` with which containers start. A power cut would then need an operator. It serves only where there is no birth time |
-| Renew the note with every tick | Two more syncs each half second, beside the votes' own. An empty note needs none, so its stamp went into its modification time |
-| A note that is a link | `cp -a` and `tar` cannot write into a link, and make a new one. So they are seen with no window at all |
-| The link alone | Tools that copy only regular files would never be seen. So there are two notes |
+| Votes after 0.8 s | The earlier rule. A zone that boots behind a cut commits, whether or not it was restored |
+| Casts no vote until one of its own three outside witnesses answers | One node's reboot in a zone that is cut off would wait too, as would a node whose three are dead |
+| The same, but a credible witness in the zone that knows its log will do | Chosen. That witness has kept running, or has had such an answer itself. So one link out of the zone frees all of it, with no new message |
 
-I thought that this left only a backup from the last half second. The independent check then restored seven folders with `rsync -rc --delete`, from a backup of any age,
-and got two primaries. That tool skips links, and an empty file never differs.
+A zone's power cut costs nothing more, since the outside witnesses answer with the rest. The price is paid by a zone that boots behind a cut, and by the first zone
+to return when all have lost power. It waits for another zone, or for `vouch`. No rule can spare it: all that it can see is the same as after a restore.
+The standing vouch lifts the wait. At first a node had to be level with three peers for that, which took 12 s or more behind a cut and proved nothing, as the peers of a restored zone have the same old setting.
 
-| option | outcome |
-| --- | --- |
-| A counter in the note's name | A backup of a running node lists the note, copies the log, and finds the note gone. Restored without `--delete`, it leaves the node's own note standing |
-| Contents that differ | ext4 writes out a file's data when it is renamed over another. That is two more writes a second, and a stall there spoils the change time |
-| A length that differs, all of it a hole | Chosen. It lives in the inode with the times, and shows to tools that compare sizes too |
-
-A backup from just before a crash still has the same notes as the folder, so the log's files have to tell. A tool that replaces one changes its inode, which `store.inodes` shows.
-A tool that sets its time back leaves a change time that is later than both that time and the note's, where a `chown -R` would have changed the note too. No power cut does either.
-
-What is left is such a backup, with a tool that skips the notes, writes in place and sets no times. Its only trace is a log that was written long after the notes.
-A power cut can leave that too, after a pause or on a file system that syncs one file alone. To tell them apart, each vote would have to sync a new note.
+Two cases stay, for the same reason. A whole cluster, or one with a single zone, has no outside. And a zone that was cut off from its snapshot to its restore left no later tick outside.
+Only a vote that waits for another zone could show that, and then a zone behind a cut could not fail over at all.

@@ -50,5 +50,19 @@ fields were set back by reflection.
 | the generator, by one put | 10 of 10 puts lost | none lost | none lost |
 | the session, by 300 puts | no answer in 10 s | no answer in 10 s | `ok` in 0.3 s |
 
-A node's own driver and sessions use the same code. Its votes are another matter: a resumed node has forgotten the later ones, and
-nothing here tells it so.
+A node's own driver and sessions use the same code.
+
+## A resumed node's votes
+
+A resumed node has forgotten its later votes, and has its mark. Its witnesses held later ticks, but ignored the lower ones that it sent as reordered, so it counted in full for good.
+
+| sign of a resume | verdict |
+| --- | --- |
+| A witness holds a later tick | Built. The witness answers a tick that is no news with its own, and a node that has not made that one is old. It is never wrong, and costs a vote nothing |
+| A jump of the wall clock, or a long pause, counts as a reboot | Not built. Every clock step or pause would then cost a quorum of five and a renewal, and with four members an operator. And a hypervisor may put both clocks back |
+| After a jump or pause, no vote until the witnesses have answered | Not built. It delays true failovers after every pause, and still trusts the node if those who know are silent |
+| The kernel's new random numbers | They differ from what the original drew, but the copy cannot know what that was |
+| The VM generation id | Linux shows it to no process, and announces a change only on a netlink socket, which Java cannot open |
+
+No sign can close the time before a witness answers. Where the hypervisor puts the clocks back, the copy is in the very state of the original, which had to vote at once and in full.
+Every vote would have to wait for another node, or every quorum be five. So this stays an [assumption](../docs/promises.md#what-all-of-them-assume), and the witnesses only limit the harm.

@@ -11,6 +11,7 @@ import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.store.Store;
+import dev.tidepool.topology.NodeInfo;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -33,6 +34,7 @@ public final class DiskCheck {
     private final long startedNs;
     private final Store store;
     private final Rpc rpc;
+    private final Roster roster;
     private final Health health;
     private final DiskTrust trust;
     private final WitnessService witnessed;
@@ -91,6 +93,7 @@ public final class DiskCheck {
             Dispatcher dispatcher) {
         this.store = store;
         this.rpc = rpc;
+        this.roster = roster;
         this.health = health;
         this.trust = trust;
         self = replicas.node();
@@ -195,15 +198,17 @@ public final class DiskCheck {
     }
 
     private void review() {
-        if (stopped || !recorded || finding == Finding.OLD) {
+        if (stopped || !recorded) {
             return;
         }
-        if (evidence.contradicted()) {
+        if (evidence.takeContradiction()) {
             witnessed.markRestored();
             partners.stop();
             trust.condemn();
             beginVoting();
             conclude(Finding.OLD);
+        }
+        if (finding == Finding.OLD || waitsForAnotherZone()) {
             return;
         }
         // With a mark the witnesses only guard against a copy that ran elsewhere, which any three would know of.
@@ -219,6 +224,19 @@ public final class DiskCheck {
                 conclude(Finding.of(standing));
             }
         }
+    }
+
+    /** Seven suspects are a quorum, so the seats of a zone that may have been restored as a whole must not vote at all. */
+    private boolean waitsForAnotherZone() {
+        return !voting
+                && trust.ofOldSeats() == Standing.SUSPECT
+                && !StandingVouch.isGiven(roster.view())
+                && evidence.lacksWordFromOutside(this::isInOtherZone);
+    }
+
+    private boolean isInOtherZone(int witness) {
+        NodeInfo node = roster.view().node(witness);
+        return node != null && !node.site().zone().equals(roster.self().site().zone());
     }
 
     /** A suspect seat is safe whatever its disk lacks, so neither votes nor renewal wait for the catching up. */

@@ -5,6 +5,7 @@ import dev.tidepool.witness.WitnessService.Source;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntPredicate;
 
 /** What the witnesses have said so far of one log's end. */
 final class Evidence {
@@ -66,9 +67,21 @@ final class Evidence {
         return unheard.isEmpty();
     }
 
-    /** Whether a witness has a tick that the log lacks. */
-    boolean contradicted() {
-        return contradicted;
+    /** Whether a witness has shown a tick that the log lacks, since this was last asked. */
+    boolean takeContradiction() {
+        boolean found = contradicted;
+        contradicted = false;
+        return found;
+    }
+
+    /**
+     * Whether a restore of the node's whole zone could still be hidden: it has witnesses in other zones, and none has
+     * answered. A credible witness that knows the log will do too, as it has kept running or has had such an answer.
+     */
+    boolean lacksWordFromOutside(IntPredicate inOtherZone) {
+        List<Integer> outside =
+                lineage.witnesses.stream().filter(inOtherZone::test).toList();
+        return acquainted == 0 && !outside.isEmpty() && unheard.containsAll(outside);
     }
 
     /** Whether enough witnesses heard the log's last ticks. One will do that has run ever since, and so was not restored. */

@@ -95,7 +95,10 @@ final class Lineage {
 
     /** Whether a tick shows that this log, or another copy of it, has gone on in a way that this one does not hold. */
     boolean lacks(Tick heard) {
-        return heard.history() == history && heard.counter() > forgottenTick && heard.branch() != branch && !had(heard);
+        if (heard.isInBranchOf(latest())) {
+            return heard.counter() > tick; // The process was resumed from a snapshot of its memory.
+        }
+        return heard.history() == history && heard.counter() > forgottenTick && !had(heard);
     }
 
     /** Whether this log made the tick before the running process began. */

@@ -7,7 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntPredicate;
 
-/** Picks a node's witnesses: enough in its zone to confirm it behind a cut, and enough beyond to expose a restored zone. */
+/** Picks a node's witnesses: enough in its zone to confirm it with three missing, and enough beyond to expose a restored zone. */
 final class WitnessChoice {
     /** Three must confirm, with three missing. */
     private static final int IN_ZONE = 6;

@@ -27,7 +27,7 @@ final class WitnessService {
             in -> new Subject(in.int32()),
             in -> new Statement(in.bool(), in.bool(), in.list(Heard::read)));
 
-    /** Tells a node that goes on ticking in one branch of a tick of a later branch. */
+    /** Tells a node of a tick that came after the one it has just sent: in a later branch, or further on in its own. */
     static final Method<Tick, Nothing> SUPERSEDED = new Method<>(16, "witness.superseded", Tick::read, Nothing::read);
 
     /** A process that started on the wrong folder must not push out the ticks that would show the right one's age. */
@@ -146,6 +146,12 @@ final class WitnessService {
                 }
             }
         } else {
+            // Ticks may also pass each other on the way. Only their node knows whether it has made this one.
+            rpc.tell(
+                    List.of(node),
+                    SUPERSEDED,
+                    Priority.HEARTBEAT,
+                    ticks.get(place).tick());
             return;
         }
         changed.put(node, ticks);

@@ -79,7 +79,9 @@ record UnprovenDisks(Map<String, Finding> findings, List<NodeInfo> fleet) {
         if (advice.isEmpty() && !findings.isEmpty()) {
             advice.add(Advice.urgent(
                     "Cells wait while their members ask witnesses about their disks.",
-                    "That ends seconds after the nodes' witnesses have started."));
+                    "That ends seconds after the nodes' witnesses have started. A zone that rebooted as a whole must also"
+                            + " reach a node of another zone. If it cannot, and its disks were never restored, rolled back"
+                            + " or cloned, `" + Words.vouchCommand(List.of("zone:NAME")) + "` frees its cells."));
         }
         return advice;
     }

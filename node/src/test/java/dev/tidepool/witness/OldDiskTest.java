@@ -5,6 +5,7 @@ import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.cell.Action;
+import dev.tidepool.consensus.Standing;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.rpc.Priority;
@@ -142,6 +143,51 @@ class OldDiskTest extends DiskStories {
             assertThat(pool.at(node).node().replicas().state(pool.routes.get(0).cell()))
                     .isNotNull();
         }
+    }
+
+    @Test
+    void aZoneRestoredBehindACutAnswersNothingUntilItIsExposed() {
+        pool = new Pool(6, 36, 12, 3, 5);
+        List<Integer> zone = zone("z0");
+        image(zone);
+        pool.clock.runFor(SECOND);
+        write(0);
+        pool.network.cut(node -> node > 0 && !zone.contains(node), zone::contains);
+        restore(zone, false);
+        assertNeverStaleFor(70 * SECOND);
+        zone.forEach(pool::kill);
+        zone.forEach(pool::start);
+        assertNeverStaleFor(5 * SECOND);
+        pool.network.heal();
+        assertNeverStaleFor(5 * SECOND);
+        assertThat(zone).allMatch(node -> finding(node) == Finding.OLD);
+    }
+
+    /** Its count of ticks stands for all of its memory. It is found old a second time too. */
+    @Test
+    void aNodeThatIsResumedFromASnapshotOfItsMemoryIsOldAtItsNextTick() {
+        pool = new Pool(17, 7, 7, 1, 5);
+        int node = pool.id(3);
+        Lineage lineage = ((DiskTrust) pool.at(node).node().replicas().trust()).lineage;
+        for (int resumes = 0; resumes < 2; resumes++) {
+            long snapshot = lineage.tick;
+            pool.clock.runFor(SECOND);
+            lineage.tick = snapshot;
+            pool.within(600 * MS, () -> standingOfSeat(node) == Standing.VOID);
+            assertThat(finding(node)).isEqualTo(Finding.OLD);
+            pool.becomesWholeWithin(30 * SECOND);
+        }
+    }
+
+    @Test
+    void aTickThatComesLateMakesNoDiskOld() {
+        pool = new Pool(17, 7, 7, 1, 5);
+        int node = pool.id(3);
+        Tick late = ((DiskTrust) pool.at(node).node().replicas().trust()).lineage.latest();
+        pool.clock.runFor(5 * SECOND);
+        pool.client.tell(all(), WitnessService.TICK, Priority.HEARTBEAT, new WitnessService.Report(node, late));
+        pool.clock.runFor(SECOND);
+        assertThat(finding(node)).isEqualTo(Finding.TRUSTED);
     }
 
     @Test

@@ -109,10 +109,12 @@ class RebootTest extends DiskStories {
         }
     }
 
+    /** Until one of these ends its doubt, it cannot be told from a zone that was restored. */
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aZoneThatBootsBehindACutCommitsWithTwoMembersMissing(boolean switchesWentFirst) {
+    @CsvSource({"false, standing", "true, standing", "false, vouch", "true, vouch", "false, link", "true, link"})
+    void aZoneThatBootsBehindACutCommitsWithTwoMembersMissing(boolean switchesWentFirst, String relief) {
         pool = new Pool(3, 36, 12, 3, 30);
+        setStandingVouch(relief.equals("standing"));
         write(0);
         List<Integer> zone = zone("z0");
         List<Integer> missing = pool.members(0).subList(0, 2);
@@ -121,12 +123,33 @@ class RebootTest extends DiskStories {
         } else {
             zone.forEach(pool::losePower);
         }
-        pool.network.cut(node -> node > 0 && !zone.contains(node), zone::contains);
-        zone.stream().filter(node -> !missing.contains(node)).forEach(pool::start);
+        List<Integer> back =
+                zone.stream().filter(node -> !missing.contains(node)).toList();
+        int linked = relief.equals("link") ? back.get(0) : 0;
+        pool.network.cut(node -> node > 0 && !zone.contains(node), node -> node != linked && zone.contains(node));
+        back.forEach(pool::start);
+        if (relief.equals("vouch")) {
+            pool.clock.runFor(5 * SECOND);
+            assertThat(back).allMatch(node -> finding(node) == Finding.ASKING);
+            back.forEach(node -> pool.at(node).node().replicas().trust().vouch());
+        }
         pool.clock.runFor(2_500 * MS);
         assertWritten(0);
         assertThat(pool.answer(0, new Action.Promote("s3", 1)).state().record().epoch())
                 .isEqualTo(2);
+    }
+
+    @Test
+    void aZoneThatIsCutOffNeedsNoOtherWhileSomeOfItsNodesKeepRunning() {
+        pool = new Pool(3, 36, 12, 3, 30);
+        write(0);
+        List<Integer> zone = zone("z0");
+        pool.network.cut(node -> node > 0 && !zone.contains(node), zone::contains);
+        List<Integer> members = pool.members(0);
+        members.forEach(pool::losePower);
+        members.subList(2, 7).forEach(pool::start);
+        pool.clock.runFor(2_500 * MS);
+        assertWritten(0);
     }
 
     @Test

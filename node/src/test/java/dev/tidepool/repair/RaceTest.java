@@ -45,19 +45,19 @@ class RaceTest {
     }
 
     @Test
-    void aNodeThatDiesInAStormIsReplacedWithinFifteenSeconds() {
+    void aNodeThatDiesInAStormIsReplacedEarlyInTheFirstTurn() {
         var pool = new Pool(3, 12, 6, 1, 8_600);
         storm(pool);
         pool.kill(pool.id(5));
-        pool.becomesWholeWithin(15 * SECOND);
+        pool.becomesWholeWithin(FOUND_SILENT_NS + PAUSE_NS + TURN_NS / 2);
     }
 
     @Test
-    void seatsAreRenewedDuringAStorm() {
+    void seatsAreRenewedEarlyInAStormsFirstTurn() {
         var pool = new Pool(4, 12, 6, 1, 8_000);
         storm(pool);
         reboot(pool, List.copyOf(pool.running.keySet()));
-        pool.within(15 * SECOND, pool::whole);
+        pool.becomesWholeWithin(PAUSE_NS + TURN_NS / 2);
     }
 
     /** A cell without n6 has no other node to take, and up to five members in line that cannot reach it. */

@@ -25,6 +25,11 @@ public final class OverloadFigures {
         new OverloadFigures().flood(300, 10, true);
         new OverloadFigures().flood(3_000, 2, true);
         new OverloadFigures().flood(3_000, 10, true);
+        slightExcess(300, 170, 10, 0);
+        slightExcess(3_000, 170, 10, 0);
+        slightExcess(1_000, 180, 10, 0);
+        slightExcess(3_000, 200, 4, 80);
+        slightExcess(300, 1_000, 1, 50);
         for (int writers : List.of(2, 10, 100, 600)) {
             new OverloadFigures().duel(writers);
         }
@@ -63,6 +68,34 @@ public final class OverloadFigures {
                 100 * Crowd.goodput(flood, SECONDS) / capacity,
                 waits(promotes),
                 waits(after));
+    }
+
+    /** Reads that are retried as hinted, at one share of the capacity and then for 5 s at another. */
+    private static void slightExcess(int clients, int percent, int seconds, int thenPercent) {
+        var crowd = new Crowd(1, clients);
+        crowd.retryAsHinted();
+        List<Ended> reads = reads(crowd, 0, seconds, percent);
+        List<Ended> later = reads(crowd, seconds, 5, thenPercent);
+        crowd.run();
+        reads.addAll(later);
+        System.out.printf(
+                "%d clients, %d%% for %d s: %s, longest %d ms, %d over the timeout%n",
+                clients,
+                percent,
+                seconds,
+                waits(reads),
+                Crowd.percentileMs(reads, 100),
+                reads.stream().filter(each -> each.waitNs() > Crowd.TIMEOUT_NS).count());
+    }
+
+    private static List<Ended> reads(Crowd crowd, int fromSecond, int seconds, int percent) {
+        return crowd.stream(
+                1_000 * fromSecond,
+                1_000 * (fromSecond + seconds),
+                seconds * Crowd.CAPACITY_PER_SECOND * percent / 100,
+                crowd::anyClient,
+                crowd::anyCell,
+                () -> Transaction.READ);
     }
 
     private void duel(int writers) {

@@ -34,6 +34,10 @@ The lulls count as storm because a swap that begins in one meets the next wave. 
 | 4,900 seats of a dead node are whole, on 12 calm nodes | 3.8 s | 3.8 s |
 | The same during a storm | 3.3 s | Nine in ten by 11.8 s, when the rack returned |
 
+**A pause must not reset the line of drivers.** Each pause sent every member back to its own cells, and one turn is too short to reach the end of the line. With five members that
+could not reach the only spare node, 18 of 404 cells were still short after 300 s of simulated waves. A member now keeps its place through a pause, and only gives
+those ahead their time again. The same cells are whole after 70 s, which is one place in line for each turn.
+
 ## How fast a turn goes
 
 In `stale-discovery` no read waited over 231 ms in the four seconds before repair's turn. In the turn, the median rose from 5 to 250 ms. Half of the nodes were
@@ -110,6 +114,6 @@ A survey, a listing and a rebooted node's catching up go at a steady pace, since
 
 | target | measured | why |
 | --- | --- | --- |
-| No stale read waits 1 s | 4.5 s, before the last change to the turn | The long waits all began in or after the turn. We suspect the client's limiter, which serves the newest round first behind a queue, but did not trace them |
+| No stale read waits 1 s | 4.5 s, before the last change to the turn | The long waits all began in or after the turn. They were [held in the client](overload.md#a-little-too-much), which has been changed since |
 | 40,000 writes a second with a p99 under 50 ms | 30,000, at 23 ms. At 40,000 it was 800 ms, and 48 went unanswered | No background work runs then. At `ed3a216` a write cost the nodes 410 µs and the client 220, which is 25 of 32 cores, and nearly all of the wait passed before sending |
 | A needed node that is swamped recovers | In simulation, one that takes 5 ms for a message and is 60% busy did not | A rebooted member's catching up pushed its queue past 1 s, and clients' repeats kept it there. That core has no lanes, unlike a real node. It was still so a minute later, also after the changes to renewal |

@@ -602,7 +602,7 @@ These caveats remain, and were judged by reading.
 | The simulator's `Chronicle` | Yes. Its "applied twice" was a false alarm: two forms of one request shared a slot, and each was credited with the one receipt. A second receipt, or a second slot, still fails |
 | `Testimony` | No: in runs with bars, no refusal of a promote or attach was judged. Now only those are excused that a veto can explain, and 5,000 new seeds pass |
 | `RenewalTest` | No: it had 6,000 cells where it had 12,000. It passes with 12,000, and has them again |
-| `RaceTest` | No: repair in a storm may take 15 s, where it had 3 and 4 s, since repair now waits for waves |
+| `RaceTest` | No: repair in a storm was given 15 s, where it had 3 and 4 s, since it now waits for waves. [It has been tightened](#a-review-of-the-looser-tests) |
 | `Blackout`, `Audit`, `RebootTest`, `BatchingTest` | They follow the quorum of five. The main stories of four members still run, under the standing vouch |
 | `OldDiskTest`, `InventoryTest`, `CreationTest`, `RecoveryTest`, `StoredDataTest`, `ExpiryClockTest`, `FolderOriginTest`, `CredentialsTest`, `InboxTest` | Stricter |
 | `AgentTest`, `OutboxTest`, `RoundsTest`, `LogStoreTest`, `FullNodesTest` | Yes. The cases that went were of code that went |
@@ -610,3 +610,20 @@ These caveats remain, and were judged by reading.
 | `RecoveryTest`'s removed nodes, the upgrade's last wait | Each accepts one more outcome, which it names exactly |
 | `DispatcherTest` | Mixed. A queue's size has a wider range, but must now be in proportion to the heap |
 | The browser suite's list of metrics | It skips the agent's, which no node serves. No test names `tidepool_agent_credential_expiry_seconds` |
+
+## A review of the looser tests
+
+Another model, which had written neither, read the changes to `RaceTest` and to the soak's judge.
+
+**`RaceTest`** allowed more than the design needs. A death in a storm is mended after 12.75 s, and a renewal after 10.25 s. The limits are now 13 and 11 s: the pause, half a turn,
+and for a death 2 s to find it. The renewal's census is checked again. During the pause the census still says `counting`, and shows no cell as short, because the pass that counts waits too.
+
+**The judge** was given eight wrong answers that its excuses might cover, and passed all eight. It now finds each, and `judge_test.py` has them.
+
+| excuse | what it could hide | now |
+| --- | --- | --- |
+| A refusal during a bar, if the barred server is in the record | A refused check, put or compare-and-set of the true primary. Also a refused failover away from the barred server, and the attach that replaces it | Only calls that a veto can explain |
+| A bar counted until 60 s after `unbar` | Rounds take about 30 s, so that was nearly all of a soak | Until 5 s after the cells are next whole |
+| An agent's retry of a refusal may show another record | Any record, even an earlier or a made-up one, from any agent | Only if its server has no copy, and no earlier epoch |
+| A round waits for the agents | An agent that stayed stuck for up to 180 s | 15 s from when the cells are whole |
+| A write was under way when a run was stopped by hand | Nothing, as the judge was not changed for it | |

@@ -172,6 +172,41 @@ One run each, same seed. The price is longer hints: with a limit of 10 s, 887,00
 
 **Still open.** With 3,000 servers, a few operations wait seconds for up to 5 s after a flood. We have not found why.
 
+## A little too much
+
+In the benchmark a few checks of a returning zone went unanswered, and a stale read waited 4.5 s, while most took well under a second.
+We had each client note every hold, send and reply of a slow request, and played `stale-discovery` with 18 nodes and 3,000 servers on four cores.
+The eight slowest had spent nearly all of their 4.6 to 4.8 s held in their own client, and nodes then answered in about 20 ms. Of 68 rounds that were refused,
+53 had joined a line of two to four. One server had three reads refused with 6 s left, and told to come back after their deadline. The generator was saturated too, so that run gives causes and no figures.
+
+Three rules that were made for a tenfold flood worked together on a client that had fallen a few rounds behind by chance:
+
+1. With four rounds held it made the longest pauses. So it got less than the clients that were not behind, and fell further behind.
+2. With five, the newest went first, and the oldest waited until the load ended.
+3. After 3 s any backlog that was not shrinking was a flood. Its rounds were refused, and booked at half of that client's slow rate.
+
+`OverloadFigures` shows the same. Loads are shares of what the nodes serve when all seven are asked, and their real limit is 160 to 170%. Callers retry as hinted.
+Each cell has the longest wait in seconds, and how many of 60,000 to 90,000 reads took over 10 s.
+
+| option | 300 clients, 170% for 10 s | 3,000, the same | 1,000, 180% for 10 s | 3,000, 200% for 4 s, then 80% | verdict |
+| --- | --- | --- | --- | --- | --- |
+| As it was | 2.6; 0 | 9.8; 0 | 14.7; 63 | 20.6; 69 | |
+| In order until it is a flood | 2.8; 0 | 7.4; 0 | 12.4; 35 | 20.7; 57 | The order, which we had suspected, is the least of the three |
+| In order, and a flood needs 2 s of backlog | 0.5; 0 | 7.6; 0 | 12.9; 23 | 20.7; 55 | With long pauses, four rounds are 2 s |
+| In order, and refused after 1.5 s, not 0.7 | 0.5; 0 | 6.2; 0 | 9.1; 0 | 11.8; 14 | The nodes are still busy 2 s after a tenfold flood |
+| The same after 1.8 s, with retries booked at the full rate | 0.5; 0 | 6.1; 0 | 7.9; 0 | 6.2; 0 | Such retries keep a tenfold flood going, and new reads wait 9 s |
+| In order; the longest pause from 32 rounds, and a flood from 8 and 2 s | 0.6; 0 | 2.2; 0 | 9.4; 0 | 12.0; 5 | 3 to 5% less goodput with thousands of clients at twice the load |
+| **In order; the longest pause from 16 rounds, and a flood from 16 and 1 s** | 0.5; 0 | 3.8; 0 | 10.5; 1 | 4.2; 0 | Chosen |
+
+Newest first remains for a line whose oldest round has used half of its time. In order, callers with short timeouts would all be sent just as their time ran out.
+
+The promotes' waits did not change. The price is in the median and in the recovery. In the last column the median went from 177 to 250 ms. A crowd in which each client is only
+a few rounds behind is now served and not refused, so it lasts longer: 2 s after 3,000 clients wrote at twice the capacity, reads have a p99 of 1.4 s, where they had 0.26.
+After a tenfold flood from 10,000 clients it is 5.5 s, where it was 2.0.
+
+Two things stay as they were. After one second at ten times the load, 202 of 62,500 reads still get hints past their deadline, down from 952. And a tenfold flood from
+3,000 clients with timeouts of 0.3 s gets 2% of the nodes' capacity, since one request from each already makes a longer queue than that.
+
 ## Storms
 
 4,000 promotes in 200 ms, four times what the nodes can serve. Decisions were still announced at once, so 8,000
@@ -304,16 +339,16 @@ goodput over 100%. The flood lasts 4 s. `OverloadTest` holds cases of up to 3,00
 
 | clients | load | goodput, of capacity | promote p50 / p99, ms | read p99 2 s afterwards, ms |
 | --- | --- | --- | --- | --- |
-| 300 | reads, 2 times | 165% | 8 / 15 | 1 |
-| 300 | reads, 10 times | 166% | 9 / 25 | 2 |
-| 3,000 | reads, 2 times | 157% | 11 / 17 | 1 |
-| 3,000 | reads, 10 times | 150% | 11 / 123 | 2 |
-| 10,000 | reads, 2 times | 98% | 16 / 35 | 2 |
-| 10,000 | reads, 10 times | 90% | 15 / 428 | 2,068 |
-| 300 | writes, 2 times | 112% | 9 / 14 | 2 |
-| 300 | writes, 10 times | 112% | 8 / 14 | 2 |
-| 3,000 | writes, 2 times | 96% | 11 / 17 | 144 |
-| 3,000 | writes, 10 times | 95% | 10 / 49 | 827 |
+| 300 | reads, 2 times | 165% | 9 / 15 | 2 |
+| 300 | reads, 10 times | 177% | 10 / 26 | 2 |
+| 3,000 | reads, 2 times | 157% | 11 / 17 | 2 |
+| 3,000 | reads, 10 times | 151% | 11 / 124 | 2 |
+| 10,000 | reads, 2 times | 96% | 16 / 35 | 269 |
+| 10,000 | reads, 10 times | 89% | 15 / 429 | 5,502 |
+| 300 | writes, 2 times | 117% | 9 / 14 | 2 |
+| 300 | writes, 10 times | 118% | 8 / 13 | 2 |
+| 3,000 | writes, 2 times | 96% | 11 / 16 | 1,372 |
+| 3,000 | writes, 10 times | 99% | 10 / 50 | 1,605 |
 
 ## The values in 0.5.0
 
@@ -361,8 +396,8 @@ writes that are already proposed never do.
 
 | limit | value | beyond it |
 | --- | --- | --- |
-| window | 25 ms divided by the delay; at 1, a random pause of up to 0.8 s between rounds | the round is held; if over 4 are, the newest goes first |
-| time held | 0.7 s, once the client has held rounds for 3 s and they are not clearing fast enough to end within 9 s; until then, and for the last round, the timeout | `OVERLOADED`, retry in 0.25 to 20 s |
+| window | 25 ms divided by the delay; at 1, a random pause between rounds, of up to 0.8 s if 16 are held | the round is held. The oldest goes first, or the newest while the oldest has used half of its time |
+| time held | 0.7 s, once the client has held rounds for 3 s, those beyond 16 would take over 1 s, and they are not clearing fast enough to end within 9 s; until then, and for the last round, the timeout | `OVERLOADED`, retry in 0.25 to 20 s |
 | operations waiting for one volume | 512, and 16 more promotes | `OVERLOADED`, retry in 50 ms |
 | operations in one client | 16,384, and as many more promotes | `OVERLOADED`, retry in 100 ms |
 | one action | 128 KiB | `IllegalArgumentException` |

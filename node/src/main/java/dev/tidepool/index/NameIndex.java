@@ -63,7 +63,6 @@ public final class NameIndex implements Replicas.Listener {
         this.scheduler = scheduler;
         this.pace = pace;
         replicas.listen(this);
-        scan();
     }
 
     /** Where a cell is that has had this name. Like any cached location, it may be stale. */
@@ -97,8 +96,8 @@ public final class NameIndex implements Replicas.Listener {
         }
     }
 
-    /** Nothing is asked until the end, so that each shard is asked about all its cells at once. */
-    private void scan() {
+    /** Begins its work. Nothing is asked until the end of the scan, so that each shard is asked about all its cells at once. */
+    public void scan() {
         if (Shards.count(roster) == 0) {
             scheduler.after(CLAIM_NS, this::scan);
             return;

@@ -56,6 +56,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One Tidepool node, with no I/O of its own. All of it runs on its scheduler's thread. */
 public final class Node {
+    private static final long MAX_SETTLING_NS = 300 * Scheduler.SECOND;
+
     private final Refusal refusal = new Refusal();
     private final Rpc rpc;
     private final Replicas replicas;
@@ -224,7 +226,13 @@ public final class Node {
                 catalog.client(),
                 rpc.scheduler(),
                 repair.pacer().inBackground());
+        whenSettled(names::scan);
         return names;
+    }
+
+    /** Runs work that must not compete with the proving and renewing of a restarted node's seats. */
+    public void whenSettled(Runnable work) {
+        repair.whenSettled(MAX_SETTLING_NS, work);
     }
 
     /** Runs a thin client's request. With {@link #indexNames}, one for a cell of this node needs no catalog. */

@@ -15,6 +15,7 @@ import dev.tidepool.creation.Creator;
 import dev.tidepool.creation.NewVolume;
 import dev.tidepool.node.Node;
 import dev.tidepool.repair.Pool;
+import dev.tidepool.roster.RosterChange;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -64,6 +65,20 @@ class NameIndexTest {
         pool.clock.runFor(5 * SECOND);
         pool.network.heal();
         pool.within(30 * SECOND, () -> late.size() == VOLUMES);
+    }
+
+    /** Its look-ups are a datagram for each shard, which after a zone's power cut would crowd out the renewal. */
+    @Test
+    void asksNothingWhileARebootedNodesCellsAreInNeed() {
+        pool.change(new RosterChange().stopRepair(true));
+        pool.losePower(pool.id(1));
+        pool.start(pool.id(1));
+        NameIndex rebooted = pool.at(pool.id(1)).node().indexNames();
+        pool.clock.runFor(20 * SECOND);
+        assertThat(rebooted.size()).isZero();
+
+        pool.change(new RosterChange().stopRepair(false));
+        pool.within(60 * SECOND, () -> rebooted.size() == VOLUMES);
     }
 
     private void installUnclaimed(long cell, String name) {

@@ -5,7 +5,6 @@ import dev.tidepool.cli.console.BadInput;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.csv.BadInputException;
 import dev.tidepool.csv.Node;
-import dev.tidepool.env.Scheduler;
 import dev.tidepool.server.ListenAddress;
 import dev.tidepool.server.NodeProcess;
 import dev.tidepool.server.disk.DiskStore;
@@ -34,7 +33,6 @@ import picocli.CommandLine.Option;
         sortOptions = false)
 public final class NodeCommand implements Callable<Integer> {
     private static final Duration MAX_DISK_CHECK_WAIT = Duration.ofSeconds(10);
-    private static final long MAX_REHEARSAL_DELAY_NS = 300 * Scheduler.SECOND;
 
     @Option(
             names = "--name",
@@ -106,10 +104,8 @@ public final class NodeCommand implements Callable<Integer> {
         try (node;
                 Gateway ignored = serving == null ? null : serve(node, serving)) {
             if (!isNew && !noRehearsal) {
-                // Proving and renewing its seats come before warming up.
                 node.awaitDiskCheck(MAX_DISK_CHECK_WAIT);
-                node.loop()
-                        .execute(() -> node.node().repair().whenSettled(MAX_REHEARSAL_DELAY_NS, WarmUp::whileServing));
+                node.loop().execute(() -> node.node().whenSettled(WarmUp::whileServing));
             }
             node.runUntilShutdown();
         } catch (RejectedExecutionException loopClosed) {

@@ -4,6 +4,7 @@ import dev.tidepool.env.Invariant;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.transport.system.NativeLibraries;
 import dev.tidepool.transport.system.Poller;
+import dev.tidepool.transport.system.RunQueue;
 import dev.tidepool.transport.system.UdpSocket;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -44,7 +45,8 @@ public final class EventLoop implements Scheduler, Executor, AutoCloseable {
     private static final long LINGER_NS = 500_000;
 
     private final long originNs = System.nanoTime();
-    private final Moderation moderation = new Moderation();
+    private final RunQueue runQueue = new RunQueue();
+    private final Moderation moderation = new Moderation(runQueue::waitedNs);
     private final TimerHeap timers = new TimerHeap();
     private final ArrayDeque<Runnable> soon = new ArrayDeque<>();
     private final BlockingQueue<Runnable> handedOver = new LinkedBlockingQueue<>(MAX_HANDED_OVER);
@@ -167,8 +169,8 @@ public final class EventLoop implements Scheduler, Executor, AutoCloseable {
     }
 
     /** Called after each batch that a source has delivered. */
-    void heardPackets(int count) {
-        moderation.heardPackets(count);
+    void heardPackets(int count, int requests) {
+        moderation.heard(count, requests);
         flushIfOverdue();
     }
 
@@ -181,10 +183,13 @@ public final class EventLoop implements Scheduler, Executor, AutoCloseable {
 
     @SuppressWarnings("try") // The resource only closes the sockets.
     private void run() {
-        try (AutoCloseable sockets = this::closeSockets) {
+        try (AutoCloseable sockets = this::closeSockets;
+                runQueue) {
+            runQueue.watchThisThread();
             while (!closing) {
+                long startNs = nowNs();
                 if (!turn()) {
-                    sleep();
+                    sleep(startNs);
                 }
             }
         } catch (Throwable failure) {
@@ -230,15 +235,16 @@ public final class EventLoop implements Scheduler, Executor, AutoCloseable {
         flushedNs = nowNs();
     }
 
-    private void sleep() throws IOException {
+    private void sleep(long turnStartNs) throws IOException {
         long nowNs = nowNs();
         long leftNs = timers.nextDeadlineNs() - nowNs;
-        boolean nap = moderation.isThick(nowNs);
+        long spacingNs = moderation.spacingNs(nowNs);
+        boolean nap = spacingNs > 0;
         // Raised before the queue is looked at: a task is either seen here, or its sender sees the flag.
         sleeping = !nap;
         if (leftNs > 0 && handedOver.isEmpty() && urgent.isEmpty()) {
             if (nap) {
-                LockSupport.parkNanos(Math.min(leftNs, Moderation.NAP_NS));
+                LockSupport.parkNanos(Math.min(leftNs, turnStartNs + spacingNs - nowNs));
             } else {
                 // Rounded up, so that timers that are close together share a wake-up.
                 poller.sleep((leftNs - 1) / MS + 1);

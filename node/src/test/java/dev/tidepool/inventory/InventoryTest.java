@@ -113,8 +113,12 @@ class InventoryTest {
         assertThat(change(inventory::bar, "s1").status()).isEqualTo(ServerChange.Status.NO_SUCH_SERVER);
 
         var lateAttach = new Action.Attach("s0", 2, "s1");
-        assertThat(pool.answer(0, lateAttach).result().verdict().refusesServer())
-                .isTrue();
+        assertThat(pool.answer(0, lateAttach).result().verdict())
+                .as("the members' veto")
+                .isEqualTo(Verdict.BARRED);
+        Volumes caller = pool.at(pool.id(0)).node().volumes();
+        Outcome told = pool.await(done -> caller.submit("v0", Request.of(lateAttach, 5 * SECOND), done));
+        assertThat(((Outcome.Answered) told).result().verdict()).isEqualTo(Verdict.NO_SUCH_SERVER);
         pool.change(new RosterChange().addServer("s1", new Site("z0", "r1")));
         assertThat(pool.answer(0, lateAttach).result().verdict()).isEqualTo(Verdict.OK);
     }

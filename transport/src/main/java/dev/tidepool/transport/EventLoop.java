@@ -238,13 +238,13 @@ public final class EventLoop implements Scheduler, Executor, AutoCloseable {
     private void sleep(long turnStartNs) throws IOException {
         long nowNs = nowNs();
         long leftNs = timers.nextDeadlineNs() - nowNs;
-        long spacingNs = moderation.spacingNs(nowNs);
-        boolean nap = spacingNs > 0;
+        long napNs = moderation.napNs(nowNs - turnStartNs, nowNs);
+        boolean nap = napNs > 0;
         // Raised before the queue is looked at: a task is either seen here, or its sender sees the flag.
         sleeping = !nap;
         if (leftNs > 0 && handedOver.isEmpty() && urgent.isEmpty()) {
             if (nap) {
-                LockSupport.parkNanos(Math.min(leftNs, turnStartNs + spacingNs - nowNs));
+                LockSupport.parkNanos(Math.min(leftNs, napNs));
             } else {
                 // Rounded up, so that timers that are close together share a wake-up.
                 poller.sleep((leftNs - 1) / MS + 1);

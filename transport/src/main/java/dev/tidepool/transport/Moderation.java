@@ -11,10 +11,10 @@ import java.util.function.LongSupplier;
 final class Moderation {
     private static final long WINDOW_NS = 10 * Scheduler.MS;
 
-    /** From 8,000 packets a second, turns are a millisecond apart. Queues would otherwise add more. */
+    /** From 8,000 packets a second, a millisecond's nap follows each turn. Queues would otherwise add more. */
     private static final int THICK_PER_WINDOW = 80;
 
-    private static final long THICK_SPACING_NS = Scheduler.MS;
+    private static final long THICK_NAP_NS = Scheduler.MS;
 
     /** From 500 requests a second, a nap gathers several. A fleet's node gets 1,300 in a rack's largest wave. */
     private static final int BUSY_PER_WINDOW = 5;
@@ -49,13 +49,13 @@ final class Moderation {
         requests += requestsAmongThem;
     }
 
-    /** The least time from the start of one turn to that of the next, or 0. */
-    long spacingNs(long nowNs) {
+    /** How long to nap after a turn that took so long, or 0. */
+    long napNs(long turnNs, long nowNs) {
         if (nowNs - windowStartNs >= WINDOW_NS) {
             endWindow(nowNs);
         }
-        long crowdedNs = wasBusy || requests >= BUSY_PER_WINDOW ? Math.min(excessNs, MAX_SPACING_NS) : 0;
-        return Math.max(crowdedNs, wasThick || packets >= THICK_PER_WINDOW ? THICK_SPACING_NS : 0);
+        long spacingNs = wasBusy || requests >= BUSY_PER_WINDOW ? Math.min(excessNs, MAX_SPACING_NS) : 0;
+        return Math.max(spacingNs - turnNs, wasThick || packets >= THICK_PER_WINDOW ? THICK_NAP_NS : 0);
     }
 
     private void endWindow(long nowNs) {

@@ -19,9 +19,10 @@ class ModerationTest {
     @Test
     void napsWhilePacketsComeThicklyAndNotAfter() {
         assertThat(nappingMs(100, 20, 0)).isGreaterThan(95);
-        assertThat(moderation.spacingNs(nowNs)).isEqualTo(MS);
+        assertThat(moderation.napNs(0, nowNs)).isEqualTo(MS);
+        assertThat(moderation.napNs(3 * MS, nowNs)).isEqualTo(MS);
         assertThat(nappingMs(100, 0, 0)).isLessThanOrEqualTo(10);
-        assertThat(moderation.spacingNs(nowNs)).isZero();
+        assertThat(moderation.napNs(0, nowNs)).isZero();
     }
 
     @Test
@@ -29,18 +30,19 @@ class ModerationTest {
         waitPerMsNs = MS / 2;
         nappingMs(20, 500, 500);
 
-        assertThat(moderation.spacingNs(nowNs + 1_000 * MS)).isZero();
+        assertThat(moderation.napNs(0, nowNs + 1_000 * MS)).isZero();
     }
 
     @Test
     void aWaveOnACrowdedMachineIsServedInSpacedTurnsThoughThatEndsTheWaits() {
         waitPerMsNs = MS / 2;
         nappingMs(20, 1, 1);
-        assertThat(moderation.spacingNs(nowNs)).isEqualTo(4 * MS);
+        assertThat(moderation.napNs(0, nowNs)).isEqualTo(4 * MS);
+        assertThat(moderation.napNs(3 * MS, nowNs)).isEqualTo(MS);
 
         waitPerMsNs = 0;
         nappingMs(80, 1, 1);
-        assertThat(moderation.spacingNs(nowNs)).isEqualTo(4 * MS);
+        assertThat(moderation.napNs(0, nowNs)).isEqualTo(4 * MS);
         assertThat(nappingMs(200, 1, 1)).isLessThanOrEqualTo(80);
     }
 
@@ -74,7 +76,7 @@ class ModerationTest {
             moderation.heard(packetsPerMs, requestsPerMs);
             nowNs += MS;
             waitedNs += waitPerMsNs;
-            napping += moderation.spacingNs(nowNs) > 0 ? 1 : 0;
+            napping += moderation.napNs(0, nowNs) > 0 ? 1 : 0;
         }
         return napping;
     }

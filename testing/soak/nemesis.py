@@ -13,7 +13,9 @@ from history import BARRED, History
 from workload import AGENTS, REVOKED, Workload
 
 HEALING_SECONDS = 180
-RESTORE_OPTIONS = ("-a", "-a --inplace", "-rlc", "-rlc --inplace", "-a --ignore-times")
+RESTORES = ("-ac", "-ac --inplace", "-rlc", "-rlc --inplace", "-a --ignore-times")
+# These go by the files' times, which a power cut may lose. They then restore little or nothing.
+RESTORES_BY_TIME = ("-a", "-a --inplace")
 
 
 class Nemesis:
@@ -155,7 +157,7 @@ class Nemesis:
         self.cluster.back_up_files(node)
         self._wait(0, 4)
         self._go_down([node])
-        self._restore_files([node])
+        self._restore_files([node], RESTORES + RESTORES_BY_TIME)
         self._isolate(first)
         self._start([node])
         self._wait(10, 14)
@@ -168,7 +170,7 @@ class Nemesis:
         self.cluster.lose_power(NODES)
         for node in NODES:
             self.cluster.snapshot(node)
-        self._restore_files(NODES)
+        self._restore_files(NODES, RESTORES)
         self._start(NODES)
         self._wait(15, 20)
         self.cluster.kill(NODES)
@@ -181,8 +183,8 @@ class Nemesis:
         self.history.note(f"  {how.__name__}: {' '.join(nodes)}")
         how(nodes)
 
-    def _restore_files(self, nodes: list[str]) -> None:
-        options = self.chance.choice(RESTORE_OPTIONS)
+    def _restore_files(self, nodes: list[str], among: tuple[str, ...]) -> None:
+        options = self.chance.choice(among)
         self.history.note(f"  rsync {options}")
         for node in nodes:
             self.cluster.restore_files(node, options)

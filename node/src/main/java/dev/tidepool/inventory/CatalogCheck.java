@@ -21,6 +21,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -62,14 +63,10 @@ final class CatalogCheck {
         }
     }
 
-    private record Entry(Bytes name, Location location) {
-        long digest() {
-            return location.cell() + location.generation();
-        }
-    }
+    private record Entry(Bytes name, Bytes value, long locationDigest) {}
 
     /** A volume with no holder, and the members that have denied having it. */
-    private record Sought(Entry entry, Holders holders, int index, List<Integer> denied) {}
+    private record Sought(Bytes name, Location location, Holders holders, int index, List<Integer> denied) {}
 
     private record Query(int node, List<Sought> volumes) {}
 
@@ -166,18 +163,20 @@ final class CatalogCheck {
             }
             var entries = new ArrayList<Entry>();
             shard.keys().forEach((name, value) -> {
-                Location location = CatalogEntry.decode(value).location();
-                if (location != null) {
-                    entries.add(new Entry(name, location));
+                long digest = CatalogEntry.locationDigest(value);
+                if (digest != 0) {
+                    entries.add(new Entry(name, value, digest));
                 }
             });
             var holders = new Holders(slot, entries.size());
             for (int i = 0; i < entries.size(); i++) {
                 Entry entry = entries.get(i);
-                holders.locations[i] = entry.digest();
-                holders.seats[i] = kept.get(entry.digest());
+                holders.locations[i] = entry.locationDigest;
+                holders.seats[i] = kept.get(entry.locationDigest);
                 if (holders.seats[i] == null) {
-                    sought.add(new Sought(entry, holders, i, new ArrayList<>()));
+                    Location location = Objects.requireNonNull(
+                            CatalogEntry.decode(entry.value).location());
+                    sought.add(new Sought(entry.name, location, holders, i, new ArrayList<>()));
                 }
             }
             return holders;
@@ -190,7 +189,7 @@ final class CatalogCheck {
             for (Sought volume : sought) {
                 Integer node = nextToAsk(volume, open.keySet());
                 if (node == null) {
-                    coverage.doubt(volume.entry.name());
+                    coverage.doubt(volume.name);
                     continue;
                 }
                 Query query = open.computeIfAbsent(node, first -> new Query(first, new ArrayList<>()));
@@ -206,12 +205,14 @@ final class CatalogCheck {
 
         /** A node that is asked anyway costs no message, and one that is down costs a timeout. */
         private @Nullable Integer nextToAsk(Sought volume, Set<Integer> askedAnyway) {
+            for (Integer node : volume.location.nodes()) {
+                if (askedAnyway.contains(node) && !volume.denied.contains(node)) {
+                    return node;
+                }
+            }
             Integer best = null;
-            for (Integer node : volume.entry.location().nodes()) {
+            for (Integer node : volume.location.nodes()) {
                 if (coverage.mayAnswer(node) && !unanswering.contains(node) && !volume.denied.contains(node)) {
-                    if (askedAnyway.contains(node)) {
-                        return node;
-                    }
                     best = best != null && isUp.test(best) ? best : node;
                 }
             }
@@ -220,7 +221,7 @@ final class CatalogCheck {
 
         private void ask(Query query, Runnable then) {
             var cells = new HeldCells.Query(query.volumes.stream()
-                    .map(volume -> volume.entry.location())
+                    .map(volume -> volume.location)
                     .map(location -> new HeldCells.Cell(location.cell(), location.generation()))
                     .toList());
             rpc.askOrElse(

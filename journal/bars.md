@@ -145,8 +145,7 @@ We saw this by reading, and `CoverageTest` showed it: the list was complete with
 Take the newest row that an answering node has. If its generation has ended, a quorum of its seats includes a node that took part in ending it. That node shows its vote or a later state, or it has dropped its pointer.
 In the last case all seven members of a later generation have a later row, and any one of them that answers with its disk shows it. The price is that a pointer stays while a member is down and not yet replaced. It costs no message more in each try.
 
-**What is left.** If four members are wiped and the other three are silent, no answering node has a row, and the catalog sees only three silent nodes. A test confirmed that the list is then complete without the volume, and that `bar` succeeds.
-Such a cell can grant nothing, and the manual states the limit. Closing it takes incarnations in the catalog's locations, which is a new stored form. Pointers that 0.4.0 has already dropped went by the old rule.
+That still missed a cell of which no answering node has a row. [Listing](listing.md#a-cell-that-no-node-shows) has the cure.
 
 ### A row that no volume uses
 
@@ -178,4 +177,7 @@ asks for the generation, and gives generation 0 if no node answers, which any re
 | Revocation, on a node with no roster yet | It serves no credential |
 | A token, on a node that was down at the revocation | It answers 503 until its roster has been level with another's. A credential needs no such rule, as one member is no quorum |
 
-If most nodes' clocks are set back, expired credentials work again. Following a jump back at once is what ends an outage after a jump ahead, and we kept that.
+Clocks that are set back have [a rule of their own](clocks.md#expiry-when-the-clocks-are-set-back).
+
+`revoke server` exits with 4 while any node is silent, and we checked that it must. A token needs one node's word, and the command cannot tell a dead node from one that is cut off from it and still serves callers.
+Leases would tell, but a node that had lost its lease would refuse every token, in the very partition in which servers fail over. So the message now says what each kind of silence means, and how to end it.

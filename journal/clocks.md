@@ -71,6 +71,22 @@ A backup that is dated in the future is the same kind of case. Either its date i
 would give out epochs twice. Starting the epochs at the backup's date is no cure, as two restores of it would then start alike. So `restore` still
 refuses, and `--ignore-backup-date` lets the operator say which it is.
 
+## Expiry when the clocks are set back
+
+Expiry followed a jump back at once, since that is what ends the outage after a jump ahead. So setting most clocks back revived every credential and token that had expired, stolen ones too.
+
+| option | why not, or why |
+| --- | --- |
+| Time never goes back | One jump ahead locks every server out for good |
+| Doubt a jump back for an hour, like one ahead | It adds an hour to the outage, and only delays the revival |
+| A floor that rises by the monotonic clock alone | It tells an undone jump from a new one. But a cluster that was founded under fast clocks refuses everybody once they are right, and needs a command to lower it |
+| **The span that a node has counted by its monotonic clock** | Chosen. It is that floor with a start. What has expired lies within it, and what is issued after fast clocks are corrected mostly lies before it |
+
+`ElapsedSpan` is saved every 10 s. Its end gains or loses up to a sixteenth toward the cluster's time, which makes up for drift and downtime. So after a jump ahead that lasted 16 hours, credentials end up to an hour early.
+
+**What is left.** Clocks that were right and are set back look the same on every disk as clocks that were fast from the start and are corrected. In the second case the span lies in the future, and would one day refuse good credentials.
+So a difference that lasts a week is believed, and the span starts again. A node also knows nothing of what expired before its span began, or in downtime that it has not made up. Revocation reads no clock, and remains the way to end a stolen credential.
+
 ## Measured
 
 Seven nodes on 6 shared cores of a very busy machine, with libfaketime on one node. The writers put to one volume in closed
@@ -90,7 +106,7 @@ Contention between drivers is as it was: the slowest 1% of those writes waited 1
 | use | with a wrong clock |
 | --- | --- |
 | request keys | As above |
-| checking a token | By the cluster's time. A fast node used to answer 401 to everybody |
+| checking a token | By the cluster's time, and the span above. A fast node used to answer 401 to everybody |
 | making a token | The command works offline, so the expiry is off by its machine's error. It prints the date |
 | a node's certificate | It began a day before the node's time at start, so a fast clock spoiled it until a restart. It now begins in 1970 |
 | the authority's certificate | Likewise, and a slow clock ended it early. It now has no expiry: ten years protected nothing, as nothing renews it |

@@ -76,6 +76,19 @@ Certificates issued once at `init` would have to be issued again for each new no
 the key ring would change with each rotation, and fail every caller. So it is a file of its own, which storage servers need
 not have, and each node issues its certificate as it starts.
 
+**TLS on loopback.** Any local user can take the port of a stopped node, and collect the tokens that callers send in the clear. No rule on the node stops that, as the node is not there: the caller must ask for TLS.
+By default it could not. Refusing plain callers would break each program that follows the manual of 0.4.0, and each would still send its token first. So the port now takes both, told apart by the first bytes, and the manual uses `https`.
+The status link that `up` prints stays plain. A browser does not know the authority, and its token is a monitor's, for a day.
+
+We reread the other caveats about access, and kept these:
+
+| caveat | why it stays |
+| --- | --- |
+| Only a key's retirement ends an operator's or monitor's token | By default the first lasts a day, and the second reads no volume |
+| A stolen credential that renews itself must be revoked | [Expiry would stop failovers](credential-renewal.md) |
+| `PROXIED`, `--metrics-bind` and `--testing` open something | Each is off by default |
+| Java ignores the name constraints of a trusted authority | That is the caller's library |
+
 ## What a call costs
 
 The figures are [below](#each-interface-timed-before-040). `TCP_NODELAY` is on and each answer is flushed

@@ -10,7 +10,6 @@ import dev.tidepool.rpc.CredentialCheck;
 import dev.tidepool.rpc.Denial;
 import dev.tidepool.topology.Names;
 import dev.tidepool.wire.Bytes;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Judges the credentials that one node is shown. Whoever runs the node supplies the time of day and a signer. */
@@ -23,7 +22,7 @@ public final class Access implements CredentialCheck, Signer {
     private final RosterView view;
     private final Revocations revocations;
     private final RefusalLog refusals;
-    private LongSupplier nowSeconds = () -> 0;
+    private ExpiryTime time = () -> 0;
     private @Nullable Signer signer;
     private long soonestExpiry = Long.MAX_VALUE;
     private long soonestSeenNs;
@@ -36,14 +35,19 @@ public final class Access implements CredentialCheck, Signer {
         this.refusals = new RefusalLog(scheduler);
     }
 
-    /** The clock is in seconds since 1970. Call this before the first request. */
-    public void use(LongSupplier clock, Signer nodesSigner) {
-        nowSeconds = clock;
+    /** Call this before the first request. */
+    public void use(ExpiryTime clock, Signer nodesSigner) {
+        time = clock;
         signer = nodesSigner;
     }
 
     public long nowSeconds() {
-        return nowSeconds.getAsLong();
+        return time.nowSeconds();
+    }
+
+    /** Any thread may ask. */
+    public boolean hasPassed(long expirySeconds) {
+        return time.hasPassed(expirySeconds);
     }
 
     public RefusalLog refusals() {
@@ -65,7 +69,7 @@ public final class Access implements CredentialCheck, Signer {
             return Denial.REVOKED;
         }
         long expiry = claims.expirySeconds();
-        if (nowSeconds() >= expiry) {
+        if (hasPassed(expiry)) {
             return Denial.EXPIRED;
         }
         if (!roster.ready()) {

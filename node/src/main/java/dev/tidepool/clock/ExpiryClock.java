@@ -1,5 +1,6 @@
 package dev.tidepool.clock;
 
+import dev.tidepool.access.ExpiryTime;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.store.Store;
 import dev.tidepool.store.Table;
@@ -11,8 +12,9 @@ import java.util.function.LongSupplier;
  * The time by which credentials expire. It is the cluster's, but follows a jump ahead only after an hour: if all clocks
  * are set wrong at once, failovers go on while somebody sets them right. Until the nodes have told their time, it is the
  * later of this machine's and the last that the node knew, so nothing that has expired comes back with a restart.
+ * Nor does it if the clocks are set back: see {@link ElapsedSpan}.
  */
-public final class ExpiryClock implements LongSupplier {
+public final class ExpiryClock implements ExpiryTime {
     static final long DOUBT_NS = 3_600 * Scheduler.SECOND;
 
     private static final long US_PER_SECOND = 1_000_000;
@@ -26,6 +28,7 @@ public final class ExpiryClock implements LongSupplier {
     private final LongSupplier clusterUs;
     private final LongSupplier ownUs;
     private final Store store;
+    private final ElapsedSpan elapsed;
     private volatile long nowSeconds;
     private boolean told;
     private long savedSeconds;
@@ -38,16 +41,21 @@ public final class ExpiryClock implements LongSupplier {
         this.clusterUs = clusterUs;
         this.ownUs = ownUs;
         this.store = store;
+        elapsed = new ElapsedSpan(store, scheduler.nowNs());
         byte[] row = store.get(Table.NODE, ROW);
         savedSeconds = row == null ? 0 : new WireReader(row).varint();
         offsetUs = savedSeconds * US_PER_SECOND - scheduler.nowNs() / 1_000;
         tick();
     }
 
-    /** In seconds since 1970. Any thread may ask. */
     @Override
-    public long getAsLong() {
+    public long nowSeconds() {
         return nowSeconds;
+    }
+
+    @Override
+    public boolean hasPassed(long seconds) {
+        return seconds <= nowSeconds || elapsed.contains(seconds);
     }
 
     private void tick() {
@@ -62,6 +70,7 @@ public final class ExpiryClock implements LongSupplier {
                 agreedNs = nowNs;
             }
             told = true;
+            elapsed.advance(nowNs, toldUs);
         }
         long knownUs = offsetUs + nowNs / 1_000;
         nowSeconds = (told ? knownUs : Math.max(knownUs, ownUs.getAsLong())) / US_PER_SECOND;

@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.testing.MemoryStore;
 import dev.tidepool.testing.SimScheduler;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ExpiryClockTest {
     private static final long START = 1_800_000_000;
-    private static final long YEAR = 365 * 86_400;
+    private static final long DAY = 86_400;
+    private static final long YEAR = 365 * DAY;
 
     private final SimScheduler scheduler = new SimScheduler();
     private long offsetSeconds;
@@ -22,12 +24,12 @@ class ExpiryClockTest {
 
     @Test
     void aNodeThatHearsNobodyGoesByItsOwnClockButNeverBehindWhatItKnew() {
-        assertThat(clock.getAsLong()).isEqualTo(START - YEAR);
+        assertThat(clock.nowSeconds()).isEqualTo(START - YEAR);
         offsetAfter(START, 5 * SECOND);
 
-        assertThat(new ExpiryClock(scheduler, () -> 0, () -> 0, store).getAsLong())
+        assertThat(new ExpiryClock(scheduler, () -> 0, () -> 0, store).nowSeconds())
                 .isGreaterThanOrEqualTo(START - 1);
-        assertThat(new ExpiryClock(scheduler, () -> 0, () -> (START + YEAR) * 1_000_000, store).getAsLong())
+        assertThat(new ExpiryClock(scheduler, () -> 0, () -> (START + YEAR) * 1_000_000, store).nowSeconds())
                 .isEqualTo(START + YEAR);
     }
 
@@ -43,9 +45,45 @@ class ExpiryClockTest {
         assertThat(offsetAfter(START, 2 * SECOND)).isBetween(START - 1, START);
     }
 
+    @Test
+    void whatHasExpiredStaysSoIfTheClocksAreSetBackAlsoAfterARestart() {
+        offsetAfter(START, 3 * DAY * SECOND);
+        offsetAfter(START - YEAR, DAY * SECOND);
+
+        var restarted = new ExpiryClock(scheduler, () -> (START - YEAR) * 1_000_000, () -> 0, store);
+        for (ExpiryClock each : List.of(clock, restarted)) {
+            assertThat(each.hasPassed(START + DAY)).isTrue();
+            assertThat(each.hasPassed(START + 3 * DAY + DAY / 2))
+                    .as("it ran out meanwhile")
+                    .isTrue();
+            assertThat(each.hasPassed(START + 5 * DAY)).isFalse();
+        }
+    }
+
+    @Test
+    void whatAJumpAheadHasEndedWorksAgainOnceItIsUndone() {
+        offsetAfter(START, DAY * SECOND);
+        offsetAfter(START + YEAR, DAY * SECOND);
+        assertThat(clock.hasPassed(START + 3 * DAY)).isTrue();
+
+        offsetAfter(START, 2 * SECOND);
+        assertThat(clock.hasPassed(START + 3 * DAY)).isFalse();
+        assertThat(clock.hasPassed(START + DAY)).isTrue();
+    }
+
+    @Test
+    void clocksThatWereFastFromTheStartLockNobodyOutOnceTheyAreRight() {
+        offsetAfter(START + YEAR, DAY * SECOND);
+        offsetAfter(START, 2 * SECOND);
+        assertThat(clock.hasPassed(START + 90 * DAY)).isFalse();
+
+        offsetAfter(START, 8 * DAY * SECOND);
+        assertThat(clock.hasPassed(START + YEAR + DAY / 2)).isFalse();
+    }
+
     private long offsetAfter(long toldSeconds, long forNs) {
         offsetSeconds = toldSeconds;
         scheduler.runFor(forNs);
-        return clock.getAsLong() - scheduler.nowNs() / SECOND;
+        return clock.nowSeconds() - scheduler.nowNs() / SECOND;
     }
 }

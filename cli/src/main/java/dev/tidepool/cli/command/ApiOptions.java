@@ -26,7 +26,7 @@ final class ApiOptions {
             names = "--api-security",
             paramLabel = "MODE",
             description =
-                    "When to use TLS. AUTO (the default): unless the address and the port are on loopback. STRICT: always. "
+                    "When to use TLS. AUTO (the default): always, but on loopback it also answers without. STRICT: always. "
                             + "PROXIED: never, as that is a proxy's job. Callers always need a token.")
     private Gateway.Security security = Gateway.Security.AUTO;
 

@@ -103,7 +103,7 @@ final class FormsOf05 {
                 .containsKey(Revocations.PREFIX + Long.toHexString(Names.hash(REVOKED_ONCE.name())));
 
         Caller holder = new Tokens(file.clusterId(), file::keys)
-                .verify(Files.readString(folder.resolve(TOKEN)), Instant.EPOCH, (server, generation) -> {
+                .verify(Files.readString(folder.resolve(TOKEN)), expiry -> false, (server, generation) -> {
                     assertThat(generation).isPositive();
                     return null;
                 });

@@ -12,14 +12,12 @@ import dev.tidepool.server.gateway.http.Routes;
 import dev.tidepool.server.gateway.http.Tls;
 import dev.tidepool.server.gateway.http.TokenDoorman;
 import dev.tidepool.server.monitor.MonitorApi;
-import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -36,9 +34,9 @@ public final class Gateway implements AutoCloseable {
 
     /** When the port uses TLS. Callers always need a token. */
     public enum Security {
-        /** Unless both the port and the node's address are on loopback. */
+        /** Always, but callers may do without if both the port and the node's address are on loopback. */
         AUTO,
-        /** On loopback too. */
+        /** Always, for every caller. */
         STRICT,
         /** Never, for a port behind a proxy that does the TLS. */
         PROXIED
@@ -78,29 +76,15 @@ public final class Gateway implements AutoCloseable {
     public Gateway(NodeProcess process, Config config) throws IOException {
         InetSocketAddress udp = process.transport().localAddress();
         String host = config.hostBeside(udp);
-        SslContext tls = config.supplied() == null ? null : Tls.of(config.supplied());
-        if (tls == null && config.needsTls()) {
-            Authority authority = Authority.read(config.clusterFile());
-            long clusterId = process.cluster().clusterId();
-            tls = Tls.of(authority.serverFor(List.of(config.host(), host), clusterId));
-            if (!authority.permits(host)) {
-                LOG.warn(
-                        "The cluster's authority may not sign for {}, so TLS callers can reach this node only as {}. `tidepool authority` widens it",
-                        host,
-                        Authority.nameOf(clusterId));
-            }
-        }
+        Tls tls = tlsFor(config, host, process.cluster().clusterId());
         backend = process.loop().call(() -> new NodeBackend(process));
         Access access = process.node().access();
         new VolumeApi(backend, Quota.forMany()).addTo(routes);
         new MonitorApi(process).addTo(routes);
         var tokens = new Tokens(process.cluster().clusterId(), process::keys, process.tokens());
         server = new HttpServer(
-                config.bind(),
-                tls,
-                new TokenDoorman(tokens, () -> Instant.ofEpochSecond(access.nowSeconds()), access::objectionToToken),
-                routes);
-        url = (tls == null ? "http://" : "https://") + NetUtil.toSocketAddressString(host, server.port());
+                config.bind(), tls, new TokenDoorman(tokens, access::hasPassed, access::objectionToToken), routes);
+        url = (config.needsTls() ? "https://" : "http://") + NetUtil.toSocketAddressString(host, server.port());
         boolean moved = !config.isForwardedTo() && (!host.equals(config.host()) || server.port() != udp.getPort());
         process.loop().runAndWait(() -> {
             Roster roster = process.node().roster();
@@ -111,6 +95,27 @@ public final class Gateway implements AutoCloseable {
                                     : roster.self().address());
         });
         LOG.info("Serving HTTP and gRPC at {}", url);
+    }
+
+    private static @Nullable Tls tlsFor(Config config, String host, long clusterId) throws IOException {
+        SslContextBuilder supplied = config.supplied();
+        if (supplied != null) {
+            return Tls.of(supplied);
+        }
+        // On loopback any user can take a stopped node's port. Only TLS lets a caller see that before it sends its
+        // token.
+        boolean offered = config.security() == Security.AUTO && Authority.isBeside(config.clusterFile());
+        if (!config.needsTls() && !offered) {
+            return null;
+        }
+        Authority authority = Authority.read(config.clusterFile());
+        if (!authority.permits(host)) {
+            LOG.warn(
+                    "The cluster's authority may not sign for {}, so TLS callers can reach this node only as {}. `tidepool authority` widens it",
+                    host,
+                    Authority.nameOf(clusterId));
+        }
+        return Tls.of(authority.serverFor(List.of(config.host(), host), clusterId), config.needsTls());
     }
 
     /** By the name alone: what another name resolves to says nothing of who else can use it. */

@@ -149,6 +149,23 @@ class AccessTest extends ServedCluster {
     }
 
     @Test
+    void onLoopbackTheDefaultServesCallersWithTlsAndWithout() throws IOException, GeneralSecurityException {
+        Authority.create(cluster.file, cluster.cluster.clusterId(), List.of("127.0.0.1"), null);
+        String url = serve(2, Gateway.Security.AUTO).url();
+        for (HttpClient.Version version : HttpClient.Version.values()) {
+            HttpClient client = HttpClient.newBuilder()
+                    .version(version)
+                    .sslContext(Http.trusting(Authority.certificateFile(cluster.file)))
+                    .build();
+            var secure = new Http(client, url.replace("http:", "https:"), List.of());
+            assertThat(secure.token(operatorToken).post("promote", PROMOTE).summary())
+                    .isEqualTo("200 ok");
+        }
+        assertThat(Http.to(url).token(operatorToken).post("promote", PROMOTE).summary())
+                .isEqualTo("200 ok");
+    }
+
+    @Test
     void nodeIsTrustedThroughTheClustersAuthorityAndNoOther() throws IOException, GeneralSecurityException {
         Authority.create(cluster.file, cluster.cluster.clusterId(), List.of("127.0.0.1"), null);
         String url = serve(2, Gateway.Security.STRICT).url();

@@ -125,7 +125,8 @@ public final class CredentialCommand extends ClusterCommand {
         } else if (tokensMayWork) {
             doubt = upgraded
                     ? "; the credentials are refused, but a node that did not answer may still take the tokens."
-                            + " Revoke again when it is back or removed"
+                            + " One that is off asks the others when it starts. One that is cut off does not, so revoke again"
+                            + " when it is back, or after `tidepool remove --lost`. Meanwhile `tidepool bar` stops a server's writes"
                     : "; nodes of 0.4.0 refuse the credentials, but still take the tokens."
                             + " Finish the upgrade, or retire the tokens' key";
         }

@@ -59,6 +59,10 @@ public record Authority(PrivateKey key, X509Certificate certificate) {
     private static final int SERIAL_BITS = 127;
     private static final SecureRandom RANDOM = new SecureRandom();
 
+    public static boolean isBeside(Path clusterFile) {
+        return Files.isReadable(keyFile(clusterFile));
+    }
+
     /** The secret, which only nodes need. */
     public static Path keyFile(Path clusterFile) {
         return Path.of(clusterFile + ".authority");

@@ -10,6 +10,7 @@ import java.time.Instant;
 import java.util.Base64;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -78,7 +79,7 @@ public final class Tokens {
     }
 
     /** Returns the token's owner, or throws {@link IllegalArgumentException} to say why it has none. */
-    public Caller verify(String token, Instant now, ServerCheck servers) throws UndecidedException {
+    public Caller verify(String token, LongPredicate hasPassed, ServerCheck servers) throws UndecidedException {
         Matcher parts = FORM.matcher(token);
         if (!parts.matches()) {
             throw new IllegalArgumentException("this is not a token; `tidepool token` makes one");
@@ -94,7 +95,7 @@ public final class Tokens {
         var caller =
                 new Caller(role, new String(Base64.getUrlDecoder().decode(parts.group(3)), StandardCharsets.UTF_8));
         Instant expiry = Instant.ofEpochSecond(Long.parseLong(parts.group(4)));
-        if (!now.isBefore(expiry)) {
+        if (hasPassed.test(expiry.getEpochSecond())) {
             observer.refused(role, caller.name(), Denial.EXPIRED);
             throw new IllegalArgumentException("the token expired at " + expiry);
         }

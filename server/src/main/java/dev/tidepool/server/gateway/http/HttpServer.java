@@ -10,8 +10,6 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerDomainSocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
-import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -21,16 +19,13 @@ import org.jspecify.annotations.Nullable;
 
 /** One TCP port or Unix socket, and its one thread, which sleeps while nobody calls. An idle connection stays open until room is short. */
 public final class HttpServer implements AutoCloseable {
-    /** How long an evicted connection whose caller reads nothing may keep its descriptor. */
-    private static final long GOODBYE_MS = 100;
-
     private final EventLoopGroup thread;
     private final ServerBootstrap bootstrap;
     private Channel listener;
 
-    /** Listens before it returns. With {@code tls}, nothing is answered in the clear. */
-    public HttpServer(SocketAddress bind, @Nullable SslContext tls, Doorman doorman, Routes routes) throws IOException {
-        Rehearsal.play(doorman, tls);
+    /** Listens before it returns. */
+    public HttpServer(SocketAddress bind, @Nullable Tls tls, Doorman doorman, Routes routes) throws IOException {
+        Rehearsal.play(doorman, tls != null && tls.required() ? tls.context() : null);
         var room = new Room();
         thread = new MultiThreadIoEventLoopGroup(
                 1, new DefaultThreadFactory("gateway", true), NioIoHandler.newFactory());
@@ -39,9 +34,7 @@ public final class HttpServer implements AutoCloseable {
             protected void initChannel(Channel connection) {
                 room.connected(connection);
                 if (tls != null) {
-                    SslHandler handler = tls.newHandler(connection.alloc());
-                    handler.setCloseNotifyFlushTimeoutMillis(GOODBYE_MS);
-                    connection.pipeline().addLast(handler);
+                    connection.pipeline().addLast(tls.handlerFor(connection));
                 }
                 connection.pipeline().addLast(new Protocols(() -> new Intake(routes, doorman, room)));
             }

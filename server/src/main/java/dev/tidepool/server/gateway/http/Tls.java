@@ -1,20 +1,32 @@
 package dev.tidepool.server.gateway.http;
 
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.ssl.ApplicationProtocolConfig;
 import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.IdentityCipherSuiteFilter;
 import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.OptionalSslHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
 
-/** The TLS of a port, which offers HTTP/2 and HTTP/1.1. */
-public final class Tls {
+/**
+ * The TLS of a port, which offers HTTP/2 and HTTP/1.1.
+ *
+ * @param required whether nothing is answered in the clear
+ */
+public record Tls(SslContext context, boolean required) {
+    /** How long an evicted connection whose caller reads nothing may keep its descriptor. */
+    private static final long GOODBYE_MS = 100;
+
     private static final ApplicationProtocolConfig ALPN = new ApplicationProtocolConfig(
             ApplicationProtocolConfig.Protocol.ALPN,
             ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE,
@@ -22,15 +34,13 @@ public final class Tls {
             ApplicationProtocolNames.HTTP_2,
             ApplicationProtocolNames.HTTP_1_1);
 
-    private Tls() {}
-
-    public static SslContext of(SslContextBuilder supplied) throws IOException {
-        return supplied.applicationProtocolConfig(ALPN).build();
+    public static Tls of(SslContextBuilder supplied) throws IOException {
+        return new Tls(supplied.applicationProtocolConfig(ALPN).build(), true);
     }
 
     /** Not through Netty's builder, which first tests the JDK with an RSA key and a key store, for a second of CPU. */
-    public static SslContext of(KeyManager keys) throws IOException {
-        return new JdkSslContext(
+    public static Tls of(KeyManager keys, boolean required) throws IOException {
+        var context = new JdkSslContext(
                 trustingNobody(keys),
                 /* isClient= */ false,
                 /* ciphers= */ null,
@@ -39,6 +49,24 @@ public final class Tls {
                 ClientAuth.NONE,
                 /* protocols= */ null,
                 /* startTls= */ false);
+        return new Tls(context, required);
+    }
+
+    ChannelHandler handlerFor(Channel connection) {
+        return required
+                ? sslHandlerFor(connection)
+                : new OptionalSslHandler(context) {
+                    @Override
+                    protected SslHandler newSslHandler(ChannelHandlerContext unused, SslContext same) {
+                        return sslHandlerFor(connection);
+                    }
+                };
+    }
+
+    private SslHandler sslHandlerFor(Channel connection) {
+        SslHandler handler = context.newHandler(connection.alloc());
+        handler.setCloseNotifyFlushTimeoutMillis(GOODBYE_MS);
+        return handler;
     }
 
     static SSLContext trustingNobody(KeyManager... keys) throws IOException {

@@ -4,7 +4,7 @@ import dev.tidepool.server.gateway.access.Caller;
 import dev.tidepool.server.gateway.access.Tokens;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
-import java.time.InstantSource;
+import java.util.function.LongPredicate;
 
 /** Finds out who is calling, from a request's token. Loopback is no exception: other users and web pages reach it too. */
 public final class TokenDoorman implements Doorman {
@@ -14,12 +14,12 @@ public final class TokenDoorman implements Doorman {
     private static final String BEARER = "Bearer ";
 
     private final Tokens tokens;
-    private final InstantSource clock;
+    private final LongPredicate hasPassed;
     private final Tokens.ServerCheck servers;
 
-    public TokenDoorman(Tokens tokens, InstantSource clock, Tokens.ServerCheck servers) {
+    public TokenDoorman(Tokens tokens, LongPredicate hasPassed, Tokens.ServerCheck servers) {
         this.servers = servers;
-        this.clock = clock;
+        this.hasPassed = hasPassed;
         this.tokens = tokens;
     }
 
@@ -30,7 +30,7 @@ public final class TokenDoorman implements Doorman {
             throw new Problem(Code.UNAUTHENTICATED, "send `Authorization: Bearer TOKEN`; `tidepool token` makes one");
         }
         try {
-            return tokens.verify(authorization.substring(BEARER.length()).strip(), clock.instant(), servers);
+            return tokens.verify(authorization.substring(BEARER.length()).strip(), hasPassed, servers);
         } catch (Tokens.UndecidedException e) {
             throw new Problem(Code.UNAVAILABLE, NOT_CAUGHT_UP);
         } catch (IllegalArgumentException e) {

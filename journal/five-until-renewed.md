@@ -94,5 +94,7 @@ A zone's power cut costs nothing more, since the outside witnesses answer with t
 to return when all have lost power. It waits for another zone, or for `vouch`. No rule can spare it: all that it can see is the same as after a restore.
 The standing vouch lifts the wait. At first a node had to be level with three peers for that, which took 12 s or more behind a cut and proved nothing, as the peers of a restored zone have the same old setting.
 
+Of ten real nodes, all lost power and a zone of seven returned. It granted nothing for 20 s, and did so once one node of the other zone was back, or after `vouch zone:a`.
+
 Two cases stay, for the same reason. A whole cluster, or one with a single zone, has no outside. And a zone that was cut off from its snapshot to its restore left no later tick outside.
 Only a vote that waits for another zone could show that, and then a zone behind a cut could not fail over at all.

@@ -42,7 +42,7 @@ Where the clock is not set before the client runs, this stays an [assumption](..
 
 ## What was seen
 
-No real snapshot was taken: CRIU does not start on the test machine's kernel. A real client ran against seven node processes, and its
+No real snapshot of a client was taken: CRIU does not start on the test machine's kernel. A real client ran against seven node processes, and its
 fields were set back by reflection.
 
 | set back | 0.3.0 client | this client, 0.3.0 nodes | this client and these nodes |
@@ -63,6 +63,9 @@ A resumed node has forgotten its later votes, and has its mark. Its witnesses he
 | After a jump or pause, no vote until the witnesses have answered | Not built. It delays true failovers after every pause, and still trusts the node if those who know are silent |
 | The kernel's new random numbers | They differ from what the original drew, but the copy cannot know what that was |
 | The VM generation id | Linux shows it to no process, and announces a change only on a netlink socket, which Java cannot open |
+
+One of seven real nodes ran in QEMU, and was put back by 15 s with `loadvm`. Before the change it was still trusted 12 s later, and `status` said that all was well.
+Now it was found old 1.0 and 1.4 s after it resumed, in two runs, and repair replaced its seats. Its two clocks moved together, as in a pause, so there was no jump to see.
 
 No sign can close the time before a witness answers. Where the hypervisor puts the clocks back, the copy is in the very state of the original, which had to vote at once and in full.
 Every vote would have to wait for another node, or every quorum be five. So this stays an [assumption](../docs/promises.md#what-all-of-them-assume), and the witnesses only limit the harm.

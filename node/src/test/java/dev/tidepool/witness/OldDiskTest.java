@@ -152,6 +152,7 @@ class OldDiskTest extends DiskStories {
         image(zone);
         pool.clock.runFor(SECOND);
         write(0);
+        pool.clock.runFor(SECOND); // Or the decision's announcement would reach the restored nodes.
         pool.network.cut(node -> node > 0 && !zone.contains(node), zone::contains);
         restore(zone, false);
         assertNeverStaleFor(70 * SECOND);

@@ -86,7 +86,7 @@ final class Scanner implements Replicas.Listener {
 
     /** A status page asks the same again and again, which costs no pass while no seat and no node has changed. */
     void assess(Scenario scenario, Consumer<Impact> done, IntConsumer busy) {
-        long changes = reseatings + repair.leftoversFound() + roster.changes();
+        long changes = seatChanges() + roster.changes();
         if (last != null && last.changes() == changes && last.scenario().equals(scenario)) {
             done.accept(last.impact());
         } else if (scans.containsKey(scenario)) {
@@ -99,11 +99,7 @@ final class Scanner implements Replicas.Listener {
             scans.put(scenario, waiters);
             var assessment = new Assessment(self, roster, scenario);
             pass(
-                    (state, seat) -> {
-                        if (!repair.isLeftover(state.cell())) {
-                            assessment.judge(asVotedFor(replicas, state));
-                        }
-                    },
+                    (state, seat) -> assessment.judge(asVotedFor(replicas, state)),
                     () -> rechecks.apply(assessment).run(() -> {
                         scans.remove(scenario);
                         // What a stop would do depends on where the copies are, too, and a loss on the catalog.
@@ -124,7 +120,7 @@ final class Scanner implements Replicas.Listener {
 
     /** New seats are all of the running incarnation, so once there are no old ones this never scans again. */
     void countOldSeats(Consumer<List<OldSeats>> done) {
-        if (oldSeatsCountedAt == reseatings
+        if (oldSeatsCountedAt == seatChanges()
                 || (countedIn == trust.incarnation() && oldSeats().isEmpty())) {
             done.accept(oldSeats());
             return;
@@ -133,7 +129,7 @@ final class Scanner implements Replicas.Listener {
         if (oldSeatWaiters.size() > 1) {
             return;
         }
-        long startedAt = reseatings;
+        long startedAt = seatChanges();
         var counts = new TreeMap<Integer, Long>();
         pass((state, seat) -> counts.merge(seat.incarnation(), 1L, Long::sum), () -> {
             countedIn = trust.incarnation();
@@ -143,6 +139,10 @@ final class Scanner implements Replicas.Listener {
             oldSeatWaiters.clear();
             waiters.forEach(waiter -> waiter.accept(oldSeats()));
         });
+    }
+
+    private long seatChanges() {
+        return reseatings + repair.leftoversFound();
     }
 
     private List<OldSeats> oldSeats() {
@@ -165,7 +165,7 @@ final class Scanner implements Replicas.Listener {
             Replica replica = Replica.decode(row);
             CellState state = replica.state();
             Seat seat = replica.seat(self);
-            if (state != null && seat != null && !state.deleted()) {
+            if (state != null && seat != null && !state.deleted() && !repair.isLeftover(cell)) {
                 visitor.accept(state, seat);
             }
         };

@@ -5,7 +5,13 @@ import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.cell.Action;
+import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Seat;
 import dev.tidepool.cell.Transaction;
+import dev.tidepool.cell.VolumeRecord;
+import dev.tidepool.consensus.Consensus;
+import dev.tidepool.consensus.Install;
+import dev.tidepool.consensus.Offer;
 import dev.tidepool.consensus.Standing;
 import dev.tidepool.creation.Creation;
 import dev.tidepool.creation.Creator;
@@ -28,6 +34,31 @@ import org.junit.jupiter.api.Test;
 class InspectTest {
     private static final int VOLUMES = 120;
     private static final int RACKS = 6;
+
+    /** The creation of its cell was cut short, and too many of the other seats are gone for a renewal. */
+    @Test
+    void aLeftoverDoesNotKeepItsNodeRebooted() {
+        var pool = new Pool(8, 9, 9, 1, 5);
+        long cell = 4712;
+        List<Integer> members =
+                IntStream.range(0, Seat.PER_CELL).mapToObj(pool::id).toList();
+        var offer = new Offer(List.of(cell), List.of());
+        List<Seat> seats = members.stream()
+                .map(node ->
+                        pool.ask(node, Consensus.OFFER, offer).seats().get(0).orElseThrow())
+                .toList();
+        var state = CellState.first(cell, seats, "v0", new VolumeRecord(1, "s0", "s1"));
+        pool.ask(members.get(0), Consensus.INSTALL, new Install(List.of(state)));
+        pool.losePower(members.get(0));
+        for (int node : members.subList(4, 7)) {
+            pool.kill(node);
+            pool.startEmpty(node);
+            pool.clock.runFor(20 * SECOND);
+        }
+        pool.start(members.get(0));
+        pool.clock.runFor(40 * SECOND);
+        assertThat(status(pool, pool.id(8)).nodes()).allMatch(node -> node.condition() == Condition.UP);
+    }
 
     @Test
     void aHealthyClusterCountsEachCellOnce() {

@@ -49,7 +49,10 @@ public final class PartnerSync {
     /** Each round for partners that are back costs a pass, and those of a zone return one after another. */
     private static final int PAUSE_PER_PASS = 10;
 
-    private static final long LONGEST_PAUSE_NS = 10 * Scheduler.SECOND;
+    /** A node that returns is asked by all that missed it, who must not come at once. */
+    private static final long PAUSE_NS_PER_PARTNER = 5 * Scheduler.MS;
+
+    private static final long LONGEST_PAUSE_NS = 15 * Scheduler.SECOND;
     private static final int MOST_REQUESTS = 32;
     private static final long PLACE_NS = 40 * Scheduler.MS;
     private static final int ALLOWANCE_PER_LATENESS = 4;
@@ -73,6 +76,7 @@ public final class PartnerSync {
     private Scheduler.Timer nextRound = () -> {};
     private @Nullable Runnable heldSlice;
     private long passNs;
+    private int mostPartners;
     private int queued;
     private int probes;
     private boolean begun;
@@ -116,7 +120,9 @@ public final class PartnerSync {
 
             @Override
             public void ask(int node, List<Known> cells, long patienceNs, Consumer<SyncRequest.@Nullable Reply> done) {
-                rpc.ask(List.of(node), SyncRequest.METHOD, Priority.CLIENT, new SyncRequest(cells), patienceNs, done);
+                // A probe goes to a node that may be swamped, so it is not soon repeated.
+                Priority priority = cells.isEmpty() ? Priority.BACKGROUND : Priority.CLIENT;
+                rpc.ask(List.of(node), SyncRequest.METHOD, priority, new SyncRequest(cells), patienceNs, done);
             }
 
             @Override
@@ -202,13 +208,15 @@ public final class PartnerSync {
     }
 
     private void endRound() {
+        mostPartners = Math.max(mostPartners, partners.size());
         partners.clear();
         store.whenDurable(() -> scheduler.soon(() -> {
             Runnable done = waiting.remove();
             if (!waiting.isEmpty()) {
                 beginRound();
             } else if (!missed.isEmpty() && !stopped) {
-                long pauseNs = Math.max(PROBE_EVERY_NS, Math.min(PAUSE_PER_PASS * passNs, LONGEST_PAUSE_NS));
+                long wantedNs = Math.max(PAUSE_PER_PASS * passNs, mostPartners * PAUSE_NS_PER_PARTNER);
+                long pauseNs = Math.max(PROBE_EVERY_NS, Math.min(wantedNs, LONGEST_PAUSE_NS));
                 nextRound = scheduler.after(pauseNs, () -> catchUp(() -> {}));
             }
             done.run();

@@ -35,7 +35,7 @@ public final class Health {
     private final LoadGauge load = new LoadGauge();
     private final List<IntConsumer> listeners = new ArrayList<>();
     private long ringBuiltAt = -1;
-    private boolean awaitedReturns = true;
+    private Returns toldReturns = Returns.UNDER_WAY;
 
     public Health(Roster roster, Store store, Rpc rpc, Dispatcher dispatcher, HealthSettings settings) {
         this.roster = roster;
@@ -115,9 +115,14 @@ public final class Health {
         return judge.rejoining();
     }
 
-    /** Whether more nodes of a silent rack or zone are likely to return soon. Just after its start a node cannot tell. */
-    public boolean awaitsReturns() {
-        return judge.awaitsReturns() || !gossip.caughtUp();
+    /** Just after its start a node cannot tell, and takes them to be under way. */
+    public Returns returns() {
+        return gossip.caughtUp() ? judge.returns() : Returns.UNDER_WAY;
+    }
+
+    /** How long the slowest of the nodes may now take to answer, going by this node's heartbeats. */
+    public long patienceNs() {
+        return patience.forAny();
     }
 
     public LoadGauge load() {
@@ -125,7 +130,7 @@ public final class Health {
     }
 
     /** The listener hears the id of a node whose state, role, incarnation or standings may have changed, and this node's own
-     * when {@link #awaitsReturns} has. */
+     * when {@link #returns} has. */
     public void onChange(IntConsumer listener) {
         listeners.add(listener);
     }
@@ -152,8 +157,8 @@ public final class Health {
         }
         observer.tick();
         judge.review();
-        if (awaitedReturns != awaitsReturns()) {
-            awaitedReturns = !awaitedReturns;
+        if (toldReturns != returns()) {
+            toldReturns = returns();
             changed(self);
         }
     }

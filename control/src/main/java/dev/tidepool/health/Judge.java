@@ -44,7 +44,7 @@ final class Judge {
     private long cutOffUntilNs;
     private long spreadingUntilNs;
     private long rejoiningUntilNs;
-    private long returnsUntilNs;
+    private @Nullable Long returnsUntilNs;
     private long reviewedAtNs;
     private boolean holdsExpected;
     private boolean cutOff;
@@ -55,7 +55,7 @@ final class Judge {
         this.scheduler = scheduler;
         this.settings = settings;
         this.onChange = onChange;
-        cutOffUntilNs = spreadingUntilNs = rejoiningUntilNs = returnsUntilNs = reviewedAtNs = scheduler.nowNs();
+        cutOffUntilNs = spreadingUntilNs = rejoiningUntilNs = reviewedAtNs = scheduler.nowNs();
     }
 
     void use(Ring next) {
@@ -75,9 +75,11 @@ final class Judge {
         return rejoiningUntilNs - scheduler.nowNs() > 0;
     }
 
-    /** Whether the nodes of an outage are returning one by one, and some are still held. */
-    boolean awaitsReturns() {
-        return holdsExpected && returnsUntilNs - scheduler.nowNs() > 0;
+    Returns returns() {
+        if (!holdsExpected || returnsUntilNs == null || scheduler.nowNs() - returnsUntilNs >= settings.graceNs()) {
+            return Returns.NONE;
+        }
+        return returnsUntilNs - scheduler.nowNs() > 0 ? Returns.UNDER_WAY : Returns.STRAGGLERS;
     }
 
     Diagnosis diagnosis(int node) {
@@ -125,7 +127,7 @@ final class Judge {
             if (failure != null) {
                 returns.put(node, new Return(scheduler.nowNs(), failure.recentReturns + 1));
                 if (failure.expected) {
-                    long leftNs = Math.max(0, returnsUntilNs - scheduler.nowNs());
+                    long leftNs = returnsUntilNs == null ? 0 : Math.max(0, returnsUntilNs - scheduler.nowNs());
                     returnsUntilNs = scheduler.nowNs() + Math.min(leftNs + NEXT_RETURN_NS, LAST_RETURN_NS);
                 }
             }

@@ -14,35 +14,55 @@ final class Patience {
     private static final double HALF_LIFE_NS = 15.0 * Scheduler.SECOND;
 
     private final Scheduler scheduler;
-    private final Map<Integer, Allowance> allowances = new HashMap<>();
-
-    private record Allowance(long ns, long givenAtNs) {}
+    private final Map<Integer, Wait> byNode = new HashMap<>();
+    private final Wait overall = new Wait();
 
     Patience(Scheduler scheduler) {
         this.scheduler = scheduler;
     }
 
     long forNode(int node) {
-        Allowance given = allowances.get(node);
-        double leftNs =
-                given == null ? 0 : given.ns * Math.pow(0.5, (scheduler.nowNs() - given.givenAtNs) / HALF_LIFE_NS);
-        return Math.max(Prober.PING_TIMEOUT_NS, (long) leftNs);
+        return waitFor(node).ns();
+    }
+
+    /** Going by the answers of all subjects together. */
+    long forAny() {
+        return overall.ns();
     }
 
     /** It runs cold code on a full machine, and all its seats are about to be renewed. */
     void rebooted(int node) {
-        allow(node, LONGEST_NS);
+        waitFor(node).raiseTo(LONGEST_NS);
     }
 
-    /** One answer at most doubles the wait, since it may only have been lost a few times. */
     void answered(int node, long tookNs) {
-        long presentNs = forNode(node);
-        if (ANSWER_TIMES * tookNs > presentNs) {
-            allow(node, Math.min(ANSWER_TIMES * tookNs, 2 * presentNs));
-        }
+        waitFor(node).answered(tookNs);
+        overall.answered(tookNs);
     }
 
-    private void allow(int node, long ns) {
-        allowances.put(node, new Allowance(Math.min(ns, LONGEST_NS), scheduler.nowNs()));
+    private Wait waitFor(int node) {
+        return byNode.computeIfAbsent(node, first -> new Wait());
+    }
+
+    private final class Wait {
+        private long raisedToNs;
+        private long raisedAtNs;
+
+        long ns() {
+            double leftNs = raisedToNs * Math.pow(0.5, (scheduler.nowNs() - raisedAtNs) / HALF_LIFE_NS);
+            return Math.max(Prober.PING_TIMEOUT_NS, (long) leftNs);
+        }
+
+        /** One answer at most doubles it, since that may only have been lost a few times. */
+        void answered(long tookNs) {
+            raiseTo(Math.min(ANSWER_TIMES * tookNs, 2 * ns()));
+        }
+
+        void raiseTo(long wantedNs) {
+            if (wantedNs > ns()) {
+                raisedToNs = Math.min(wantedNs, LONGEST_NS);
+                raisedAtNs = scheduler.nowNs();
+            }
+        }
     }
 }

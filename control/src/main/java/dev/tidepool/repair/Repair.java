@@ -7,6 +7,7 @@ import dev.tidepool.creation.Abandonment;
 import dev.tidepool.driver.Driver;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.health.Health;
+import dev.tidepool.health.Returns;
 import dev.tidepool.member.Replica;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.repair.batch.Links;
@@ -40,7 +41,10 @@ import java.util.function.Consumer;
 
 /** A node's part in keeping cells whole and in place. */
 public final class Repair {
-    /** How long a member sees no cell mended before it resolves to take on those of the driver ahead of it. */
+    /**
+     * How long a member sees no cell mended before it resolves to take on those of the driver ahead of it. Among late nodes it
+     * waits longer, since a second driver would only add to their load.
+     */
     private static final long STEP_IN_NS = 1_500 * Scheduler.MS;
 
     private static final long STEP_IN_CHECK_NS = Scheduler.SECOND / 2;
@@ -199,7 +203,7 @@ public final class Repair {
     /** A node that is cut off, or awaits the rest of its zone, has found no cell in need only because it cannot mend one yet. */
     private boolean isSettled() {
         ClusterView view = cluster.now();
-        return scanner.upToDate() && cellsInNeed() == 0 && !view.cutOff() && !view.awaitsReturns();
+        return scanner.upToDate() && cellsInNeed() == 0 && !view.cutOff() && view.returns() == Returns.NONE;
     }
 
     /** Other background work goes by it too. */
@@ -252,7 +256,7 @@ public final class Repair {
                 && !queue.hasFirstTries(paused ? RepairTask::endangered : RepairTask::urgent);
         if (paused && scanner.counts().endangered() == 0) {
             selector.waitAgain(); // One turn between two pauses is too short to reach the end of the line.
-        } else if (free && selector.stepInAfter(STEP_IN_NS)) {
+        } else if (free && selector.stepInAfter(Math.max(STEP_IN_NS, health.patienceNs()))) {
             scanner.request(false);
         }
         if (selector.mayStepInFurther()) {

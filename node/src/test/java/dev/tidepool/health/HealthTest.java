@@ -172,6 +172,32 @@ class HealthTest {
     }
 
     @Test
+    void aNodeThatReturnsLateWaitsForTheRestOfItsRack() {
+        List<Member> rack = cluster.running(node -> node.site().rack().equals("r4"));
+        rack.forEach(cluster::kill);
+        cluster.clock.runFor(15 * SECOND);
+        for (Member node : rack) {
+            cluster.start(node.info(), node.store());
+            cluster.clock.runFor(8 * SECOND);
+        }
+        assertThat(cluster.everDown).isEmpty();
+    }
+
+    @Test
+    void aNodeThatGrowsLateIsNotAccusedUntilItDies() {
+        Member late = cluster.node(10);
+        for (int stall = 0; stall < 40; stall++) {
+            late.host().pause();
+            cluster.clock.runFor(Math.min(stall, 25) * SECOND / 10);
+            late.host().resume();
+            cluster.clock.runFor(Scheduler.MS);
+        }
+        assertThat(cluster.everDown).isEmpty();
+        cluster.kill(late);
+        assertSoon(List.of(late), DOWN, 10 * SECOND + DETECTION_NS);
+    }
+
+    @Test
     void aZoneThatIsCutOffAndReturnsStartsNoRepair() {
         List<Member> zone = cluster.running(node -> node.site().zone().equals("z1"));
         cluster.network.isolate(ids(zone));

@@ -55,6 +55,7 @@ import org.jspecify.annotations.Nullable;
 public final class Pool {
     static final RepairSettings SETTINGS = new RepairSettings(10 * SECOND, 20 * SECOND, 60 * SECOND, 3_600 * SECOND);
     static final long HOLD_NS = 120 * SECOND;
+    private static final HealthSettings HEALTH = new HealthSettings(HOLD_NS, 10 * SECOND);
 
     public final SimScheduler clock = new SimScheduler();
     public final SimNetwork network;
@@ -73,6 +74,7 @@ public final class Pool {
     private final int racks;
     private final int zones;
     private final int shards;
+    private final HealthSettings health;
 
     public record Running(SimHost host, Store store, Node node) {}
 
@@ -83,17 +85,29 @@ public final class Pool {
 
     /** @param racksApart how many racks after its primary's a volume has its secondary */
     Pool(long seed, int nodes, int racks, int zones, int volumes, int shards, IntUnaryOperator racksApart) {
-        this(seed, nodes, racks, zones, volumes, shards, racksApart, Protocol.LATEST);
+        this(seed, nodes, racks, zones, volumes, shards, racksApart, HEALTH);
+    }
+
+    Pool(
+            long seed,
+            int nodes,
+            int racks,
+            int zones,
+            int volumes,
+            int shards,
+            IntUnaryOperator racksApart,
+            HealthSettings health) {
+        this(seed, nodes, racks, zones, volumes, shards, racksApart, health, Protocol.LATEST);
     }
 
     /** One zone at the first protocol level, where an operator's hold keeps it. */
     public static Pool heldAtV1(long seed, int nodes, int racks, int volumes) {
-        return new Pool(seed, nodes, racks, 1, volumes, 4, volume -> 1, Protocol.V1);
+        return new Pool(seed, nodes, racks, 1, volumes, 4, volume -> 1, HEALTH, Protocol.V1);
     }
 
     /** One zone that an operator's hold keeps at the level of the release before. */
     public static Pool heldAtV2(long seed, int nodes, int racks, int volumes) {
-        return new Pool(seed, nodes, racks, 1, volumes, 4, volume -> 1, Protocol.V2);
+        return new Pool(seed, nodes, racks, 1, volumes, 4, volume -> 1, HEALTH, Protocol.V2);
     }
 
     private Pool(
@@ -104,7 +118,9 @@ public final class Pool {
             int volumes,
             int shards,
             IntUnaryOperator racksApart,
+            HealthSettings health,
             int protocol) {
+        this.health = health;
         this.shards = shards;
         this.racks = racks;
         this.zones = zones;
@@ -238,13 +254,7 @@ public final class Pool {
 
     private Running run(NodeInfo info, SimHost host, SimStorage storage, boolean folderCopied) {
         Store store = storage.open(host);
-        var config = new Node.Config(
-                info,
-                seeds,
-                new HealthSettings(HOLD_NS, 10 * SECOND),
-                () -> host.nowNs() / 1_000,
-                SETTINGS,
-                folderCopied);
+        var config = new Node.Config(info, seeds, health, () -> host.nowNs() / 1_000, SETTINGS, folderCopied);
         return new Running(
                 host,
                 store,

@@ -12,10 +12,14 @@ public final class SimCore {
     /** So many bytes cost as much again as the message, so a batch pays for each of its steps. */
     private static final int BYTES_PER_MESSAGE = 500;
 
+    /** A task that really takes longer has met a pause of the simulation itself. */
+    private static final long REAL_PAUSE_NS = 10 * Scheduler.MS;
+
     private final Scheduler clock;
     private long costNs;
     private long busyUntilNs;
     private long usedNs;
+    private int timesRealTime;
 
     public SimCore(Scheduler clock, long costNs) {
         this.clock = clock;
@@ -24,6 +28,27 @@ public final class SimCore {
 
     public void slowDown(int times) {
         costNs *= times;
+    }
+
+    /** From now on a task also costs so many times what it really takes, so that runs differ. */
+    public void chargeRealTime(int times) {
+        timesRealTime = times;
+    }
+
+    void execute(Runnable task) {
+        if (timesRealTime == 0) {
+            task.run();
+            return;
+        }
+        long fromNs = System.nanoTime();
+        task.run();
+        long tookNs = System.nanoTime() - fromNs;
+        charge(tookNs < REAL_PAUSE_NS ? timesRealTime * tookNs : 0);
+    }
+
+    private void charge(long takesNs) {
+        usedNs += takesNs;
+        busyUntilNs = clock.nowNs() + queueNs() + takesNs;
     }
 
     /** How long anything that woke now would wait. */
@@ -78,8 +103,7 @@ public final class SimCore {
     }
 
     private void run(long takesNs, Runnable task) {
-        usedNs += takesNs;
-        busyUntilNs = clock.nowNs() + queueNs() + takesNs;
+        charge(takesNs);
         clock.after(queueNs(), task);
     }
 }

@@ -167,6 +167,8 @@ public final class SimHost implements Network, Scheduler {
         }
         if (paused) {
             backlog.add(task);
+        } else if (core != null) {
+            core.execute(task);
         } else {
             task.run();
         }

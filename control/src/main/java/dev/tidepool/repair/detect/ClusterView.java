@@ -3,6 +3,7 @@ package dev.tidepool.repair.detect;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.health.NodeState;
 import dev.tidepool.health.Presence;
+import dev.tidepool.health.Returns;
 import dev.tidepool.placement.Placement;
 import dev.tidepool.roster.Standings;
 import dev.tidepool.topology.NodeInfo;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What one node believed of all nodes at one moment. It never changes, so a pass over the cells sees one world. */
 public final class ClusterView {
-    public static final ClusterView UNKNOWN = of(List.of(), false, false);
+    public static final ClusterView UNKNOWN = of(List.of(), false, Returns.NONE);
 
     /** In ascending order. A pass looks up seven for each row, so these need no boxed key. */
     private final int[] ids;
@@ -23,7 +24,7 @@ public final class ClusterView {
     private final Belief[] beliefs;
     private final int usableCount;
     private final boolean cutOff;
-    private final boolean awaitsReturns;
+    private final Returns returns;
     private @Nullable Placement placement;
 
     /** The incarnation is 0 until the node has announced one. */
@@ -73,26 +74,26 @@ public final class ClusterView {
         }
     }
 
-    private ClusterView(int[] ids, Belief[] beliefs, int usableCount, boolean cutOff, boolean awaitsReturns) {
+    private ClusterView(int[] ids, Belief[] beliefs, int usableCount, boolean cutOff, Returns returns) {
         this.ids = ids;
         this.beliefs = beliefs;
         this.usableCount = usableCount;
         this.cutOff = cutOff;
-        this.awaitsReturns = awaitsReturns;
+        this.returns = returns;
     }
 
     /** The beliefs must be in order of id. */
-    public static ClusterView of(List<Belief> beliefs, boolean cutOff, boolean awaitsReturns) {
+    public static ClusterView of(List<Belief> beliefs, boolean cutOff, Returns returns) {
         return new ClusterView(
                 beliefs.stream().mapToInt(belief -> belief.info().id()).toArray(),
                 beliefs.toArray(Belief[]::new),
                 (int) beliefs.stream().filter(Belief::usable).count(),
                 cutOff,
-                awaitsReturns);
+                returns);
     }
 
     /** With new beliefs of some known nodes, whose labels are the same. All that is known of the others is shared. */
-    public ClusterView with(List<Belief> news, boolean nowAwaitsReturns) {
+    public ClusterView with(List<Belief> news, Returns returnsNow) {
         Belief[] next = beliefs.clone();
         var usableById = new HashMap<Integer, Boolean>();
         int count = usableCount;
@@ -102,7 +103,7 @@ public final class ClusterView {
             usableById.put(ids[at], belief.usable());
             next[at] = belief;
         }
-        var view = new ClusterView(ids, next, count, cutOff, nowAwaitsReturns);
+        var view = new ClusterView(ids, next, count, cutOff, returnsNow);
         view.placement = placement == null ? null : placement.with(usableById);
         return view;
     }
@@ -147,7 +148,7 @@ public final class ClusterView {
     }
 
     public boolean callsForSwapsSince(ClusterView earlier) {
-        return (earlier.awaitsReturns && !awaitsReturns)
+        return returns.compareTo(earlier.returns) < 0
                 || changesSince(earlier).stream().anyMatch(Change::callsForSwaps);
     }
 
@@ -179,9 +180,8 @@ public final class ClusterView {
         return cutOff;
     }
 
-    /** As {@link dev.tidepool.health.Health#awaitsReturns}. */
-    public boolean awaitsReturns() {
-        return awaitsReturns;
+    public Returns returns() {
+        return returns;
     }
 
     public boolean sameAs(ClusterView earlier) {
@@ -189,7 +189,7 @@ public final class ClusterView {
     }
 
     private boolean sameOverall(ClusterView earlier) {
-        return cutOff == earlier.cutOff && awaitsReturns == earlier.awaitsReturns;
+        return cutOff == earlier.cutOff && returns == earlier.returns;
     }
 
     public Placement placement() {

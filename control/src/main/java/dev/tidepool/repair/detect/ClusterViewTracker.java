@@ -3,6 +3,7 @@ package dev.tidepool.repair.detect;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.health.Health;
 import dev.tidepool.health.NodeState;
+import dev.tidepool.health.Returns;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.Roster;
 import dev.tidepool.roster.RosterListener;
@@ -105,8 +106,8 @@ public final class ClusterViewTracker {
         }
         ClusterView before = view;
         ClusterView after = allChanged || health.cutOff() != before.cutOff()
-                ? ClusterView.of(beliefsIn(nodes.keySet()), health.cutOff(), health.awaitsReturns())
-                : before.with(beliefsIn(changed), health.awaitsReturns());
+                ? ClusterView.of(beliefsIn(nodes.keySet()), health.cutOff(), health.returns())
+                : before.with(beliefsIn(changed), health.returns());
         if (!allChanged && after.onlyHoldsMoreThan(before) && gathersHolds()) {
             return;
         }
@@ -127,8 +128,8 @@ public final class ClusterViewTracker {
     }
 
     private boolean onlyMoreReturns() {
-        return view.awaitsReturns()
-                && health.awaitsReturns()
+        return view.returns() == Returns.UNDER_WAY
+                && health.returns() == Returns.UNDER_WAY
                 && changed.stream().noneMatch(node -> health.state(node) == NodeState.DOWN);
     }
 

@@ -4,6 +4,7 @@ import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.health.CellHealth;
 import dev.tidepool.health.Presence;
+import dev.tidepool.health.Returns;
 import dev.tidepool.repair.detect.ClusterView.SeatHealth;
 import dev.tidepool.repair.schedule.RepairTask;
 import java.util.ArrayList;
@@ -95,7 +96,8 @@ public final class RepairNeed {
 
     /** One swap renews all members, so a cell that has lost none waits for those that are about to be ready. */
     private boolean awaitsMembers() {
-        return view.awaitsReturns()
+        boolean hasSlack = healthy > Seat.MAJORITY;
+        return (view.returns() == Returns.UNDER_WAY || (view.returns() == Returns.STRAGGLERS && hasSlack))
                 && (hasHeldSeats() || health().count(Presence.SUSPECT) > 0)
                 && count(SeatHealth.DOWN) == 0
                 && health().count(Presence.LOST) == 0;

@@ -6,6 +6,7 @@ import dev.tidepool.cell.Seat;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.health.Diagnosis;
 import dev.tidepool.health.Health;
+import dev.tidepool.health.Returns;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.repair.detect.ClusterView.SeatHealth;
 import dev.tidepool.repair.detect.ClusterViewTracker;
@@ -73,7 +74,7 @@ public final class CatchUp {
         if (wanted
                 && !running
                 && cluster.now().usableCount() > 0
-                && !cluster.now().awaitsReturns()) {
+                && cluster.now().returns() != Returns.UNDER_WAY) {
             wanted = false;
             running = true;
             partners.catchUpAfresh(() -> {

@@ -84,3 +84,11 @@ roster, membership and the disk.
 | a survey, all up | 1.1 s, 159 kB of findings | simulated time and network, whole nodes, 5,000 volumes: `SurveyAtScale 3000 5000` in core's tests |
 | with a rack of 50 dead | 3.1 s | the same; 2 s of it is the wait for the silent |
 | a whole redraw of the fleet | 32 to 57 ms | five runs of `browser-test/run`, on a shared 32-core machine |
+
+## No count while a zone was silent
+
+On 66 machines, `status` counted between 0 and 35,000 of 134,000 cells in the first 45 s of a zone's power cut, and its headline said that every cell in sight could commit.
+Each node's count waits for its audit of the catalog, and the audit asked the silent zone's nodes too, in case they were starting. It asked 16 at a time and gave each a second, which for 933 nodes is a minute.
+
+The audit now asks only nodes that are up, as one that returns starts another audit anyway. With 40 of 120 simulated nodes silent, a survey takes 2.0 s in place of 5.0.
+A survey in which some node did not finish counting now says so in its headline.

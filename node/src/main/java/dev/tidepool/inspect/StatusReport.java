@@ -216,7 +216,7 @@ public record StatusReport(
                 healthy && refused.requests() == 0,
                 healthy && refused.requests() > 0
                         ? "Every cell is whole, but callers are refused"
-                        : headline(healthy, cells, stuck, quarantined, advice),
+                        : headline(healthy, sighting.uncounted().isEmpty(), cells, stuck, quarantined, advice),
                 advice,
                 nodes,
                 cells,
@@ -228,13 +228,17 @@ public record StatusReport(
                 cannotSee);
     }
 
-    private static String headline(boolean healthy, Cells cells, Stuck stuck, long quarantined, List<Advice> advice) {
+    private static String headline(
+            boolean healthy, boolean counted, Cells cells, Stuck stuck, long quarantined, List<Advice> advice) {
         if (cells.withoutQuorum() > 0) {
             return Words.count(cells.withoutQuorum(), "cell") + " cannot commit"
                     + (stuck.needRecovery() == 0 ? "" : ", " + Words.number(stuck.needRecovery()) + " lost");
         }
         if (quarantined > 0) {
             return "A bug has taken out " + Words.count(quarantined, "replica");
+        }
+        if (!counted) {
+            return "Not all cells could be counted";
         }
         if (!healthy) {
             return "Degraded, but every cell in sight can commit";

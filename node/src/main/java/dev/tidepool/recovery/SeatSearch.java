@@ -9,7 +9,6 @@ import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Rpc;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -43,8 +42,9 @@ public final class SeatSearch {
         this.health = health;
     }
 
+    /** Asks only the nodes that are up, as a wait for each node of a silent zone would outlast a survey. */
     public void search(List<Page.Volume> cells, Consumer<List<Unseated>> done) {
-        IntPredicate worthAsking = node -> health.state(node) != NodeState.DOWN;
+        IntPredicate worthAsking = node -> health.state(node) == NodeState.UP;
         askNext(cells.stream().map(cell -> new Trail(cell, worthAsking, false)).toList(), done);
     }
 
@@ -103,13 +103,11 @@ public final class SeatSearch {
             wreck = new Wreck(cell.name(), cell.location());
         }
 
-        /** A held node may only be starting, so it is asked too, but not first. */
         List<Integer> next() {
             int most = begun || exhaustive ? Seat.PER_CELL : 1;
             begun = true;
             return unheard().stream()
                     .filter(node -> worthAsking.test(node) && !nodes.isSilent(node))
-                    .sorted(Comparator.comparing(node -> health.state(node) != NodeState.UP))
                     .limit(most)
                     .toList();
         }

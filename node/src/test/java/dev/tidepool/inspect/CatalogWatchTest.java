@@ -240,6 +240,19 @@ class CatalogWatchTest {
         assertThat(early).isLessThan((searches(pool) - before) * 3 / 4);
     }
 
+    @Test
+    void aSurveyWaitsOnlyOnceForASilentZone() {
+        var pool = new Pool(9, 120, 15, 3, 600);
+        pool.clock.runFor(120 * SECOND);
+        List.of(1, 4, 7, 10, 13).forEach(rack -> pool.idsIn(rack).forEach(pool::kill));
+        pool.clock.runFor(5 * SECOND);
+        long beganNs = pool.clock.nowNs();
+        StatusReport status = status(pool, pool.id(0));
+        assertThat(pool.clock.nowNs() - beganNs).isLessThan(Inspector.PATIENCE_NS + SECOND);
+        assertThat(status.cells().total()).isEqualTo(pool.cells());
+        assertThat(status.cells().withoutQuorum()).isEqualTo(200);
+    }
+
     private static void wipe(Pool pool, List<Integer> nodes) {
         nodes.forEach(pool::kill);
         nodes.forEach(pool::startEmpty);

@@ -19,7 +19,7 @@ public record NodeJvm(long heapMiB, boolean rehearses) {
     /** More flags, for a profiler or an experiment. */
     private static final String EXTRA_FLAGS = "TIDEPOOL_NODE_JAVA_OPTS";
 
-    /** The launcher's archive of classes, which may not have been made yet. */
+    /** The launcher's archive of classes, if it has a whole one. */
     private static final @Nullable String ARCHIVE = System.getProperty("tidepool.archive");
 
     /** The archive fits only the product's own jar. Tests run without the launcher. */
@@ -69,8 +69,8 @@ public record NodeJvm(long heapMiB, boolean rehearses) {
         if (System.getProperty(JNI_FOLDER) != null) {
             command.add("-D" + JNI_FOLDER + "=" + System.getProperty(JNI_FOLDER));
         }
-        if (ARCHIVE != null && Files.exists(Path.of(ARCHIVE))) {
-            command.addAll(List.of("-XX:SharedArchiveFile=" + ARCHIVE, "-XX:+VerifySharedSpaces"));
+        if (ARCHIVE != null) {
+            command.add("-XX:SharedArchiveFile=" + ARCHIVE);
         }
         Stream.of(System.getenv().getOrDefault(EXTRA_FLAGS, "").split("\\s+"))
                 .filter(flag -> !flag.isEmpty())

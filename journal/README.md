@@ -32,6 +32,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | [datagrams-or-tls](datagrams-or-tls.md) | Datagrams stay, after a trial of TCP with TLS | Current |
 | [cheap-transport](cheap-transport.md) | The system's Nettle encrypts, and datagrams are read and sent in batches | Current |
 | [node-path](node-path.md) | Rows are read in place, promises need no write, and a second thread sends replies | Current |
+| [quick-start](quick-start.md) | A node starts from an archive of classes, and its compiler gives way only once it is warm | Current |
 | [cheap-node](cheap-node.md) | One acceptor is made cheap, and the warm-up plays a whole wave | Current |
 | [overload](overload.md) | Nodes report their queues, and clients do most of the refusing | Current. The back-off among one volume's writers is replaced by [fewer-rounds](fewer-rounds.md) |
 | [limits](limits.md) | A node refuses growth before memory, disk or descriptors run out | Current |

@@ -108,7 +108,7 @@ collected it in the same storm. The threshold for collecting on account of loade
 
 A restarted node took 1.65 s of CPU until it voted, and 2.85 s until it served HTTP. Setting the log up in code, not XML, saved about 0.2 s.
 An archive of its classes (`-XX:SharedArchiveFile`) cut the two figures to 0.95 and 1.4 s. It was not built: on Java 17 it needs a training run for each JDK and jar, and 31 MB
-in a place that a node may write. It is the next step for machines with several nodes to a core.
+in a place that a node may write. It was [built later](quick-start.md).
 
 ## A storm that outlasts a wave
 

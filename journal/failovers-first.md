@@ -100,7 +100,7 @@ They now leave such cells out for 5 s. The nodes that stayed count as before.
 **The target of 10 s is missed**, and that of 2 minutes is met. By 10 s a node has used 0.8 s of CPU on its main thread, 1.6 on its loop and 0.6 on compiling, and three of them fill a core.
 No warm-up runs by then. No single step stands out: the node loads about 4,200 classes, of which 1,200 are made at run time for lambdas and method handles, and then interprets its first passes.
 
-The compiler's priority and thresholds are set for a node's first storm, so they stay. The archive is the next step, but it must be made on each machine, for its Java ([cheap-node](cheap-node.md#the-start)).
+[A quicker start](quick-start.md) later took up the archive and the compiler's priority.
 
 On a real fleet, 0.4.0 took live nodes for dead 15 to 25 s after such a start. We tried holding for 5 s any node that falls silent within a minute of its rack's return.
 That also delays the repair of a real death, which `HealthTest` forbids, so it was dropped. 0.4.0's warm-up ran in those seconds, and now [comes in short spells](cheap-node.md), but we have not shown that this was the cause.

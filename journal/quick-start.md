@@ -1,0 +1,92 @@
+# A quicker start
+
+## The problem
+
+After a zone's power cut, with three nodes on each core, every cell with five members should commit within 10 s. On 15 nodes that took [10.3 to 13.6 s](failovers-first.md#a-power-cut-with-three-nodes-to-a-core).
+On [slow virtual machines](fleet-waves.md#the-power-cut-that-did-not-end), `up` took a median of 47 s, and the loops then ran interpreted code.
+
+The small case had hidden three costs, since it has a small roster, no HTTP and no TLS. Profiles of a full roster, and of those machines, showed:
+
+| cost | its share |
+| --- | --- |
+| Loading classes, and making those of lambdas and joined strings | A fifth of a node's CPU until it served HTTP |
+| Interpreting | The loop took 3.9 s for work that takes it 1.2 s when the compiler keeps up |
+| Netty's first TLS context | Half of the main thread on a slow machine. It tests the JDK with an RSA key, which loads BouncyCastle's providers and derives a key store's passwords |
+| The roster | 0.5 s. A start decoded 40,000 servers to find the removed ones, and compiled six patterns for each node's standings |
+| The index of names | About an eighth of the loop. It sends a look-up to each catalog shard, which we reckon at 2,900 for 5,000 seats |
+
+We had suspected the log's replay, placement tables and the keys of peers. The first two took 0.2 and 0.07 s, and keys did not show.
+
+## Method
+
+Fifteen nodes with 5,000 seats each were killed, lost their marks, and started three to a core. Their roster had 40,000 servers and 2,800 nodes, of which the rest never ran.
+So the nodes took themselves for cut off, and these runs time only the start. `experiments/repair/reboot.py` times the recovery, with a small roster.
+The machine had 32 cores and a load of 60 to 110. Its speed varied by a third, so compare only within a table.
+
+## The result
+
+Three runs of each, in turns. Times are in seconds from the start, for the slowest node of each run. CPU is the median node's. "After" lacks the change to the index of names.
+
+| | before | after |
+| --- | --- | --- |
+| with `up`: a node listens | 10.2, 10.7, 10.5 | 7.3, 7.0, 7.1 |
+| its CPU by then | 2.8, 2.6, 2.7 | 1.7, 1.8, 1.6 |
+| `up` returns | 17.1, 16.5, 16.6 | 10.3, 11.0, 10.1 |
+| with `node` and TLS: it listens | 10.8, 10.8, 8.6 | 6.9, 6.0, 5.8 |
+| it serves HTTP | 46.0, 37.4, 41.5 | 13.8, 14.1, 14.3 |
+| its CPU by then | 9.9, 8.8, 9.5 | 4.2, 4.0, 3.6 |
+| `reboot.py`: the first grant | 10.7, 8.8, 9.0 | 5.4, 6.7, 6.4 |
+| every promote is granted within 1 s from | 17.9, 11.3, 14.4 | **10.3**, 9.3, 9.4 |
+| an agent alone on a core has its socket | 2.4, 1.8, 1.6 | 1.2, 1.0, 1.1 |
+
+**The target was met in two runs of three**, and with no HTTP and a small roster. With the full roster a node's disk check ended after up to 11 s.
+
+A warm node's first wave is as before. In `OneHotNode.java`, with no archive, its promotes' p99 was 14.0, 9.9 and 11.3 ms before, and 9.2, 11.8 and 12.7 after.
+
+## The archive of classes
+
+By itself, in one run, it cut a node's CPU until it listens from 2.3 to 1.5 s, and until it serves HTTP from 5.7 to 3.2. It fits only one Java and one jar, so a release cannot ship it.
+
+| who makes it | verdict |
+| --- | --- |
+| A node as it exits, or Java's `AutoCreateSharedArchive` | A power cut is no exit, and Java 17 lacks the flag |
+| A running node | Not tried. It stops the node while it writes |
+| The first start, before the node | An upgrade would keep each node down 10 s longer |
+| **A second process, in the background at the first start** | It takes 8 to 11 s of CPU, and writes 41 MB |
+
+`ClassTraining` starts one node twice, with TLS, then an agent, and plays the drill. It founds no cluster, whose timeouts a process of low priority would miss.
+A real restart then finds all but a few hundred of its 5,700 classes there. Java 17 leaves out picocli's, which are of an old format.
+
+We first trusted Java's own checksum, `-XX:+VerifySharedSpaces`. It found zeroed blocks, but **Java 17 crashed on an archive that was cut short**. So the launcher keeps a checksum itself, and makes a bad archive again.
+The mapped file adds about 15 MiB to an agent's resident memory.
+
+## The compiler
+
+We expected the normal priority to win. It lost until the node listens, since the compiler then works on code that never runs again. The low priority lost afterwards.
+The first two columns are the CPU seconds of a node, and means of five runs in which each variant had each core once. The last is one run of `reboot.py`. All have the archive.
+
+| the compiler's nice value | until it listens | until it serves HTTP | every promote within 1 s from |
+| --- | --- | --- | --- |
+| 0 | 2.05 | 3.96 | 10.9 |
+| **4** | 1.63 | 3.05 | 10.5 |
+| 10, as before | 1.52 | 2.96 | 15.2 |
+
+Only root may raise a priority, so it cannot begin low. It begins at 4, and the warm-up's end lowers it to 10, which leaves a warm node as it was.
+
+| also tried | result |
+| --- | --- |
+| The usual compile thresholds | 1.5 s until it listens against 1.9, in one run at nice 0. Not kept, for the next row's reason |
+| Early thresholds for Tidepool's own classes alone | The first wave compiled for 5.2, 5.3 and 4.3 µs a request, against 2.5, 1.9 and 2.9. Its p99 was worse in all three runs |
+| Late thresholds for 19 packages that only a start uses | 1.97 s against 2.05, which is noise |
+| Only the quick compiler | 1.4 s against 1.9, likewise. Not kept: HTTP and gRPC would never get the optimizing one |
+| Dropping queued compilations after 50 ms, or 1 s | 1.78 and 1.56 s against 1.61 |
+| No huge pages; no checks of bytecode | 1.64 and 1.53 s against 1.61 |
+
+Joining strings with no method handles, and the changes to the roster and to TLS, were not timed by themselves.
+
+## What is left
+
+- Of a node's 1.7 s until it listens, picocli and the log's set-up take about 0.3. `up` itself takes 1.0 s of the same core, and systemd's units do without it.
+- A node with `--tls-cert` still pays for Netty's test, and reads its key before it votes.
+- The gateway's start costs about 1 s while the node recovers. We did not put it off, since after a power cut of all zones no other node would serve HTTP.
+- A node that serves HTTP asks the catalog about its own cells until it has settled, or for 5 minutes. We did not measure what the later index gains.

@@ -95,6 +95,23 @@ class DispatcherTest {
     }
 
     @Test
+    void aMomentWithoutACoreIsNotTakenForSecondsOfWork() {
+        var node = new Stalled();
+        for (int i = 0; i < 5_000; i++) {
+            node.hear(BEGIN, Priority.CLIENT, random.nextLong() | 1, i);
+        }
+        node.serveOneTurn();
+        clock.runFor(300 * Scheduler.MS);
+        node.serveOneTurn();
+        assertThat(node.dispatcher.delayMs(Priority.CLIENT)).isBetween(300, 1_000);
+
+        for (int i = 5_000; i < 6_000; i++) {
+            node.hear(BEGIN, Priority.CLIENT, random.nextLong() | 1, i);
+        }
+        assertThat(node.serveAll()).hasSize(6_000);
+    }
+
+    @Test
     void oneSubjectCannotFillTheQueue() {
         var node = new Stalled();
         node.hear(BEGIN, Priority.CLIENT, 1, 7);
@@ -158,6 +175,13 @@ class DispatcherTest {
                 }
             };
             listener.heard(caller, Envelope.request(method, priority, exchange, new Numbered(number)));
+        }
+
+        void serveOneTurn() {
+            int before = served.size();
+            loop.resume();
+            clock.runUntil(() -> served.size() > before, 0);
+            loop.pause();
         }
 
         List<Long> serveAll() {

@@ -2,6 +2,7 @@ package dev.tidepool.rpc;
 
 import dev.tidepool.env.LongMap;
 import dev.tidepool.env.Network;
+import dev.tidepool.env.Scheduler;
 import java.util.ArrayDeque;
 
 /** A first-in, first-out queue of jobs, bounded by the memory that they hold. */
@@ -10,6 +11,12 @@ final class Lane {
     private static final int JOB_BYTES = 320;
 
     private static final int TURNS_AVERAGED = 8;
+
+    /**
+     * How far the forecast may run ahead of the oldest job's age. A moment without a core makes it seconds, for which the
+     * node would shed requests, and their callers would wait twice as long before they asked again.
+     */
+    private static final long FORESIGHT_NS = 500 * Scheduler.MS;
 
     private final ArrayDeque<Job<?, ?>> jobs = new ArrayDeque<>();
 
@@ -82,7 +89,8 @@ final class Lane {
 
     /** The age of the oldest job, or the time that all will take if that is more, as it is when a flood begins. */
     long delayNs(long nowNs) {
-        return jobs.isEmpty() ? 0 : Math.max(nowNs - jobs.peek().arrivedNs(), jobs.size() * perJobNs);
+        long ageNs = jobs.isEmpty() ? 0 : nowNs - jobs.peek().arrivedNs();
+        return Math.max(ageNs, Math.min(jobs.size() * perJobNs, ageNs + FORESIGHT_NS));
     }
 
     /** For how long no turn has emptied the lane. */

@@ -125,6 +125,11 @@ public final class Health {
         return patience.forAny();
     }
 
+    /** How much longer than usual the node is given for a heartbeat, as after its reboot. */
+    public long extraPatienceNs(int node) {
+        return patience.forNode(node) - Prober.PING_TIMEOUT_NS;
+    }
+
     public LoadGauge load() {
         return load;
     }

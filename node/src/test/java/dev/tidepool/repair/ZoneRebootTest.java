@@ -39,8 +39,8 @@ class ZoneRebootTest {
 
         pool.within(70 * SECOND, () -> isMended(pool.census()));
         assertThat(run.wrongVerdicts()).isZero();
-        // A third of the cells have a dead member to replace later, and some others are renewed in a lull.
-        assertThat(pool.census().swapped()).isLessThan(5L * touched.size() / 2);
+        // Cells with no slack are renewed in a lull, and again when their last members are back.
+        assertThat(pool.census().swapped()).isLessThan(3L * touched.size() / 2);
     }
 
     /** The few cells that had all three dead nodes as members wait for an operator. */

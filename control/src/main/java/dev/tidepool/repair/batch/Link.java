@@ -20,6 +20,12 @@ final class Link {
     /** After a miss a batch is one datagram, since it is lost with any of its parts. */
     private static final int LEAST_BYTES = 1_000;
 
+    /**
+     * In a large cluster a link has too few batches to learn that its node is late, so it also waits one part in this many
+     * of what the node's observers would.
+     */
+    private static final int HEARTBEAT_PATIENCE_PARTS = 12;
+
     private static final long ABSENT_CHECK_NS = 2 * Scheduler.SECOND;
 
     /** A node that was given up is tried until nobody has asked after it for this long. */
@@ -118,7 +124,8 @@ final class Link {
         }
         var flight = new Flight(entries);
         awaited = flight;
-        timer = scheduler.after(backoff.patienceNs(links.rpc.random()), flight::missed);
+        long extraNs = links.health.extraPatienceNs(node) / HEARTBEAT_PATIENCE_PARTS;
+        timer = scheduler.after(backoff.patienceNs(links.rpc.random()) + extraNs, flight::missed);
         return !backoff.isSlow();
     }
 

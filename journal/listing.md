@@ -76,6 +76,8 @@ Nodes of 0.4.0 cannot say what they hold. They are believed while every node ans
 **A fault that the measurement found.** A node that the last search had not heard got one request and 100 ms. After one search that heard nobody, all nodes were such, a pass took longer, and 20 lists in a row were incomplete on a healthy cluster.
 A node that finds itself named as silent now says at once that it is at work.
 
+On 27 real nodes we stopped a cell's seven members and wiped four, and then all. `list` exited with 5 and `bar` with 4. They named a lost shard, and after `recover catalog` the list named the volume. After `recover volumes` it was complete.
+
 **Measured.** 500,000 volumes on 24 node processes that shared 3 cores, on a machine at a load of 90. That is three times the rows for each core of the runs above, and we did not run 2,000,000.
 One client made 20 lists of a server's volumes, about a minute after all nodes had restarted, and 20 more with a rack of two nodes stopped and repair off. One run each, and the second row is a later build with other changes too.
 

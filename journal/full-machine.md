@@ -105,7 +105,7 @@ At 2,000 promotes a second, which is what a fleet's node gets, a request costs 2
 ## Left open
 
 In two runs of `zone`, 4 and 12 of some 200,000 checks by the returning zone went unanswered. A third run, with the second's seed, answered all, but 11 took 1 to 3.8 s.
-Those were all due 4 to 6 s after the zone's return, when the checks' p99 rose from 15 ms to 388. We did not find the cause.
+Those were all due 4 to 6 s after the zone's return, when the checks' p99 rose from 15 ms to 388. The cause [was found later](overload.md#a-forecast-of-seconds).
 
 ## Not tried
 

@@ -174,7 +174,7 @@ One run each, same seed. The price is longer hints: with a limit of 10 s, 887,00
 
 ## A little too much
 
-In the benchmark a few checks of a returning zone went unanswered, and a stale read waited 4.5 s, while most took well under a second.
+In the benchmark a stale read waited 4.5 s, while most took well under a second.
 We had each client note every hold, send and reply of a slow request, and played `stale-discovery` with 18 nodes and 3,000 servers on four cores.
 The eight slowest had spent nearly all of their 4.6 to 4.8 s held in their own client, and nodes then answered in about 20 ms. Of 68 rounds that were refused,
 53 had joined a line of two to four. One server had three reads refused with 6 s left, and told to come back after their deadline. The generator was saturated too, so that run gives causes and no figures.
@@ -206,6 +206,25 @@ After a tenfold flood from 10,000 clients it is 5.5 s, where it was 2.0.
 
 Two things stay as they were. After one second at ten times the load, 202 of 62,500 reads still get hints past their deadline, down from 952. And a tenfold flood from
 3,000 clients with timeouts of 0.3 s gets 2% of the nodes' capacity, since one request from each already makes a longer queue than that.
+
+## A forecast of seconds
+
+As the benchmark's dead zone returned, 4 and 12 of some 200,000 checks went unanswered. We took that for the fault above, since all were due over 3 s after the first. That was wrong.
+
+With the same notes in each client, we played `zone-death --full --trim --warmup-ms 6000 --seed 9502` six times on 32 cores. In five runs no check waited over 131 ms, with or without the change to the limiter.
+In the other, the host kept the machine's cores waiting, and the checks' p99 was 406 ms for a second. Twelve took over 1 s, and the three slowest 2.6 to 3.3 s. None of those three had been held.
+
+Each had three answers within 0.3 s, two refusals with hints of 1.4 to 3.2 s, and nothing from the other two members. It then waited for twice the delay that the nodes had reported, asked again, and was answered at once.
+A node reports the larger of its oldest request's age and a forecast: the queue's length times the time that a request has lately taken. A moment without a core counts as such time.
+In `DispatcherTest`, a gap of 0.3 s makes 5,000 requests look like 2.9 s of work. From 1 s a node sheds, mostly in silence, and a report may be 5 s, which keeps a client quiet for 7. We did not catch an unanswered check, but that would make one.
+
+| option | verdict |
+| --- | --- |
+| Judge the pace by the quicker of the last two turns | It mends one gap, and not a run of them |
+| Hints by the age alone; or repeat after at most 1.5 s | Each mends one use of the wrong figure, and the node still sheds |
+| **The forecast may exceed the age by 0.5 s** | Chosen. It bounds shedding, hints and the wait before a repeat alike. A flood's start still shows at once, since clients make their longest pauses from 225 ms |
+
+The simulated crowd did not show this fault, and so could not rank these. Its nodes are ten times slower, and where they reported seconds, their queues really took that long.
 
 ## Storms
 

@@ -564,7 +564,7 @@ records, abandon tries after a few milliseconds, and send answered writes again.
 
 The faults of `6c8059d` and `79bb555` were not isolated. Both probably came from a creation that was cut off, whose cell repair had set aside.
 `d0c438b` gives such a cell a try at mending, and the one run after it here is too short to prove that. No soak of 30 minutes has passed on the final code.
-Another run of that code, with seed 7007, [met the cell that waits for `unbar`](bars.md) after 2 minutes.
+[The eighth check](#the-node-that-stayed-rebooted) found the cause of the second. Another run of that code, with seed 7007, [met the cell that waits for `unbar`](bars.md) after 2 minutes.
 
 The judge raised three false alarms. Four calls went to an agent that was still starting, so a round now waits for the agents. One write was under way when
 a run was stopped by hand. And the retry of a vetoed attach is refused as `condition_failed`, not `no_such_server`, which the judge now allows.
@@ -627,3 +627,64 @@ and for a death 2 s to find it. The renewal's census is checked again. During th
 | An agent's retry of a refusal may show another record | Any record, even an earlier or a made-up one, from any agent | Only if its server has no copy, and no earlier epoch |
 | A round waits for the agents | An agent that stayed stuck for up to 180 s | 15 s from when the cells are whole |
 | A write was under way when a run was stopped by hand | Nothing, as the judge was not changed for it | |
+
+# The eighth check, for 0.5.0
+
+Another model that wrote no product code ran the soak on `9489b37` and on the fixes as they landed, and read their diffs. It had 4 cores of a machine
+at a load of 25 to 100, and often two soaks shared them. So no time below is a measure of speed. **No wrong answer or lost write of the product was found.**
+
+## The promises, and what the soak does about each
+
+| Promise | Faults | Judged by |
+| --- | --- | --- |
+| An acknowledged write survives any 3 disks; operations are strictly serializable; an epoch has one primary; names can be used again | All | The search for an order, and a read of every volume at the end |
+| A stale location gives no wrong answer | Drains and repairs, under callers that keep their routes | The same search |
+| A write applies once, and a retry gets the first answer | Abandoned tries, repeats, and **packets that come seconds late or twice** | The search, and each repeat |
+| An empty, damaged, restored or cloned disk gives no wrong answer | Wipes, old images, clones, **damaged logs, and folders restored by rsync**, each left alone with those that missed its votes | The search |
+| Folders that were all restored make no quorum | **Every node boots on a backup, and then the true disks return** | The search |
+| A full or failing disk acknowledges nothing | **Up to 7 disks are full, hang or fail, and then lose power** | The search |
+| Watches go forward; a complete list is complete; a barred or revoked server gets nothing | All | A check for each |
+| A server with a copy is let in | All | **`forbidden` is now an answer that the order must explain** |
+| Callers that reach a quorum commit | One node dead, paused or **with a hung disk**; **a dead rack**; no node reaches another. **Each has a wave of 200 promotes and attaches** | No call of a Java client or agent to a hot or cold volume goes unanswered |
+| Cells heal with no operator | All | Whole within 180 s. **Each volume whose last call went unanswered must then answer** |
+
+What is bold is new. The soak has one zone and true clocks, and no TLS, key rotation, standing vouch, `recover` or overload, so it says nothing of those.
+
+## Runs
+
+| Commit, seed | Minutes | Calls | Disks destroyed | Result |
+| --- | --- | --- | --- | --- |
+| `9489b37`, 8101 | 8, stopped | 90,994 | 8 | **A volume was [blocked by a bar](bars.md#a-veto-that-blocked-a-cell)**, and four nodes stayed "rebooted" until `unbar` |
+| `63896f8`, 8102, mostly new rounds | 8 | 81,255 | 6 | Passed |
+| `812c5ee`, 8103 | 10 | 108,114 | @8103 | No wrong answer. On shared cores one healing took over 70 s, which these runs reported early |
+| The drafts of the override and of the stamps, 8104 | 8, stopped | 60,808 | @8104 | The same, with 96 s |
+| `ab0a177`, 8105 | 12 | 106,033 | 12 | Passed |
+| `ab0a177` with Java clients and two agents of 0.4.0, 8106 | 4 | 44,680 | 0 | Failed, by [a fault of the soak](#a-restore-that-restored-nothing). No finding before it |
+| `a0825cd`, 8107 | 11 | @8107 |
+| The draft of `da9c56e`, 8108, five kinds of round | 5 | 40,280 | 3 | Passed |
+@MORE
+Both runs that were stopped by hand lack the calls then under way. In 8101 one read therefore saw an attach that the record does not have.
+
+## The node that stayed rebooted
+
+It had two causes. One was the blocked volume, whose cell could not be renewed. The other fits the run of `79bb555`, in which every cell was whole.
+A creation that is cut off leaves a cell on one node. If three of its other seats are then wiped, nothing can mend it. `status` left such a cell out of its count of cells,
+but not out of the node's old seats. So after a reboot the node was "rebooted" until the row was dropped, over ten minutes later.
+
+This was found by reading, and reproduced in simulation, where rows are kept for 60 s: the node was "up" after 85 s, against 5 s with a cell that could be mended.
+The count now skips such cells, and the same case takes 25 to 45 s, most of it the wait before the catalog is asked. The first try at a reproduction wiped
+four nodes at once, which lost real cells too and showed nothing.
+
+## A restore that restored nothing
+
+In 8106 every folder was restored with `rsync -a` after a power cut. Seven nodes did not take theirs for a copy, and 374 answers then gave an epoch a second record.
+It looked like a hole in the guard. But the cut had lost the files' times, so rsync had skipped them, and the logs were the true ones. The nodes rightly served:
+the history up to there has no finding, and 12 volumes that changed after the backup read right. It was the round's next step, the return of the earlier images,
+that rolled the whole cluster back, which the manual forbids. That round now uses only options that compare contents or ignore times. The author of the guard agreed.
+
+## From the diffs
+
+- After the override, one vote of a member that lacks the mark could carry an attach past a successful bar. The journal said so, and the promises did not.
+- A node that dies soon after its reboot is found after up to 10 s, not 2.
+- A zone that reboots behind a cut now waits, so `RebootTest`'s story of that needs a vouch or one link. Its limits are the same.
+- The simulator's `Chronicle` takes a value and its override as one, which is sound as it also compares their states. `InventoryTest` had come to accept two verdicts for a removed server, and now names one.

@@ -168,7 +168,8 @@ class Judge:
         yield f"{sum(bar['code'] <= 1 for bar in self.of['bar'])} bars held, {len(self.of['revoked'])} calls with revoked credentials"
         fates = Counter(fate for entry in self.of["whole"] for fate in entry["destroyed"].values())
         longest = max((entry["seconds"] for entry in self.of["whole"]), default=0)
-        yield f"Disks destroyed: {dict(fates)}. No cell lost more than three, so no loss is excused."
+        most = max((len(entry["destroyed"]) for entry in self.of["whole"]), default=0)
+        yield f"Disks destroyed: {dict(fates)}, at most {most} in a round. No loss is excused."
         yield f"Whole {len(self.of['whole'])} times, at most {longest:.0f} s after the faults ended"
 
 

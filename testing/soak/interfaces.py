@@ -68,6 +68,8 @@ class Interfaces:
             "-XX:TieredStopAtLevel=1",
             "-Xmx512m",
             "-XX:+UseSerialGC",
+            # Soaks side by side have the same process ids, and Java would warn of their files among its replies.
+            "-XX:-UsePerfData",
             f"-Djffi.boot.library.path={lib}/jni",
         ]
         self._java = Helper([*java, "-cp", lib / "tidepool.jar", HERE / "JavaCaller.java"], work / "java.log")

@@ -66,15 +66,12 @@ And a client of 0.4.0 hears no veto, and repeats its accept. A member that vetoe
 
 **When `bar` succeeds.** One vote is now enough to force a value, so a quorum of marks no longer is. The search of a bar requires three things:
 
-- No member of any cell lacks the mark.
+- No member of any cell lacks the mark. That was [too little](#a-member-that-came-later).
 - A cell that lacks a member, or has a rebooted one, gets a slot decided. A paused proposer may have seen a vote that was lost since.
 - So does a cell with an open vote in a drawn ballot, which may have replaced the vote that such a proposer saw.
 
-**The price.** `bar` exits with 4 while a silent node still has seats, where it used to succeed. For a dead node that lasts until repair has replaced it, and for a dead rack through the 10 minutes' hold as well.
-It hands the volumes over all the same, and the members that have the mark veto. We chose an honest "unknown" for an operator over a volume that cannot fail over.
-
-**What is left.** A node without the mark can become a member after the success, if it is given a seat before gossip reaches it, or if its disk is restored.
-If it then votes for an attach of the server, and the proposer finds no quorum without it, the attach is granted. That takes three more members that are silent or rebooted, within the same time. Running `bar` again hands that volume back.
+**The price.** `bar` exits with 4 while a node is silent, where it used to succeed. It hands the volumes over all the same, and the members that have the mark veto.
+We chose an honest "unknown" for an operator over a volume that cannot fail over.
 
 **Checks.** `BarTest` has each of these cases, and `BarRaceTest` runs a real `bar` among half-done writes, wipes and cuts. With members that ignore the override, a volume goes unanswered in 17 of its 30 seeds.
 With the old rule for success, a volume names the server after a successful bar in 13. The cell simulator used to lift all bars before its test of progress, which is why it never saw the fault. It now leaves them.
@@ -82,7 +79,41 @@ Seeds 1 to 36,000 pass, with 3,469 overrides, and so do 1,000 seeds of `BarRaceT
 `bar.pml` checks the rule for success. Its search for the replaced vote needs 5 members and 4 ballots, and did not end in 30 s, so only `BarTest` shows that the third condition is needed.
 
 On 8 real nodes we stopped three members, had the primary promote through a fourth, wiped that one, started all and ran `bar`. With 9489b37 it exited with 4, and the volume answered no read.
-Now it exits with 1, and clients of 0.5.0 and 0.4.0 read the stand-in's record. A `bar` sent right after a node was killed exited with 0 within 5 s, as repair was faster than it. A 4-minute soak with seed 7007 passed, on 45,357 calls.
+Now it exits with 1, and clients of 0.5.0 and 0.4.0 read the stand-in's record. A 4-minute soak with seed 7007 passed, on 45,357 calls.
+
+## A member that came later
+
+A node without the mark could become a member after the success, vote for an attach of the server, and have the override force that through. We knew it from reading, and stated it as a limit.
+`BarTest` then showed the grant with all seven members up: one had a disk from before the bar, and three more had rebooted out of touch, so no quorum could leave it out.
+
+**An old disk.** A node now votes for no attach until it has been level with three other rosters since its start, which is the standing vouch's rule. Promotes and takeovers need no such rule, as no record names the server after a success.
+A creation needs a quorum of installs, which one old disk is not.
+
+| What such a node answers | Trouble |
+| --- | --- |
+| A veto | After a power cut, sound attaches would be refused as `barred`, and a keyed one for good |
+| Nothing, or "busy" | A promote that must first finish an open attach would wait for gossip |
+| **A deferral: the proposer gets around it or overrides it as for a veto, but proposes its own attach again** | Chosen |
+
+A proposer whose promote waits behind its own deferred attach ends that attach as unknown. A client of 0.4.0 drops the deferral and repeats its accept.
+A restart with the mark is no exception, since the run before it may have begun on an old disk.
+
+**A node that was silent, and gets a seat.**
+
+| Option | Trouble |
+| --- | --- |
+| The offer of a seat carries a sum of the driver's bars | The seat can be granted before the bar, and the swap or creation decided after its success |
+| A new member compares rosters with its cell before its first attach | A round among the members in each attach of a wave, and a state for each seat |
+| `bar` also marks the silent nodes, and members veto a seat for one until it clears its mark | A veto on repair's path, and a race between clearing and the next bar. Three silent nodes could still pass for an old disk's three peers, so it would excuse only two |
+| **`bar` succeeds only once every node that is not removed has the mark** | Chosen |
+
+We reasoned about the first three, and built none. The price is high in a large cluster, where some node is nearly always dead: `bar` exits with 4 until that one is back or removed, as `credential revoke` does. The third option is the way to lower it.
+The caller's roster may lack a new node, so a node that knows of other nodes than the caller also keeps the bar from succeeding.
+
+**What it rests on.** Four nodes that all go back to disks from before the bar can be each other's three peers. A removed node is taken to be off, or to know of its removal.
+A new node is missed if it has compared rosters before the bar, and no other node has heard of it by the end of the search.
+
+**A second reading of the override** found no way to break consensus. It carries the highest vote of all promises, any other value comes from a quorum of its own, and a ballot sends one value. No caller's command can look like the mark, as only swaps and takeovers end a value without an id.
 
 ## Saying that it is barred
 

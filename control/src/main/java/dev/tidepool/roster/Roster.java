@@ -26,6 +26,7 @@ public final class Roster {
     private final Ledger ledger;
     private final RosterView view;
     private final Gossip gossip;
+    private final Freshness freshness;
     private final ServerLookUp servers;
     private final OwnEntries own;
 
@@ -49,6 +50,8 @@ public final class Roster {
         });
         var peers = new Members(self.id(), this.seeds, view);
         gossip = new Gossip(rpc, dispatcher, RosterMethods.TOPIC, ledger, peers);
+        freshness = new Freshness(self.id(), view);
+        gossip.onLevel(freshness::levelWith);
         dispatcher.serve(RosterMethods.SAVE, this::save);
         Charter.serve(store, dispatcher);
         servers = new ServerLookUp(this, seeds, rpc, dispatcher);
@@ -86,6 +89,10 @@ public final class Roster {
 
     public ServerLookUp servers() {
         return servers;
+    }
+
+    public Freshness freshness() {
+        return freshness;
     }
 
     public Gossip gossip() {

@@ -102,7 +102,7 @@ public final class DiskCheck {
         ticker = new Ticker(store, rpc, roster, health, trust, witnessed);
         partners = new PartnerSync(store, replicas, health, rpc.scheduler(), PartnerSync.everything(rpc));
         evidence = new Evidence(trust.lineage);
-        StandingVouch.follow(self, roster, trust::followStandingVouch);
+        StandingVouch.follow(roster, trust::followStandingVouch);
         trust.onChange(new StandingsPublisher(trust, roster, rpc.scheduler())::changed);
         dispatcher.serve(WitnessService.SUPERSEDED, (tick, unused) -> {
             evidence.add(tick);

@@ -1,13 +1,9 @@
 package dev.tidepool.witness;
 
-import dev.tidepool.cell.Seat;
 import dev.tidepool.roster.Roster;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterListener;
 import dev.tidepool.roster.RosterView;
-import dev.tidepool.topology.NodeInfo;
-import java.util.HashSet;
-import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -17,31 +13,21 @@ import java.util.function.Consumer;
  * journal/five-until-renewed.md.
  */
 public final class StandingVouch {
-    /**
-     * A disk's own copy of the setting may be as old as the disk, so a node believes it only once it has been level with
-     * this many peers since its start. A cell's four members have that many. Taking the vouch back holds if fewer missed it.
-     */
-    public static final int PEERS = Seat.MAJORITY - 1;
-
     private static final String SETTING = "disks.vouched";
 
-    private final int self;
-    private final RosterView view;
+    private final Roster roster;
     private final Consumer<Boolean> follower;
-    private final Set<Integer> level = new HashSet<>();
-    private boolean current;
     private boolean applies;
 
-    private StandingVouch(int self, RosterView view, Consumer<Boolean> follower) {
-        this.self = self;
-        this.view = view;
+    private StandingVouch(Roster roster, Consumer<Boolean> follower) {
+        this.roster = roster;
         this.follower = follower;
     }
 
     /** Tells the follower whenever the vouch begins or ceases to apply to this node. At a start it does not. */
-    static void follow(int self, Roster roster, Consumer<Boolean> follower) {
-        var vouch = new StandingVouch(self, roster.view(), follower);
-        roster.gossip().onLevel(vouch::levelWith);
+    static void follow(Roster roster, Consumer<Boolean> follower) {
+        var vouch = new StandingVouch(roster, follower);
+        roster.freshness().onCurrent(vouch::review);
         roster.view().listen(new RosterListener() {
             @Override
             public void settingChanged(String name) {
@@ -60,24 +46,9 @@ public final class StandingVouch {
         return new RosterChange().enforce(SETTING, Boolean.toString(given));
     }
 
-    private void levelWith(int peer) {
-        if (!current && level.add(peer) && level.size() >= PEERS) {
-            // A machine's nodes are rolled back together. Three nodes elsewhere may be down, and a small cluster has
-            // few more.
-            long elsewhere = view.nodeIds().stream().filter(this::isElsewhere).count();
-            current = level.stream().filter(this::isElsewhere).count() >= Math.min(PEERS, elsewhere - PEERS);
-            review();
-        }
-    }
-
-    private boolean isElsewhere(int peer) {
-        NodeInfo own = view.node(self);
-        NodeInfo other = view.node(peer);
-        return own != null && other != null && !own.machine().equals(other.machine());
-    }
-
+    /** A disk's own copy of the setting may be as old as the disk. */
     private void review() {
-        if (applies != (current && isGiven(view))) {
+        if (applies != (roster.freshness().isCurrent() && isGiven(roster.view()))) {
             applies = !applies;
             follower.accept(applies);
         }

@@ -26,6 +26,9 @@ final class Coverage {
     /** If not, the asker confirms what rests on proven seats by their digest alone. */
     private final boolean namesAll;
 
+    /** A bar is saved only on the nodes that its caller knows of. */
+    private final boolean barMissedNodes;
+
     private final long proven;
     /** By node and incarnation. A node's rows name the same few hundred again and again. */
     private final LongMap<Presence> presences = new LongMap<>();
@@ -37,7 +40,9 @@ final class Coverage {
     Coverage(RosterView roster, Findings.Inquiry inquiry, ProvenSeats provenSeats) {
         this.roster = roster;
         silent = Set.copyOf(inquiry.search().silent());
-        namesAll = inquiry.thorough() || inquiry.asked() != Findings.Inquiry.digestOf(roster.nodeIds());
+        boolean askedOthers = inquiry.asked() != Findings.Inquiry.digestOf(roster.nodeIds());
+        namesAll = inquiry.thorough() || askedOthers;
+        barMissedNodes = inquiry.everyVote() && askedOthers;
         proven = provenSeats.digestWithout(silent);
     }
 
@@ -110,7 +115,7 @@ final class Coverage {
     }
 
     boolean givenUp() {
-        return doubtful.size() > MAX_DOUBTFUL;
+        return barMissedNodes || doubtful.size() > MAX_DOUBTFUL;
     }
 
     private void assume(Seat seat, Presence presence) {

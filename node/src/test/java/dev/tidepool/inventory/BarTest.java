@@ -2,6 +2,7 @@ package dev.tidepool.inventory;
 
 import static dev.tidepool.env.Scheduler.MS;
 import static dev.tidepool.env.Scheduler.SECOND;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.catalog.ShardMap;
@@ -16,11 +17,19 @@ import dev.tidepool.consensus.Accept;
 import dev.tidepool.consensus.Ballot;
 import dev.tidepool.consensus.Consensus;
 import dev.tidepool.consensus.Vote;
+import dev.tidepool.driver.Driver;
+import dev.tidepool.driver.Outcome;
+import dev.tidepool.driver.Request;
+import dev.tidepool.driver.Route;
 import dev.tidepool.inventory.ServerChange.Status;
 import dev.tidepool.repair.Pool;
+import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterChange;
+import dev.tidepool.roster.RosterEditor;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Priority;
+import dev.tidepool.topology.NodeInfo;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -79,15 +88,88 @@ class BarTest {
         assertThat(record()).isEqualTo(FIRST);
     }
 
-    @Test
-    void aBarSucceedsOnlyOnceAMemberThatMissedItIsReplaced() {
-        pool.change(new RosterChange().stopRepair(true));
-        pool.kill(members.get(6));
+    /** It has no seat, but a swap or a creation could give it one before gossip reaches it. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aBarSucceedsOnlyOnceANodeThatMissedItIsBackOrRemoved(boolean removed) {
+        int away = members.get(6);
+        pool.network.isolate(node -> node == away);
+        pool.within(
+                60 * SECOND,
+                () -> pool.census().cellsWithAtMost(6) == 0 && !pool.members(0).contains(away));
+        pool.clock.runFor(30 * SECOND);
         assertThat(bar("s3")).isEqualTo(Status.UNKNOWN);
 
-        pool.change(new RosterChange().stopRepair(false));
-        pool.becomesWholeWithin(30 * SECOND);
+        if (removed) {
+            pool.kill(away);
+            pool.change(
+                    new RosterChange().setRole(requireNonNull(roster.node(away)).name(), NodeRole.REMOVED));
+        } else {
+            pool.network.heal();
+        }
+        pool.clock.runFor(10 * SECOND);
         assertThat(bar("s3")).isEqualTo(Status.OK);
+    }
+
+    @Test
+    void aBarFailsIfItsCallerKnowsFewerNodesThanAnotherNodeDoes() {
+        List<Integer> nodes = roster.nodeIds();
+        List<Integer> informed = nodes.subList(0, 4);
+        pool.change(new RosterChange().stopRepair(true));
+        pool.network.cut(from -> from < 0 || informed.contains(from), to -> to >= 0 && !informed.contains(to));
+        var newcomer = new NodeInfo("new", pool.infos.get(0).site(), "m-new", "127.0.0.1:6999");
+        var editor = new RosterEditor(pool.client, informed, node -> {});
+        assertThat(pool.<Boolean>await(done ->
+                        editor.apply(new RosterChange().addNode(newcomer), problem -> done.accept(problem == null))))
+                .isTrue();
+        pool.network.heal();
+        pool.network.cut(informed::contains, to -> to >= 0 && !informed.contains(to));
+        List<Integer> seeds = nodes.subList(4, 7);
+        var caller = new Inventory(pool.client, new ShardMap(roster, null), roster::nodes, seeds, node -> {});
+
+        assertThat(pool.<ServerChange>await(done -> caller.bar("s3", done)).status())
+                .isEqualTo(Status.UNKNOWN);
+    }
+
+    @Test
+    void aMemberWhoseDiskIsFromBeforeTheBarCastsNoVoteThatCouldBeForcedThrough() {
+        int restored = members.get(0);
+        pool.change(new RosterChange().stopRepair(true));
+        pool.clock.runFor(5 * SECOND);
+        var image = pool.storage(restored).disk().snapshot();
+        assertThat(bar("s3")).isEqualTo(Status.OK);
+
+        // With four suspect seats, only all seven members are a quorum.
+        List<Integer> rebooted = members.subList(0, 4);
+        rebooted.forEach(pool::losePower);
+        pool.storage(restored).disk().restore(image);
+        pool.network.cut(from -> from >= 0, rebooted::contains);
+        rebooted.forEach(pool::start);
+        pool.clock.runFor(3 * SECOND);
+        askVotes(List.of(restored), 1 << 21, ATTACH);
+
+        assertThat(record()).isEqualTo(FIRST);
+    }
+
+    @Test
+    void anAttachWaitsForRestartedMembersToCompareRosters() {
+        restartApart();
+        pool.clock.after(SECOND / 4, pool.network::heal);
+
+        assertThat(submit(new Action.Attach("s0", 1, "s3")).get(0))
+                .isInstanceOfSatisfying(
+                        Outcome.Answered.class,
+                        answered -> assertThat(answered.result().record()).isEqualTo(new VolumeRecord(2, "s0", "s3")));
+    }
+
+    @Test
+    void aPromoteGetsPastAttachesWhileNoMemberCanCompareRosters() {
+        askVotes(members.subList(0, 4), 1, ATTACH);
+        restartApart();
+
+        assertThat(submit(new Action.Attach("s0", 2, "s4"), new Action.Promote("s3", 2)))
+                .anySatisfy(outcome -> assertThat(outcome).isInstanceOf(Outcome.Unknown.class));
+        assertThat(record()).isEqualTo(new VolumeRecord(3, "s3", null));
     }
 
     @Test
@@ -143,6 +225,26 @@ class BarTest {
         voters.forEach(node ->
                 pool.client.ask(List.of(node), Consensus.ACCEPT, Priority.CLIENT, accept, 10 * MS, reply -> {}));
         pool.clock.runFor(20 * MS);
+    }
+
+    private void restartApart() {
+        pool.change(new RosterChange().stopRepair(true));
+        members.forEach(pool::kill);
+        pool.network.cut(from -> from >= 0, members::contains);
+        members.forEach(pool::start);
+        pool.clock.runFor(2 * SECOND);
+    }
+
+    /** Through one driver. The outcomes are in the order in which they came. */
+    private List<Outcome> submit(Action... actions) {
+        var driver = new Driver(pool.client, (lost, priority) -> {});
+        var route = new Route(pool.newest(cell));
+        var outcomes = new ArrayList<Outcome>();
+        for (Action action : actions) {
+            driver.submit(route, Request.of(action, 5 * SECOND), outcomes::add);
+        }
+        pool.within(10 * SECOND, () -> outcomes.size() == actions.length);
+        return outcomes;
     }
 
     private void wipe(int node) {

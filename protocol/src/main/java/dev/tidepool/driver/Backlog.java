@@ -306,6 +306,18 @@ final class Backlog {
         oneChangeToASlot = true;
     }
 
+    /** Writes keep their order, so a promote would wait for as long as members defer these. */
+    void abandonAttaches() {
+        waiting.removeIf(operation -> {
+            boolean attaches =
+                    operation.action instanceof Action.Attach || operation.action instanceof Action.Switchover;
+            if (attaches) {
+                giveUp(operation, Outcome.Reason.NO_MAJORITY);
+            }
+            return attaches;
+        });
+    }
+
     void abandon(Outcome.Reason reason) {
         waiting.forEach(operation -> giveUp(operation, reason));
         waiting.clear();

@@ -58,6 +58,9 @@ final class Proposer {
     /** No quorum of promises got around them. */
     private boolean overrides;
 
+    /** No member has vetoed the running phase's value outright. */
+    private boolean onlyDeferred;
+
     private int failedHelps;
     private long nextLocateNs;
 
@@ -260,16 +263,26 @@ final class Proposer {
         }
     }
 
-    /** The other members may still decide the value. Otherwise the slot is closed with another. */
-    void onVeto() {
+    /**
+     * The other members may still decide the value. Otherwise the slot is closed with another, unless members have only
+     * deferred it: it is then proposed again.
+     */
+    void onVeto(boolean deferred) {
         if (phase instanceof Accepting accepting) {
-            fallback.set(accepting.call().graceNs(), () -> {
-                vetoed.add(accepting.vote().value());
-                if (accepting.original()) {
-                    backlog.vetoProposed();
-                }
-                nextRound();
-            });
+            onlyDeferred &= deferred;
+            boolean canWait = deferred && priority != Priority.FAILOVER;
+            fallback.set(
+                    canWait ? QuorumCall.LONGEST_GRACE_NS : accepting.call().graceNs(), () -> {
+                        if (!vetoed.contains(accepting.vote().value())) {
+                            vetoed.add(accepting.vote().value());
+                        }
+                        if (accepting.original() && !onlyDeferred) {
+                            backlog.vetoProposed();
+                        } else if (accepting.original() && priority == Priority.FAILOVER) {
+                            backlog.abandonAttaches();
+                        }
+                        nextRound();
+                    });
         }
     }
 
@@ -292,6 +305,7 @@ final class Proposer {
                 urgency,
                 carried -> new Accept(route.cell(), before.slot() + 1, vote, carried),
                 this);
+        onlyDeferred = true;
         phase = new Accepting(call, before, vote, original);
         call.startAfter(first);
     }

@@ -266,8 +266,8 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
         if (member == null) {
             return;
         }
-        if (why == Denial.VETOED) {
-            proposer.guard(proposer::onVeto);
+        if (why == Denial.VETOED || why == Denial.DEFERRED) {
+            proposer.guard(() -> proposer.onVeto(why == Denial.DEFERRED));
             proposer.guard(this::askSpared);
             return;
         }

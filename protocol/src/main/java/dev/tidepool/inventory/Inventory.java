@@ -17,6 +17,7 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Lists volumes and storage servers, and bars and removes servers, for any party. Each callback runs once, later. */
 public final class Inventory {
@@ -78,17 +79,26 @@ public final class Inventory {
                     unreached -> evict(
                             server,
                             Names.standInFor(server),
-                            listing -> listing.discounting(unreached).seekingEveryVote(),
-                            report -> barred(server, enforced, report, done)));
+                            Listing::seekingEveryVote,
+                            report -> barred(server, doubt(enforced, unreached, report), report, done)));
         });
     }
 
-    private void barred(String server, boolean enforced, Eviction.Report report, Consumer<ServerChange> done) {
+    private @Nullable String doubt(boolean enforced, Set<Integer> unreached, Eviction.Report report) {
+        if (!enforced) {
+            return "; nodes of 0.4.0 could still give it a copy, so bar it again after `tidepool upgrade finish`";
+        }
+        // Even a node with no seat counts, since it could get one before it hears of the bar.
+        if (!unreached.isEmpty()) {
+            return "; it could still get a copy, so bar it again once the nodes that did not answer ("
+                    + unreached.size() + ") are back or removed";
+        }
+        return report.settled() ? null : "; it could still get a copy, so bar it again: " + report.doubt();
+    }
+
+    private void barred(String server, @Nullable String doubt, Eviction.Report report, Consumer<ServerChange> done) {
         String message = server + " is barred; volumes handed to their other copy: " + report.handedOver();
-        if (!enforced || !report.settled()) {
-            String doubt = enforced
-                    ? "; it could still get a copy, so bar it again: " + report.doubt()
-                    : "; nodes of 0.4.0 could still give it a copy, so bar it again after `tidepool upgrade finish`";
+        if (doubt != null) {
             done.accept(new ServerChange(ServerChange.Status.UNKNOWN, message + doubt, report.unanswered()));
             return;
         }

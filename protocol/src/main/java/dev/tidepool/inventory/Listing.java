@@ -92,7 +92,7 @@ final class Listing {
     }
 
     /**
-     * The page is then complete only if no discounted node is a member of any cell. Each cell in which a vote for a
+     * The page is then complete only if all nodes know of the same nodes as the asker. Each cell in which a vote for a
      * matching record may be out of sight is {@linkplain #onPassedOver passed over}.
      */
     Listing seekingEveryVote() {
@@ -236,11 +236,8 @@ final class Listing {
         fetch(name, outcome -> {
             if (outcome instanceof Outcome.Answered answered) {
                 List<Integer> members = answered.state().membership().nodes();
-                long unaware = members.stream().filter(discounted::contains).count();
-                if (unaware >= Seat.MAJORITY) {
+                if (members.stream().filter(discounted::contains).count() >= Seat.MAJORITY) {
                     doubt = noQuorum("volume " + name);
-                } else if (unaware > 0 && everyVote) {
-                    doubt = MEMBERS_MISSING;
                 }
                 if (query.matches(answered.result().record())) {
                     round.offer(name);

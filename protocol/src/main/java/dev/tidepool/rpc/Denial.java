@@ -12,7 +12,9 @@ public enum Denial {
     /** The member would need another member's word for it. An answer follows, as to a read. */
     UNPROVEN("the member cannot tell that it allows what was asked"),
     /** The member casts no vote for this value, whoever asks. A caller of 0.4.0 drops the reply. */
-    VETOED("it names a storage server that is barred or unknown");
+    VETOED("it names a storage server that is barred or unknown"),
+    /** As {@link #VETOED}, but only until the member has made sure that it knows every bar. */
+    DEFERRED("the member cannot yet tell whether the storage server is barred");
 
     static final List<Denial> ALL = List.of(values());
 

@@ -45,8 +45,8 @@ public final class Responder<R extends Writable> {
     }
 
     /** Tells any asker that its value gets no vote here. That is no fault of its credential. */
-    public void veto() {
-        send(Envelope.DENIED, out -> out.varint(Denial.ALL.indexOf(Denial.VETOED)));
+    public void veto(Denial why) {
+        send(Envelope.DENIED, out -> out.varint(Denial.ALL.indexOf(why)));
     }
 
     public void answer(R reply) {

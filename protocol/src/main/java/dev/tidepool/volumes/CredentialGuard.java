@@ -48,7 +48,7 @@ public final class CredentialGuard {
             case EXPIRED -> Outcome.Reason.CREDENTIAL_EXPIRED;
             case REVOKED -> Outcome.Reason.CREDENTIAL_REVOKED;
             case UNKNOWN_KEY -> Outcome.Reason.KEY_UNKNOWN;
-            case FORBIDDEN, UNPROVEN, VETOED -> Outcome.Reason.FORBIDDEN;
+            case FORBIDDEN, UNPROVEN, VETOED, DEFERRED -> Outcome.Reason.FORBIDDEN;
         };
     }
 

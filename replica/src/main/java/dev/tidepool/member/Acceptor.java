@@ -128,6 +128,9 @@ public final class Acceptor {
             replicas.bars().vetoedIn(accept.cell());
             return Answer.VETOED;
         }
+        if (replicas.bars().defers(vote.value())) {
+            return Answer.DEFERRED;
+        }
         Limits limits = replicas.limits();
         if (limits.shortage() != null && !limits.admitsVote(vote.value(), row.state(), forFailover)) {
             return Answer.NO_ROOM;

@@ -102,7 +102,8 @@ final class AcceptorService {
             case AFTER_SYNC -> acceptor.afterSync(() -> send(cell, answer, responder));
             case NEVER_FOR_ROOM -> replicas.refuseForRoom(responder);
             case NEVER_FOR_DISK -> responder.busy(SLOW_DISK_HINT_MS);
-            case NEVER_FOR_BAR -> responder.veto();
+            case NEVER_FOR_BAR -> responder.veto(Denial.VETOED);
+            case NEVER_FOR_ROSTER -> responder.veto(Denial.DEFERRED);
             case NEVER_FOR_FAULT -> responder.busy(Replicas.FAULTY_RETRY_MS);
         }
     }

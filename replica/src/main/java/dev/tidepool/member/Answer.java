@@ -19,6 +19,7 @@ public record Answer(
     static final Answer NO_ROOM = new Answer(When.NEVER_FOR_ROOM, AcceptorState.NO_SUCH_CELL, null);
     static final Answer SLOW_DISK = new Answer(When.NEVER_FOR_DISK, AcceptorState.NO_SUCH_CELL, null);
     static final Answer VETOED = new Answer(When.NEVER_FOR_BAR, AcceptorState.NO_SUCH_CELL, null);
+    static final Answer DEFERRED = new Answer(When.NEVER_FOR_ROSTER, AcceptorState.NO_SUCH_CELL, null);
     static final Answer QUARANTINED = new Answer(When.NEVER_FOR_FAULT, AcceptorState.NO_SUCH_CELL, null);
 
     /** When an answer may be shown to anyone, the node's own proposer included. */
@@ -32,6 +33,8 @@ public record Answer(
         NEVER_FOR_DISK,
         /** The value is one that {@link Bars} vetoes. */
         NEVER_FOR_BAR,
+        /** The value is one that {@link Bars} defers. */
+        NEVER_FOR_ROSTER,
         /** The replica is in {@link Quarantine}. */
         NEVER_FOR_FAULT
     }

@@ -1,10 +1,12 @@
 package dev.tidepool.member;
 
 import dev.tidepool.cell.Action;
+import dev.tidepool.cell.Batch;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Command;
 import dev.tidepool.consensus.Ballot;
 import dev.tidepool.consensus.Vote;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class Bars {
     private Predicate<String> barred = server -> false;
     private Predicate<String> unknown = server -> false;
+    private BooleanSupplier current = () -> true;
     private LongConsumer onVeto = cell -> {};
 
     public void onVeto(LongConsumer listener) {
@@ -29,6 +32,17 @@ public final class Bars {
     public void follow(Predicate<String> isBarred, Predicate<String> isUnknown) {
         barred = isBarred;
         unknown = isUnknown;
+    }
+
+    public void deferUntil(BooleanSupplier rosterIsCurrent) {
+        current = rosterIsCurrent;
+    }
+
+    /** An old disk may lack a bar. Once that has succeeded, no record names its server, so only an attach could. */
+    boolean defers(Batch value) {
+        return !current.getAsBoolean()
+                && !value.overridesVeto()
+                && value.commands().stream().anyMatch(command -> command.action() instanceof Action.Attach);
     }
 
     boolean refusesTakeover(@Nullable String secondary) {

@@ -39,7 +39,8 @@ Three runs of each, in turns. Times are in seconds from the start, for the slowe
 | every promote is granted within 1 s from | 17.9, 11.3, 14.4 | **10.3**, 9.3, 9.4 |
 | an agent alone on a core has its socket | 2.4, 1.8, 1.6 | 1.2, 1.0, 1.1 |
 
-**The target was met in two runs of three**, and with no HTTP and a small roster. With the full roster a node's disk check ended after up to 11 s.
+**The target was met in two runs of three**, and with no HTTP and a small roster. Three runs of `b8aa6c7`, which has later changes to repair, gave 10.0, 9.7 and 9.3 s, and one on Java 25 gave 11.2.
+With the full roster a node's disk check ended after up to 11 s.
 
 A warm node's first wave is as before. In `OneHotNode.java`, with no archive, its promotes' p99 was 14.0, 9.9 and 11.3 ms before, and 9.2, 11.8 and 12.7 after.
 

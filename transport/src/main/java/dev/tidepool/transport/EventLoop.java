@@ -4,7 +4,6 @@ import dev.tidepool.env.Invariant;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.transport.system.NativeLibraries;
 import dev.tidepool.transport.system.Poller;
-import dev.tidepool.transport.system.RunQueue;
 import dev.tidepool.transport.system.UdpSocket;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -45,8 +44,7 @@ public final class EventLoop implements Scheduler, Executor, AutoCloseable {
     private static final long LINGER_NS = 500_000;
 
     private final long originNs = System.nanoTime();
-    private final RunQueue runQueue = new RunQueue();
-    private final Moderation moderation = new Moderation(runQueue::waitedNs);
+    private final Moderation moderation = new Moderation();
     private final TimerHeap timers = new TimerHeap();
     private final ArrayDeque<Runnable> soon = new ArrayDeque<>();
     private final BlockingQueue<Runnable> handedOver = new LinkedBlockingQueue<>(MAX_HANDED_OVER);
@@ -169,8 +167,8 @@ public final class EventLoop implements Scheduler, Executor, AutoCloseable {
     }
 
     /** Called after each batch that a source has delivered. */
-    void heardPackets(int count, int requests) {
-        moderation.heard(count, requests);
+    void heardPackets(int count) {
+        moderation.heardPackets(count);
         flushIfOverdue();
     }
 
@@ -183,13 +181,10 @@ public final class EventLoop implements Scheduler, Executor, AutoCloseable {
 
     @SuppressWarnings("try") // The resource only closes the sockets.
     private void run() {
-        try (AutoCloseable sockets = this::closeSockets;
-                runQueue) {
-            runQueue.watchThisThread();
+        try (AutoCloseable sockets = this::closeSockets) {
             while (!closing) {
-                long startNs = nowNs();
                 if (!turn()) {
-                    sleep(startNs);
+                    sleep();
                 }
             }
         } catch (Throwable failure) {
@@ -235,16 +230,15 @@ public final class EventLoop implements Scheduler, Executor, AutoCloseable {
         flushedNs = nowNs();
     }
 
-    private void sleep(long turnStartNs) throws IOException {
+    private void sleep() throws IOException {
         long nowNs = nowNs();
         long leftNs = timers.nextDeadlineNs() - nowNs;
-        long napNs = moderation.napNs(nowNs - turnStartNs, nowNs);
-        boolean nap = napNs > 0;
+        boolean nap = moderation.isThick(nowNs);
         // Raised before the queue is looked at: a task is either seen here, or its sender sees the flag.
         sleeping = !nap;
         if (leftNs > 0 && handedOver.isEmpty() && urgent.isEmpty()) {
             if (nap) {
-                LockSupport.parkNanos(Math.min(leftNs, napNs));
+                LockSupport.parkNanos(Math.min(leftNs, Moderation.NAP_NS));
             } else {
                 // Rounded up, so that timers that are close together share a wake-up.
                 poller.sleep((leftNs - 1) / MS + 1);

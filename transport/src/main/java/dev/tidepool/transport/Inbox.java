@@ -30,9 +30,6 @@ final class Inbox {
     private final long[] lastRequestNsByKey = new long[KeyRing.MAX_ID + 1];
     private @Nullable Party node;
 
-    /** Counts the packets that bring new requests. */
-    int requests;
-
     /** A credential that is refused anyway must not hold up the retiring of its key. */
     Predicate<Claims> isGood = claims -> true;
 
@@ -121,7 +118,6 @@ final class Inbox {
             }
             return false;
         }
-        requests++;
         if (claims == null || isGood.test(claims)) {
             lastRequestNsByKey[request.keyId()] = scheduler.nowNs();
         }

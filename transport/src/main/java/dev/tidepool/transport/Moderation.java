@@ -1,80 +1,35 @@
 package dev.tidepool.transport;
 
 import dev.tidepool.env.Scheduler;
-import java.util.function.LongSupplier;
 
 /**
- * Tells a loop when to nap between turns, and not be woken by each packet. A wake-up costs both ends more than the packet
- * does, and a turn of several packets shares its cache misses and its sync. So a busy node on a crowded machine naps for
- * as long as it would have waited for a core anyway. See journal/spaced-turns.md.
+ * Tells a loop when packets come so thickly that it should nap between turns, and not be woken by each. A wake-up
+ * costs both ends more than the packet does, and a turn of several packets shares its cache misses and its log write.
  */
 final class Moderation {
+    /** A packet waits this long at worst, and only at a rate at which queues would otherwise add more. */
+    static final long NAP_NS = Scheduler.MS;
+
     private static final long WINDOW_NS = 10 * Scheduler.MS;
 
-    /** From 8,000 packets a second, a millisecond's nap follows each turn. Queues would otherwise add more. */
+    /** 8,000 a second, which is above what a rack's storm brings to a node. */
     private static final int THICK_PER_WINDOW = 80;
 
-    private static final long THICK_NAP_NS = Scheduler.MS;
-
-    /** From 500 requests a second, a nap gathers several. A fleet's node gets 1,300 in a rack's largest wave. */
-    private static final int BUSY_PER_WINDOW = 5;
-
-    /** Waking an idle core takes time too. So a wait for a core counts only beyond one part in this many of the time. */
-    private static final int USUAL_WAIT_ONE_IN = 20;
-
-    private static final long MAX_SPACING_NS = 4 * Scheduler.MS;
-
-    /** Naps shorten the waits that called for them, and must outlast that. This much is forgotten in 160 ms. */
-    private static final long MAX_EXCESS_NS = 2 * MAX_SPACING_NS;
-
-    private final LongSupplier waitedForCoreNs;
     private long windowStartNs;
-    private int packets;
-    private int requests;
+    private int heardInWindow;
     private boolean wasThick;
-    private boolean wasBusy;
-    private long waitedNs;
-    private long waitedAtNs;
 
-    /** How much longer than usual the loop has lately waited for a core. */
-    private long excessNs;
-
-    /** The supplier tells how long the loop has waited for a core since it began. */
-    Moderation(LongSupplier waitedForCoreNs) {
-        this.waitedForCoreNs = waitedForCoreNs;
+    void heardPackets(int count) {
+        heardInWindow += count;
     }
 
-    void heard(int morePackets, int requestsAmongThem) {
-        packets += morePackets;
-        requests += requestsAmongThem;
-    }
-
-    /** How long to nap after a turn that took so long, or 0. */
-    long napNs(long turnNs, long nowNs) {
-        if (nowNs - windowStartNs >= WINDOW_NS) {
-            endWindow(nowNs);
-        }
-        long spacingNs = wasBusy || requests >= BUSY_PER_WINDOW ? Math.min(excessNs, MAX_SPACING_NS) : 0;
-        return Math.max(spacingNs - turnNs, wasThick || packets >= THICK_PER_WINDOW ? THICK_NAP_NS : 0);
-    }
-
-    private void endWindow(long nowNs) {
+    boolean isThick(long nowNs) {
         long ageNs = nowNs - windowStartNs;
-        wasThick = packets * WINDOW_NS >= THICK_PER_WINDOW * ageNs;
-        wasBusy = requests * WINDOW_NS >= BUSY_PER_WINDOW * ageNs;
-        if (requests > 0) {
-            weighWait(nowNs);
+        if (ageNs >= WINDOW_NS) {
+            wasThick = heardInWindow * WINDOW_NS >= THICK_PER_WINDOW * ageNs;
+            windowStartNs = nowNs;
+            heardInWindow = 0;
         }
-        windowStartNs = nowNs;
-        packets = 0;
-        requests = 0;
-    }
-
-    private void weighWait(long nowNs) {
-        long totalNs = waitedForCoreNs.getAsLong();
-        excessNs += totalNs - waitedNs - (nowNs - waitedAtNs) / USUAL_WAIT_ONE_IN;
-        excessNs = Math.max(0, Math.min(excessNs, MAX_EXCESS_NS));
-        waitedNs = totalNs;
-        waitedAtNs = nowNs;
+        return wasThick || heardInWindow >= THICK_PER_WINDOW;
     }
 }

@@ -197,12 +197,11 @@ public final class Transport {
             for (int read = 0; read < most; read += PACKETS_PER_CALL) {
                 socket.receive(incoming);
                 traffic.add(Count.RECEIVED, incoming.size());
-                inbox.requests = 0;
                 for (int i = 0; i < incoming.size(); i++) {
                     inbox.accept(incoming.data, incoming.startOf(i), incoming.receivedLength(i), incoming.source(i));
                 }
                 if (incoming.size() > 0) {
-                    loop.heardPackets(incoming.size(), inbox.requests);
+                    loop.heardPackets(incoming.size());
                 }
                 if (!incoming.isFull()) {
                     return false;

@@ -54,7 +54,7 @@ Three things made it worse, and we did not separate them:
 - The machines were slow that hour. Agents, which need 3 s of CPU, took a median of 40 s to start on them.
 - One restart that we watched on the smallest fleet took 10 s until its three nodes listened. Their loops then ran interpreted code, as the compiler's low priority gave it a tenth of the full core.
 
-What to try, in this order:
+[A zone that returns](returning-zone.md) has what was found and done. Our first list was:
 
 1. Do not renew the seats of cells that have a quorum with slack while the zone's verdicts still change.
 2. Give the compiler its normal priority until a restarted node has settled, and ship an archive of classes. On one machine each [gained about 2 s](failovers-first.md#a-power-cut-with-three-nodes-to-a-core).

@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -164,13 +165,18 @@ public final class ClientLoop implements AutoCloseable {
         return new Creations(clientsOwn, cluster.seedIds(), this::learnAddress);
     }
 
+    /** Addresses are in use before the whole list is fetched, and until then any seed may be missing from it. */
     List<ClusterFile.Seed> knownNodes() {
-        return directory.loaded()
-                ? directory.nodes().stream()
-                        .filter(node -> transport.addresses().get(node.id()) != null)
-                        .map(node -> new ClusterFile.Seed(node.name(), node.address()))
-                        .toList()
-                : cluster.seeds();
+        var byName = new LinkedHashMap<String, ClusterFile.Seed>();
+        if (!directory.loaded()) {
+            cluster.seeds().forEach(seed -> byName.put(seed.name(), seed));
+        }
+        for (NodeInfo node : directory.nodes()) {
+            if (transport.addresses().get(node.id()) != null) {
+                byName.put(node.name(), new ClusterFile.Seed(node.name(), node.address()));
+            }
+        }
+        return List.copyOf(byName.values());
     }
 
     /** The listener runs on the loop, whenever a node is new or has moved. */

@@ -1,0 +1,42 @@
+package dev.tidepool.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidepool.server.InProcessCluster;
+import dev.tidepool.topology.NodeInfo;
+import dev.tidepool.transport.ClusterFile.Seed;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class ClientLoopTest {
+    @Test
+    void addressesAreThereToSaveBeforeTheFirstFetchEnds(@TempDir Path folder) throws IOException {
+        try (var cluster = new InProcessCluster(folder)) {
+            NodeInfo seed = cluster.nodes.get(0);
+            cluster.stop(seed);
+            try (var loop = ClientLoop.open(cluster.cluster)) {
+                assertThat(loop.eventLoop().call(loop::knownNodes)).isEqualTo(cluster.cluster.seeds());
+                var whileFetching = new AtomicReference<List<Seed>>(List.of());
+                loop.onNewAddress(() -> {
+                    if (!loop.directory().loaded()) {
+                        whileFetching.set(loop.knownNodes());
+                    }
+                });
+
+                cluster.start(seed);
+                loop.ready().join();
+
+                assertThat(whileFetching.get())
+                        .containsExactlyInAnyOrderElementsOf(cluster.nodes.stream()
+                                .map(node -> new Seed(node.name(), node.address()))
+                                .toList());
+            }
+        }
+    }
+}

@@ -31,7 +31,7 @@ It played while one of the other zones had its cuts, which spare TCP.
 ## The returning rack
 
 Its 60,000 checks come from about 15 machines within 2 s, which is 2,000 a second on two cores that also run three nodes. The p99 was 22 to 41 ms on 66 machines, 73 and 151 on 250, and 802 and 1,981 on 992.
-It grows with the checks that each machine sends, and a real rack would send from 600 servers. We take the senders for the limit, but did not show it.
+It grows with the checks that each machine sends, and a real rack would send from 600 servers. We took the senders for the limit. [A model](spaced-turns.md#the-returning-rack) later showed that the returning nodes' own work counts too.
 
 ## The power cut that did not end
 

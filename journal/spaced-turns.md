@@ -3,7 +3,7 @@
 ## The problem
 
 On [992 machines](fleet-waves.md) the promotes' p99 was 74 and 60 ms, and the target is 40. The tail belonged to the largest wave, which filled the two cores that three nodes, the senders and a tunnel shared.
-A fleet's node gets only 1,300 requests a second in that wave, so it wakes for nearly every request and syncs for nearly every vote.
+A fleet's node gets only some 1,300 requests a second in that wave, so it wakes for nearly every request and syncs for nearly every vote.
 
 **Nothing on this page was kept, and the target is still missed.** Turns 4 ms apart cut the p99 of a model fleet to a third. On real machines they only added 4 ms to the median.
 
@@ -106,7 +106,7 @@ The next run should give every zone two cores, or profile a machine with one in 
 
 ## The returning rack
 
-In the model the rack's two machines come back, and their deposed primaries check for 2 s. Later bursts of checks meet nodes that have caught up. Each figure is one burst.
+In the model the rack's two machines come back, and their deposed primaries check for 2 s. Later bursts of checks meet nodes that have caught up. Each figure is one burst. The variants of this page took turns in them, so the rows give only orders of magnitude.
 
 | checks a second from each machine | the nodes | p99, ms | tries | datagrams that the tunnel dropped, for a check |
 | --- | --- | --- | --- | --- |

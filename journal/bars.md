@@ -98,6 +98,9 @@ A creation needs a quorum of installs, which one old disk is not.
 A proposer whose promote waits behind its own deferred attach ends that attach as unknown. A client of 0.4.0 drops the deferral and repeats its accept.
 A restart with the mark is no exception, since the run before it may have begun on an old disk.
 
+Gossip pulled at once only until it was level with one peer, and then waited for the news to let up, which after a power cut it does not. It now hurries until it has the three.
+We simulated 240 nodes that boot at random within 20 s, and timed each from its start, or from the 12th second if that was later. The median wait fell from 0.65 to 0.35 s, and the longest from 4.7 to 3.0 s (one seed).
+
 **A node that was silent, and gets a seat.**
 
 | Option | Trouble |
@@ -109,6 +112,8 @@ A restart with the mark is no exception, since the run before it may have begun 
 
 We reasoned about the first three, and built none. The price is high in a large cluster, where some node is nearly always dead: `bar` exits with 4 until that one is back or removed, as `credential revoke` does. The third option is the way to lower it.
 The caller's roster may lack a new node, so a node that knows of other nodes than the caller also keeps the bar from succeeding.
+
+On 8 real nodes `bar` exited with 4 while a node was stopped, and with 0 once it was back or removed. We then restarted all, one on a folder from before the bar. Clients of 0.5.0 and 0.4.0 attached other servers at once, and were refused the barred one.
 
 **What it rests on.** Four nodes that all go back to disks from before the bar can be each other's three peers. A removed node is taken to be off, or to know of its removal.
 A new node is missed if it has compared rosters before the bar, and no other node has heard of it by the end of the search.

@@ -58,6 +58,7 @@ public final class Gossip {
     private final Pull pull;
     private final List<Entry> unsent = new ArrayList<>();
     private IntPredicate silent = node -> false;
+    private IntPredicate awaited = node -> false;
     private IntConsumer onLevel = node -> {};
     private Runnable onWhole = () -> {};
     private Scheduler.Timer afterBurst = () -> {};
@@ -147,6 +148,11 @@ public final class Gossip {
         this.silent = silent;
     }
 
+    /** Names the peers whose copies are to be pulled without waiting for the news to let up. */
+    public void hurryWith(IntPredicate awaited) {
+        this.awaited = awaited;
+    }
+
     public long root() {
         return ledger.root();
     }
@@ -158,7 +164,8 @@ public final class Gossip {
             onLevel.accept(node);
         }
         long longBurstNs = Math.max(LONG_BURST_NS, peers.all().size() * LONG_BURST_NS_PER_NODE);
-        if (root != ledger.root() && (!caughtUp || isQuiet() || scheduler.nowNs() - burstFromNs >= longBurstNs)) {
+        boolean urgent = !caughtUp || awaited.test(node);
+        if (root != ledger.root() && (urgent || isQuiet() || scheduler.nowNs() - burstFromNs >= longBurstNs)) {
             burstFromNs = scheduler.nowNs();
             pullFrom(node);
             // The difference may be this node's own new address, without which the peer could never pull in turn.

@@ -31,6 +31,10 @@ public final class Freshness {
         listeners.add(listener);
     }
 
+    boolean awaits(int peer) {
+        return !current && !level.contains(peer);
+    }
+
     void levelWith(int peer) {
         if (!current && level.add(peer) && level.size() >= PEERS) {
             // A machine's nodes are rolled back together. Three nodes elsewhere may be down, and a small cluster has

@@ -52,6 +52,7 @@ public final class Roster {
         gossip = new Gossip(rpc, dispatcher, RosterMethods.TOPIC, ledger, peers);
         freshness = new Freshness(self.id(), view);
         gossip.onLevel(freshness::levelWith);
+        gossip.hurryWith(freshness::awaits);
         dispatcher.serve(RosterMethods.SAVE, this::save);
         Charter.serve(store, dispatcher);
         servers = new ServerLookUp(this, seeds, rpc, dispatcher);

@@ -163,6 +163,20 @@ class BarTest {
     }
 
     @Test
+    void aRestartedNodeComparesRostersWithThreePeersAmidNews() {
+        int restarted = members.get(0);
+        pool.kill(restarted);
+        pool.start(restarted);
+        var own = pool.at(restarted).node().roster();
+        for (int peer : members.subList(1, 4)) {
+            own.gossip().sawRoot(peer, own.gossip().root() + 1);
+            pool.clock.runFor(5 * MS);
+        }
+
+        assertThat(own.freshness().isCurrent()).isTrue();
+    }
+
+    @Test
     void aPromoteGetsPastAttachesWhileNoMemberCanCompareRosters() {
         askVotes(members.subList(0, 4), 1, ATTACH);
         restartApart();

@@ -656,14 +656,18 @@ What is bold is new. The soak has one zone and true clocks, and no TLS, key rota
 | --- | --- | --- | --- | --- |
 | `9489b37`, 8101 | 8, stopped | 90,994 | 8 | **A volume was [blocked by a bar](bars.md#a-veto-that-blocked-a-cell)**, and four nodes stayed "rebooted" until `unbar` |
 | `63896f8`, 8102, mostly new rounds | 8 | 81,255 | 6 | Passed |
-| `812c5ee`, 8103 | 10 | 108,114 | @8103 | No wrong answer. On shared cores one healing took over 70 s, which these runs reported early |
-| The drafts of the override and of the stamps, 8104 | 8, stopped | 60,808 | @8104 | The same, with 96 s |
+| `812c5ee`, 8103 | 10 | 108,114 | 6 | No wrong answer. On shared cores one healing took over 70 s, which these runs reported early |
+| The drafts of the override and of the stamps, 8104 | 8, stopped | 60,808 | 5 | The same, with 96 s |
 | `ab0a177`, 8105 | 12 | 106,033 | 12 | Passed |
 | `ab0a177` with Java clients and two agents of 0.4.0, 8106 | 4 | 44,680 | 0 | Failed, by [a fault of the soak](#a-restore-that-restored-nothing). No finding before it |
-| `a0825cd`, 8107 | 11 | @8107 |
+| `a0825cd`, 8107 | 11 | 89,883 | 11 | Passed |
 | The draft of `da9c56e`, 8108, five kinds of round | 5 | 40,280 | 3 | Passed |
-@MORE
-Both runs that were stopped by hand lack the calls then under way. In 8101 one read therefore saw an attach that the record does not have.
+| `d51fde5`, 8111 | 10 | 95,641 | 13 | Passed |
+| `d51fde5`, 8112, a case of its own | 1 | 13,540 | 0 | No wrong answer. **Attaches went unanswered** while 7 restarted nodes reached no other node |
+
+Seed 8109 never began: its Java caller had the process id of one in the soak beside it, and printed a warning among its replies. It now keeps no such file.
+Seed 8110 was stopped after a minute for a newer commit, and not judged. No run here lasted 30 minutes.
+8101 and 8104 were stopped by hand, and lack the calls then under way. In 8101 one read therefore saw an attach that the record does not have.
 
 ## The node that stayed rebooted
 
@@ -682,9 +686,20 @@ It looked like a hole in the guard. But the cut had lost the files' times, so rs
 the history up to there has no finding, and 12 volumes that changed after the backup read right. It was the round's next step, the return of the earlier images,
 that rolled the whole cluster back, which the manual forbids. That round now uses only options that compare contents or ignore times. The author of the guard agreed.
 
+## A saved file with one address
+
+`ClientAndNodesTest` had failed once on a busy machine: a restarted server could not promote with its seed down. In a loop on full cores it failed 2 of 17 times, and
+the saved file then had only the seed's address. The client used addresses as they came, but saved them only once its whole list was fetched. After the fix, 68 of 68 passed.
+
+## A barred server's doubt
+
+While a bar spreads, the barred secondary's own promote can end at once as `unknown`, with the reason `forgotten`. Members veto it, but its claim of a takeover may still be on the way.
+That happened 28 times in ten runs, and never to another server. The reply is true, but the check for stalls counts it if it falls in a harmless fault, as one did in 8112.
+
 ## From the diffs
 
 - After the override, one vote of a member that lacks the mark could carry an attach past a successful bar. The journal said so, and the promises did not.
+  `d51fde5` closed that by having a started node defer attaches, at the cost that 8112 shows. Promotes, reads and puts went on.
 - A node that dies soon after its reboot is found after up to 10 s, not 2.
 - A zone that reboots behind a cut now waits, so `RebootTest`'s story of that needs a vouch or one link. Its limits are the same.
 - The simulator's `Chronicle` takes a value and its override as one, which is sound as it also compares their states. `InventoryTest` had come to accept two verdicts for a removed server, and now names one.

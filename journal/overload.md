@@ -224,6 +224,11 @@ In `DispatcherTest`, a gap of 0.3 s makes 5,000 requests look like 2.9 s of work
 | Hints by the age alone; or repeat after at most 1.5 s | Each mends one use of the wrong figure, and the node still sheds |
 | **The forecast may exceed the age by 0.5 s** | Chosen. It bounds shedding, hints and the wait before a repeat alike. A flood's start still shows at once, since clients make their longest pauses from 225 ms |
 
+We then played half of that workload three times with the bound and three times without, and stopped all 36 nodes for three spells of 0.12 s amid the checks. Every promote and check was answered.
+Without the bound the longest checks took 7.8, 0.7 and 0.6 s, and the first had waited out such a report for its full 7 s. With it they took 2.7, 0.8 and 1.7 s.
+The host took far more from some runs than from others, and most from the one of 7.8 s, so this confirms the cause but does not measure the gain.
+The 2.7 s show what is left: a node that is really a second behind still sheds, and its caller still waits twice the report.
+
 The simulated crowd did not show this fault, and so could not rank these. Its nodes are ten times slower, and where they reported seconds, their queues really took that long.
 
 ## Storms

@@ -112,6 +112,11 @@ class Judge:
         for entry in self.calls:
             direct = entry["interface"] in DIRECT and entry["call"]["volume"].startswith(("hot-", "cold-"))
             answered = entry["reply"]["outcome"] in ANSWERED or entry["reply"].get("reason") == "forbidden"
+            # A barred server's promote ends at once, but cannot be refused while its claim of a takeover may be on the way.
+            answered |= self._during_bar(entry) and (
+                (entry["call"]["op"], entry["call"].get("server"), entry["reply"].get("reason"))
+                == ("promote", BARRED, "forgotten")
+            )
             if direct and entry["seconds"] >= 1 and not answered and entry["call"]["op"] != "watch":
                 spans = (
                     span
@@ -140,9 +145,8 @@ class Judge:
                         Operation(call | {"op": "read"}, start - 30, end, reply, entry["interface"])
                     )
             elif known or (reply["outcome"] == "unknown" and call["op"] not in READS):
-                barred = any(since < end and start < until for since, until in self._maybe_barred)
                 volumes[call["volume"]].append(
-                    Operation(call, start, end, reply if known else None, entry["interface"], barred)
+                    Operation(call, start, end, reply if known else None, entry["interface"], self._during_bar(entry))
                 )
         for page in self.of["list"]:
             listed = {entry["volume"]: entry for entry in page["entries"]}
@@ -153,6 +157,9 @@ class Judge:
                         Operation(call, page["start"], page["end"], {"outcome": "ok", **listed.get(volume, {})}, "list")
                     )
         return volumes
+
+    def _during_bar(self, call: Entry) -> bool:
+        return any(since < call["end"] and call["start"] < until for since, until in self._maybe_barred)
 
     @staticmethod
     def _next(after: float, entries: list[Entry]) -> float:

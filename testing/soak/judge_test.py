@@ -57,7 +57,13 @@ def retried_at_agent(server: str, first: Record, again: Record) -> Entry:
     return entry | {"interface": "agent", "caller": server}
 
 
+def doubted_promote(server: str) -> list[Entry]:
+    harmless = {"kind": "harmless", "what": "one node is down", "start": 1, "end": 9}
+    return [harmless, call(3, "promote", "unknown", server=server, epoch=2, reason="forgotten")]
+
+
 RIGHT = {
+    "a barred server's promote in doubt": [*BAR_OF_SECONDARY, *doubted_promote("s5")],
     "a vetoed promote": [*BAR_OF_SECONDARY, call(3, "promote", "refused", MIRRORED, server="s5", epoch=2)],
     "a later record for an agent with no copy": [retried_at_agent("s3", PAIR, ALONE)],
     "an unanswered write that lands late": [put(2, "unknown", "y"), get(3, "x"), get(4, "y")],
@@ -116,6 +122,8 @@ WRONG = {
     "an earlier record for an agent with no copy": [PROMOTE, retried_at_agent("s1", ALONE, PAIR)],
     "a grant to a revoked credential": [{"kind": "revoked", "reply": {"outcome": "ok"}}],
     "a stall": [{"kind": "harmless", "what": "one node is down", "start": 1, "end": 9}, put(2, "unknown", "y")],
+    "another server's promote in doubt": [*BAR_OF_SECONDARY, *doubted_promote("s1")],
+    "a promote in doubt with no bar": doubted_promote("s5"),
     "a lost volume": [{"kind": "lost", "volume": "hot-1"}],
 }
 

@@ -42,6 +42,7 @@ final class WriteQueue implements AutoCloseable {
 
     private volatile @Nullable DiskException failure;
 
+    @SuppressWarnings("ArrayRecordComponent") // Never compared or printed.
     private record Write(String name, int offset, byte[] bytes) {}
 
     private record OpenFile(FileChannel channel, WriteStamps stamps) {}

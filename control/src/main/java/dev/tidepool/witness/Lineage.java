@@ -18,7 +18,6 @@ final class Lineage {
     private static final long DOUBTS_ROW = 12;
 
     private static final int BRANCHES_KEPT = 16;
-    private static final List<Standing> STANDINGS = List.of(Standing.values());
 
     long history;
 
@@ -135,12 +134,12 @@ final class Lineage {
         lineage.run = in.int32();
         lineage.incarnations = new ArrayList<>(in.list(each -> {
             var incarnation = new Incarnation(each.int32());
-            incarnation.standing = each.oneOf(STANDINGS);
-            incarnation.ifProven = each.oneOf(STANDINGS);
+            incarnation.standing = each.oneOf(Standing.ALL);
+            incarnation.ifProven = each.oneOf(Standing.ALL);
             incarnation.lastLossySerial = each.int32();
             return incarnation;
         }));
-        lineage.others = in.oneOf(STANDINGS);
+        lineage.others = in.oneOf(Standing.ALL);
         lineage.endTick = in.varint();
         lineage.copied = in.bool();
         lineage.witnesses = in.list(WireReader::int32);
@@ -157,10 +156,10 @@ final class Lineage {
         out.list(
                 incarnations,
                 (each, incarnation) -> each.int32(incarnation.id)
-                        .varint(STANDINGS.indexOf(incarnation.standing))
-                        .varint(STANDINGS.indexOf(incarnation.ifProven))
+                        .varint(Standing.ALL.indexOf(incarnation.standing))
+                        .varint(Standing.ALL.indexOf(incarnation.ifProven))
                         .int32(incarnation.lastLossySerial));
-        out.varint(STANDINGS.indexOf(others)).varint(endTick).bool(copied).list(witnesses, WireWriter::int32);
+        out.varint(Standing.ALL.indexOf(others)).varint(endTick).bool(copied).list(witnesses, WireWriter::int32);
         out.list(past).varint(forgottenTick).int64(branch).int64(address).bool(dormant);
         List<Integer> copies = incarnations.stream()
                 .filter(each -> each.copied)

@@ -38,13 +38,12 @@ record Holding(
     }
 
     static Holding read(WireReader in) {
-        return new Holding(
-                Replica.read(in), in.list(each -> each.oneOf(OldSeats.STANDINGS)), in.optional(WireReader::text));
+        return new Holding(Replica.read(in), in.list(each -> each.oneOf(Standing.ALL)), in.optional(WireReader::text));
     }
 
     @Override
     public void write(WireWriter out) {
-        out.value(replica).list(standings, (each, standing) -> each.varint(OldSeats.STANDINGS.indexOf(standing)));
+        out.value(replica).list(standings, (each, standing) -> each.varint(Standing.ALL.indexOf(standing)));
         out.optional(diskFault, WireWriter::text);
     }
 }

@@ -4,18 +4,15 @@ import dev.tidepool.consensus.Standing;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
-import java.util.List;
 
 /** The seats that a node still holds from one earlier incarnation, and how far they can be trusted. */
 public record OldSeats(int incarnation, Standing standing, long count) implements Writable {
-    static final List<Standing> STANDINGS = List.of(Standing.values());
-
     static OldSeats read(WireReader in) {
-        return new OldSeats(in.int32(), in.oneOf(STANDINGS), in.varint());
+        return new OldSeats(in.int32(), in.oneOf(Standing.ALL), in.varint());
     }
 
     @Override
     public void write(WireWriter out) {
-        out.int32(incarnation).varint(STANDINGS.indexOf(standing)).varint(count);
+        out.int32(incarnation).varint(Standing.ALL.indexOf(standing)).varint(count);
     }
 }

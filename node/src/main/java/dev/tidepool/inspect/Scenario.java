@@ -18,14 +18,14 @@ record Scenario(List<Integer> absent, List<Earlier> earlier, List<Scope> stoppin
     record Earlier(int node, int incarnation, Standing standing) implements Writable {
         @Override
         public void write(WireWriter out) {
-            out.int32(node).int32(incarnation).varint(OldSeats.STANDINGS.indexOf(standing));
+            out.int32(node).int32(incarnation).varint(Standing.ALL.indexOf(standing));
         }
     }
 
     static Scenario read(WireReader in) {
         return new Scenario(
                 in.list(WireReader::int32),
-                in.list(each -> new Earlier(each.int32(), each.int32(), each.oneOf(OldSeats.STANDINGS))),
+                in.list(each -> new Earlier(each.int32(), each.int32(), each.oneOf(Standing.ALL))),
                 in.list(Scope::read));
     }
 

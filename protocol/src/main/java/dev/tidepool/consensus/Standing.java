@@ -1,5 +1,7 @@
 package dev.tidepool.consensus;
 
+import java.util.List;
+
 /** How far a node can trust what it wrote for a seat. The order is sent and stored. */
 public enum Standing {
     /** Nothing written is lost, synced or not. */
@@ -14,6 +16,8 @@ public enum Standing {
     UNWITNESSED,
     /** The seat casts no vote: the witnesses are still being asked, or the folder is a copy that none confirmed. */
     WITHHELD;
+
+    public static final List<Standing> ALL = List.of(values());
 
     /** Whether the seat is sure to remember every vote that it has cast. */
     public boolean isProven() {

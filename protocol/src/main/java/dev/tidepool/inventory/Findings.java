@@ -25,7 +25,6 @@ record Findings(
         implements Writable {
     static final Method<Inquiry, Findings> METHOD =
             new Method<Inquiry, Findings>(47, "inventory.find", Inquiry::read, Findings::read).openTo(Role.SERVER);
-    private static final List<Standing> STANDINGS = List.of(Standing.values());
 
     /**
      * @param asked the {@link #digestOf} of the nodes that the search is put to
@@ -50,7 +49,7 @@ record Findings(
     /** The standing of all the seats of one incarnation of a node. */
     record Seats(int node, int incarnation, Standing standing) implements Writable {
         static Seats read(WireReader in) {
-            return new Seats(in.int32(), in.int32(), in.oneOf(STANDINGS));
+            return new Seats(in.int32(), in.int32(), in.oneOf(Standing.ALL));
         }
 
         /** Of the proven ones. The digests of several nodes add up. */
@@ -68,7 +67,7 @@ record Findings(
 
         @Override
         public void write(WireWriter out) {
-            out.int32(node).int32(incarnation).varint(STANDINGS.indexOf(standing));
+            out.int32(node).int32(incarnation).varint(Standing.ALL.indexOf(standing));
         }
     }
 
@@ -92,12 +91,12 @@ record Findings(
     /** @param membership a digest of the shard's cell and seats */
     record ShardSeat(int shard, long membership, Standing standing) implements Writable {
         static ShardSeat read(WireReader in) {
-            return new ShardSeat(in.upTo(RosterView.MAX_SHARDS), in.int64(), in.oneOf(STANDINGS));
+            return new ShardSeat(in.upTo(RosterView.MAX_SHARDS), in.int64(), in.oneOf(Standing.ALL));
         }
 
         @Override
         public void write(WireWriter out) {
-            out.varint(shard).int64(membership).varint(STANDINGS.indexOf(standing));
+            out.varint(shard).int64(membership).varint(Standing.ALL.indexOf(standing));
         }
     }
 

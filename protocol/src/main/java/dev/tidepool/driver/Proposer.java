@@ -271,19 +271,22 @@ final class Proposer {
         if (phase instanceof Accepting accepting) {
             onlyDeferred &= deferred;
             boolean canWait = deferred && priority != Priority.FAILOVER;
-            fallback.set(
-                    canWait ? QuorumCall.LONGEST_GRACE_NS : accepting.call().graceNs(), () -> {
-                        if (!vetoed.contains(accepting.vote().value())) {
-                            vetoed.add(accepting.vote().value());
-                        }
-                        if (accepting.original() && !onlyDeferred) {
-                            backlog.vetoProposed();
-                        } else if (accepting.original() && priority == Priority.FAILOVER) {
-                            backlog.abandonAttaches();
-                        }
-                        nextRound();
-                    });
+            long graceNs =
+                    canWait ? QuorumCall.LONGEST_GRACE_NS : accepting.call().graceNs();
+            fallback.set(graceNs, () -> giveUpOnVetoed(accepting));
         }
+    }
+
+    private void giveUpOnVetoed(Accepting accepting) {
+        if (!vetoed.contains(accepting.vote().value())) {
+            vetoed.add(accepting.vote().value());
+        }
+        if (accepting.original() && !onlyDeferred) {
+            backlog.vetoProposed();
+        } else if (accepting.original() && priority == Priority.FAILOVER) {
+            backlog.abandonAttaches();
+        }
+        nextRound();
     }
 
     private void acceptUnlessResumed(CellState before, Vote vote, Priority urgency, boolean original) {

@@ -16,7 +16,7 @@ final class Lane {
      * How far the forecast may run ahead of the oldest job's age. A moment without a core makes it seconds, for which the
      * node would shed requests, and their callers would wait twice as long before they asked again.
      */
-    private static final long FORESIGHT_NS = 500 * Scheduler.MS;
+    private static final long MAX_FORECAST_LEAD_NS = 500 * Scheduler.MS;
 
     private final ArrayDeque<Job<?, ?>> jobs = new ArrayDeque<>();
 
@@ -90,7 +90,7 @@ final class Lane {
     /** The age of the oldest job, or the time that all will take if that is more, as it is when a flood begins. */
     long delayNs(long nowNs) {
         long ageNs = jobs.isEmpty() ? 0 : nowNs - jobs.peek().arrivedNs();
-        return Math.max(ageNs, Math.min(jobs.size() * perJobNs, ageNs + FORESIGHT_NS));
+        return Math.max(ageNs, Math.min(jobs.size() * perJobNs, ageNs + MAX_FORECAST_LEAD_NS));
     }
 
     /** For how long no turn has emptied the lane. */

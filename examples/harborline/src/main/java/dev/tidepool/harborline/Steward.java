@@ -90,9 +90,9 @@ final class Steward {
             copy.learn(answer.record());
             promotingFromEpoch = -1;
             // The attach is repeated until an operator adds the recruit to the cluster, or unbars it.
-            boolean unlisted =
+            boolean recruitRefused =
                     answer instanceof Reply.Refused refused && refused.why().refusesServer();
-            pause = answer.record().hasCopyOn(self) && !unlisted ? Duration.ZERO : PEER_LOST_AFTER;
+            pause = answer.record().hasCopyOn(self) && !recruitRefused ? Duration.ZERO : PEER_LOST_AFTER;
             answeredOnce = true;
         }
         quietUntilNs = System.nanoTime() + pause.toNanos();

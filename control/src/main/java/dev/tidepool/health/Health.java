@@ -134,8 +134,10 @@ public final class Health {
         return load;
     }
 
-    /** The listener hears the id of a node whose state, role, incarnation or standings may have changed, and this node's own
-     * when {@link #returns} has. */
+    /**
+     * The listener hears the id of a node whose state, role, incarnation or standings may have changed, and this node's
+     * own when {@link #returns} has.
+     */
     public void onChange(IntConsumer listener) {
         listeners.add(listener);
     }

@@ -92,8 +92,7 @@ public final class SearchService {
             responder.busy(0);
             return;
         }
-        // The asker sends only one request to a node that it takes for silent, and would be gone before a long pass
-        // ends.
+        // A node that is taken for silent is asked only once, and the asker would not wait for a long pass.
         if (search.silent().contains(replicas.node())) {
             responder.busy(0);
         }

@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param next where the next page starts, or null if this is the last
  * @param complete false if too many nodes were silent, or have lost their disks, to rule out that a volume is missing
- * @param doubt what keeps the page from being complete, and what to do about it, for the user
  * @param refusal what stood against the caller's credential, if that is why the page is not complete
+ * @param doubt what keeps the page from being complete, and what to do about it, for the user
  */
 public record VolumePage(
         List<Volume> volumes,

@@ -50,7 +50,8 @@ public abstract class ServerCommand extends ClusterCommand {
             header = "Keep a storage server that has lost its data from promoting.",
             description = {
                 "Each of its volumes is handed to the other copy, in the next epoch, and it is granted nothing until `unbar`.",
-                "A volume with no other copy names barred:SERVER until then. Those are listed, and the exit code is 1. It is safe to run again."
+                "A volume with no other copy names barred:SERVER until then. Those are listed, and the exit code is 1.",
+                "It is safe to run again, and exits with 4 if it must be, as while any node is silent."
             })
     public static final class Bar extends ServerCommand {
         @Override

@@ -96,7 +96,9 @@ A creation needs a quorum of installs, which one old disk is not.
 | **A deferral: the proposer gets around it or overrides it as for a veto, but proposes its own attach again** | Chosen |
 
 A proposer whose promote waits behind its own deferred attach ends that attach as unknown. A client of 0.4.0 drops the deferral and repeats its accept.
-A restart with the mark is no exception, since the run before it may have begun on an old disk.
+At first a restart with the mark was no exception, since the run before it may have begun on an old disk. A soak then killed and restarted 7 of 9 nodes that could not reach each other, and 210 attaches went unanswered.
+So a node now stores the incarnation in which it reached its three peers, and does not defer while the mark proves that incarnation. A start without the mark removes the row, as a vouch would prove it again.
+The standing vouch still waits at every start: `off` may succeed without two nodes, so a true disk can lack it.
 
 Gossip pulled at once only until it was level with one peer, and then waited for the news to let up, which after a power cut it does not. It now hurries until it has the three.
 We simulated 240 nodes that boot at random within 20 s, and timed each from its start, or from the 12th second if that was later. The median wait fell from 0.65 to 0.35 s, and the longest from 4.7 to 3.0 s (one seed).

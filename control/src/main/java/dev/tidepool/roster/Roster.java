@@ -51,6 +51,7 @@ public final class Roster {
         var peers = new Members(self.id(), this.seeds, view);
         gossip = new Gossip(rpc, dispatcher, RosterMethods.TOPIC, ledger, peers);
         freshness = new Freshness(self.id(), view);
+        freshness.onCurrent(rows::markCurrent);
         gossip.onLevel(freshness::levelWith);
         gossip.hurryWith(freshness::awaits);
         dispatcher.serve(RosterMethods.SAVE, this::save);
@@ -94,6 +95,11 @@ public final class Roster {
 
     public Freshness freshness() {
         return freshness;
+    }
+
+    /** Whether the copy has whatever all nodes have saved, such as a bar. After a reboot only peers can show that. */
+    public boolean hasAllSaved() {
+        return rows.hasBeenCurrent();
     }
 
     public Gossip gossip() {

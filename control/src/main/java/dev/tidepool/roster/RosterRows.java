@@ -4,12 +4,17 @@ import dev.tidepool.env.Scheduler;
 import dev.tidepool.gossip.Ledger;
 import dev.tidepool.store.Store;
 import dev.tidepool.store.Table;
+import dev.tidepool.wire.WireReader;
+import dev.tidepool.wire.WireWriter;
 import java.util.BitSet;
 
 /** Keeps a node's ledger in its store, a row for each bucket. */
 final class RosterRows {
     /** Written after all buckets, so a disk that has this row has a whole roster. */
     private static final long WHOLE_ROW = 1L << 20;
+
+    /** The store's incarnation in which the copy became {@linkplain Freshness current}. Also written after the buckets. */
+    private static final long CURRENT_ROW = WHOLE_ROW + 1;
 
     /** A burst of changes rewrites each bucket once. What a crash loses is pulled again. */
     private static final long SAVE_DELAY_NS = 200 * Scheduler.MS;
@@ -19,6 +24,7 @@ final class RosterRows {
     private final Scheduler scheduler;
     private final BitSet unsaved = new BitSet();
     private boolean whole;
+    private boolean current;
     private boolean saveDue;
 
     RosterRows(Store store, Scheduler scheduler) {
@@ -31,6 +37,11 @@ final class RosterRows {
             }
         }
         whole = store.get(Table.ROSTER, WHOLE_ROW) != null;
+        byte[] since = store.get(Table.ROSTER, CURRENT_ROW);
+        current = since != null && store.standing(new WireReader(since).int32()).isProven();
+        if (since != null && !current) {
+            store.remove(Table.ROSTER, CURRENT_ROW); // A later vouch would make it valid again.
+        }
         ledger.onChange(entry -> {
             unsaved.set(entry.bucket());
             saveSoon();
@@ -46,6 +57,16 @@ final class RosterRows {
         save();
     }
 
+    /** Whether the copy has been current in this run, or in an earlier one of which the mark proves nothing lost. */
+    boolean hasBeenCurrent() {
+        return current;
+    }
+
+    void markCurrent() {
+        current = true;
+        save();
+    }
+
     /** Puts all changes into the store, or returns false if it has a fault, and then keeps trying. */
     boolean save() {
         if (store.fault() != null) {
@@ -56,6 +77,12 @@ final class RosterRows {
         unsaved.clear();
         if (whole && store.get(Table.ROSTER, WHOLE_ROW) == null) {
             store.put(Table.ROSTER, WHOLE_ROW, new byte[] {1});
+        }
+        if (current && store.get(Table.ROSTER, CURRENT_ROW) == null) {
+            store.put(
+                    Table.ROSTER,
+                    CURRENT_ROW,
+                    new WireWriter().int32(store.incarnation()).toArray());
         }
         return true;
     }

@@ -160,7 +160,7 @@ public final class Node {
                 .follow(
                         server -> view.barred(server) || view.removed(server),
                         server -> roster.ready() && view.server(server) == null);
-        replicas.bars().deferUntil(roster.freshness()::isCurrent);
+        replicas.bars().deferUntil(roster::hasAllSaved);
         replicas.bars().onVeto(SlotFinisher.afterVetoes(replicas, driver(), rpc));
         dispatcher.serve(
                 TimeOfDay.METHOD,

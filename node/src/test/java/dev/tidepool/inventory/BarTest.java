@@ -31,6 +31,7 @@ import dev.tidepool.rpc.Priority;
 import dev.tidepool.topology.NodeInfo;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -131,8 +132,9 @@ class BarTest {
                 .isEqualTo(Status.UNKNOWN);
     }
 
-    @Test
-    void aMemberWhoseDiskIsFromBeforeTheBarCastsNoVoteThatCouldBeForcedThrough() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aMemberWhoseDiskIsFromBeforeTheBarCastsNoVoteThatCouldBeForcedThrough(boolean thenRestartsWithItsMark) {
         int restored = members.get(0);
         pool.change(new RosterChange().stopRepair(true));
         pool.clock.runFor(5 * SECOND);
@@ -146,20 +148,30 @@ class BarTest {
         pool.network.cut(from -> from >= 0, rebooted::contains);
         rebooted.forEach(pool::start);
         pool.clock.runFor(3 * SECOND);
+        if (thenRestartsWithItsMark) {
+            pool.kill(restored);
+            pool.start(restored);
+            pool.clock.runFor(3 * SECOND);
+        }
         askVotes(List.of(restored), 1 << 21, ATTACH);
 
         assertThat(record()).isEqualTo(FIRST);
     }
 
     @Test
-    void anAttachWaitsForRestartedMembersToCompareRosters() {
-        restartApart();
+    void membersThatRestartWithTheirMarksGrantAnAttachThoughTheyReachNoPeer() {
+        restartApart(pool::kill);
+        restartApart(pool::kill);
+
+        assertAttachIsGranted();
+    }
+
+    @Test
+    void anAttachWaitsForRebootedMembersToCompareRosters() {
+        restartApart(pool::losePower);
         pool.clock.after(SECOND / 4, pool.network::heal);
 
-        assertThat(submit(new Action.Attach("s0", 1, "s3")).get(0))
-                .isInstanceOfSatisfying(
-                        Outcome.Answered.class,
-                        answered -> assertThat(answered.result().record()).isEqualTo(new VolumeRecord(2, "s0", "s3")));
+        assertAttachIsGranted();
     }
 
     @Test
@@ -179,7 +191,7 @@ class BarTest {
     @Test
     void aPromoteGetsPastAttachesWhileNoMemberCanCompareRosters() {
         askVotes(members.subList(0, 4), 1, ATTACH);
-        restartApart();
+        restartApart(pool::losePower);
 
         assertThat(submit(new Action.Attach("s0", 2, "s4"), new Action.Promote("s3", 2)))
                 .anySatisfy(outcome -> assertThat(outcome).isInstanceOf(Outcome.Unknown.class));
@@ -241,9 +253,16 @@ class BarTest {
         pool.clock.runFor(20 * MS);
     }
 
-    private void restartApart() {
+    private void assertAttachIsGranted() {
+        assertThat(submit(new Action.Attach("s0", 1, "s3")).get(0))
+                .isInstanceOfSatisfying(
+                        Outcome.Answered.class,
+                        answered -> assertThat(answered.result().record()).isEqualTo(new VolumeRecord(2, "s0", "s3")));
+    }
+
+    private void restartApart(Consumer<Integer> end) {
         pool.change(new RosterChange().stopRepair(true));
-        members.forEach(pool::kill);
+        members.forEach(end);
         pool.network.cut(from -> from >= 0, members::contains);
         members.forEach(pool::start);
         pool.clock.runFor(2 * SECOND);

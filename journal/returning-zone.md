@@ -80,5 +80,7 @@ That accounts for 45 of the 53 points. We did not trace the rest.
 - A node that dies just after its reboot is found in up to 12 s, and not in 2. A minute later the wait is back to normal.
 - A cell with a member that stays away keeps its rebooted seats until that member is replaced, or for 70 s after the last return. It has one member less to spare meanwhile, and slower promotes.
 - A cell with no slack waits for as long as its held members' neighbours keep returning.
-- A partner that was silent when a rebooted node started is asked for its votes up to 15 s after its return, and not 1 s. That matters only to a cell with two or more old disks, for which [no promise](../docs/disks.md#limits) covered that case.
+- While a rack or zone returns, a partner that was silent at a node's start is asked for its votes up to 15 s after its return, and not 1 s. That matters only to a cell with two or more old disks, and [no promise](../docs/disks.md#limits) covers it.
+  Members that reboot after the partner ask it at once, so the exposed quorum is one that could have answered without it before its return, in 0.4.0 too.
+  Otherwise the partner is asked as soon as gossip says that it is fit. The test of that found an older gap: a partner that had been given up was never asked at all.
 - A swap still costs about 18 requests in a large zone, nearly one for each step and member.

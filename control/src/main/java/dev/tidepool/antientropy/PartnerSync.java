@@ -6,6 +6,7 @@ import dev.tidepool.cell.Seat;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.health.Health;
 import dev.tidepool.health.NodeState;
+import dev.tidepool.health.Returns;
 import dev.tidepool.member.Replica;
 import dev.tidepool.member.ReplicaRow;
 import dev.tidepool.member.Replicas;
@@ -150,6 +151,14 @@ public final class PartnerSync {
         catchUp(done);
     }
 
+    /** A missed partner that is fit again is asked without the pause, unless it is one of a rack or zone that returns. */
+    public void healthChanged(int node) {
+        boolean few = missed.size() <= MOST_REQUESTS && health.returns() != Returns.UNDER_WAY;
+        if (few && missed.contains(node) && mayBeBack(node) && waiting.size() <= 1 && !stopped) {
+            catchUp(() -> {});
+        }
+    }
+
     public void stop() {
         stopped = true;
     }
@@ -168,9 +177,7 @@ public final class PartnerSync {
         // A pass over the table is made only for partners that are back.
         var back = new HashSet<Integer>();
         wanted = back::contains;
-        missed.removeIf(node -> health.state(node) == NodeState.DOWN);
-        List<Integer> asked =
-                missed.stream().filter(node -> !health.diagnosis(node).silent()).toList();
+        List<Integer> asked = missed.stream().filter(this::mayBeBack).toList();
         probes = asked.size();
         for (int node : asked) {
             ask(node, List::of, PROBE_NS, reply -> {
@@ -188,6 +195,10 @@ public final class PartnerSync {
         if (asked.isEmpty()) {
             endRound();
         }
+    }
+
+    private boolean mayBeBack(int node) {
+        return health.state(node) != NodeState.DOWN && !health.diagnosis(node).silent();
     }
 
     private void ask(

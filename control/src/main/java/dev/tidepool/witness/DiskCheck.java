@@ -127,6 +127,7 @@ public final class DiskCheck {
                 askOnce(node, LAST_CALL_NS, () -> {});
             }
         });
+        health.onChange(partners::healthChanged);
         trust.onChange(() -> rpc.scheduler().soon(this::review));
         if (trust.lineage.behind && !evidence.awaited().isEmpty()) {
             catchUp(() -> {});

@@ -7,11 +7,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidepool.cell.Action;
 import dev.tidepool.consensus.Standing;
 import dev.tidepool.driver.Outcome;
+import dev.tidepool.health.Health;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.witness.DiskCheck.Finding;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -95,6 +97,36 @@ class OldDiskTest extends DiskStories {
     /** The images are from the nodes' last half second. A quorum of five allows for only one such disk. */
     @Test
     void aVoteThatTwoDisksLostUnseenIsFetchedFromAPartner() {
+        List<Integer> members = promoteAfterImagingTwo();
+        List<Integer> forgetful = members.subList(0, 2);
+        restore(forgetful, false);
+        pool.clock.runFor(100 * MS);
+        assertThat(forgetful).allMatch(node -> finding(node) == Finding.UNWITNESSED);
+        pool.network.isolate(members.subList(2, 4)::contains);
+        assertThat(primaryAfterPromoting("s0")).isEqualTo("s1");
+    }
+
+    /** The delays put the return at different points between two probes, and long after the partners were given up. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 250, 500, 750, 20_000})
+    void aPartnerThatWasSilentIsAskedForSuchAVoteAsSoonAsItIsBack(int delayMs) {
+        List<Integer> members = promoteAfterImagingTwo();
+        List<Integer> holders = members.subList(2, 4);
+        holders.forEach(pool::kill);
+        restore(members.subList(0, 2), false);
+        Health health = pool.at(members.get(0)).node().health();
+        Predicate<Integer> silent = node -> health.diagnosis(node).silent();
+        pool.within(5 * SECOND, () -> holders.stream().allMatch(silent));
+        pool.clock.runFor(delayMs * MS);
+        holders.forEach(pool::start);
+        pool.within(5 * SECOND, () -> holders.stream().noneMatch(silent));
+        pool.clock.runFor(100 * MS);
+        pool.network.isolate(holders::contains);
+        assertThat(primaryAfterPromoting("s0")).isEqualTo("s1");
+    }
+
+    /** Only the first four members vote, and the first two have images from just before. */
+    private List<Integer> promoteAfterImagingTwo() {
         pool = new Pool(7, 7, 7, 1, 5);
         stopRepair();
         List<Integer> members = pool.members(0);
@@ -104,11 +136,7 @@ class OldDiskTest extends DiskStories {
         pool.network.cut(node -> node < 0, members.subList(4, 7)::contains);
         primaryAfterPromoting("s1"); // Its decision is not announced for a while.
         pool.network.heal();
-        restore(forgetful, false);
-        pool.clock.runFor(100 * MS);
-        assertThat(forgetful).allMatch(node -> finding(node) == Finding.UNWITNESSED);
-        pool.network.isolate(members.subList(2, 4)::contains);
-        assertThat(primaryAfterPromoting("s0")).isEqualTo("s1");
+        return members;
     }
 
     @ParameterizedTest

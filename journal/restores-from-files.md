@@ -7,7 +7,7 @@ existing files within the minute changed nothing at all.
 
 | option | outcome |
 | --- | --- |
-| The change time alone | It sees every restore, but also the `chown` with which containers start. A power cut would then need an operator. It serves only where there is no birth time |
+| The change time alone | It sees every restore, but also the `chown` with which containers start. A power cut would then need an operator. At first it served only where there is no birth time, and [now everywhere](#a-chown-is-no-longer-excused) |
 | Renew the note with every tick | Two more syncs each half second, beside the votes' own. An empty note needs none, so its stamp went into its modification time |
 | A note that is a link | `cp -a` and `tar` cannot write into a link, and make a new one. So they are seen with no window at all |
 | The link alone | Tools that copy only regular files would never be seen. So there are two notes |
@@ -66,10 +66,28 @@ Seven real nodes each had a loop device. They were paused, backed up and synced,
 | XFS; Btrfs; ext4 with `chown -R` | 3 s more of the pause, power cut, no restore | 0 | refused as stale |
 | XFS | power cut, `rsync -ac --inplace`, `chown -R` | 0 | **granted** |
 
-## What cannot be had
+## A chown is no longer excused
 
 In the last row the tool puts back every byte and every modification time, in the same inodes, and the `chown` replaces every change time. The folder is then the same as
-after a power cut at the moment of the backup and a container's `chown`, which must need no operator. To differ, each vote would have to sync something that no tool can put back, such as a new inode.
+after a power cut at the moment of the backup and a container's `chown`, which we had excused.
 It takes a backup from the same half second as the last notes that reached the disk.
 
-A restore that is dated before the crash, by a clock that was set back, passes the stamps too. Only the position can then show it, if that had reached the disk.
+| option | outcome |
+| --- | --- |
+| Each vote syncs something that no tool can put back, such as a new inode | A slower failover, for the sake of a container's habit |
+| Leave it under "Limits" | A wrong answer with the default settings |
+| Any change time that the node cannot account for makes a copy | Chosen. It already did on a Java without birth times, so one rule serves all |
+
+Birth times are now read only for the note of 0.4.0, which has nothing else, so an upgrade makes no copy. Our Kubernetes manifest changes the owner of folders alone, whose times are not read.
+
+The price falls on containers that begin with `chown -R`. We expected only a whole cluster to wait. But a copy that its witnesses confirm is still a suspect, as its original may run.
+In the simulator (`RebootTest`, 54 nodes) a node, a rack, and one zone of three commit within 2.5 s and are renewed with no operator. So does a rack of a one-zone cluster, whose witnesses are in other racks.
+A zone's cells need all seven members back, though, and a zone that lost its network before its power has no witness of its last ticks. Both wait for a vouch.
+
+## A clock that was set back
+
+A segment counted as backdated only if its change time was later than both its modification time and the notes, so an earlier clock hid it. Now the two times must merely differ, as a node's write makes them equal.
+The order had also excused a `chown` from before the node's last run. Instead a running node sets such a file's times anew.
+
+The stamps cannot be compared for difference: a sync does not save a file's times, so a true power cut leaves them earlier than the stamp. A tool that sets no times, under a clock that was set back, leaves the same.
+Only the position can then show it, if that had reached the disk.

@@ -163,7 +163,8 @@ final class Advisor {
         warn(
                 unsaid.and(node -> node.disk() == Finding.COPY),
                 "Running on a copied folder that no witness confirms",
-                "It does not vote. " + repairTakesOver + " Do not restore data folders: an empty one is as good.");
+                "It does not vote. " + repairTakesOver + " Do not restore data folders: an empty one is as good."
+                        + " A chown or chmod of their files makes a copy too.");
         warn(
                 node -> node.disk() == Finding.OLD,
                 "Started on an old disk",

@@ -23,17 +23,18 @@ record UnprovenDisks(Map<String, Finding> findings, List<NodeInfo> fleet) {
     /** The one command that frees the cells, if a vouch would. */
     @Nullable
     String vouchCommand() {
-        List<String> names = toVouchFor();
-        if (names.size() > MOST_NAMED) {
-            names = scopes(
-                    names, node -> new Scope(Scope.Level.RACK, node.site().rack()));
+        return toVouchFor().isEmpty() ? null : Words.vouchCommand(targets(toVouchFor()));
+    }
+
+    private List<String> targets(List<String> names) {
+        if (names.size() <= MOST_NAMED) {
+            return names;
         }
-        if (names.size() > MOST_NAMED) {
-            names = scopes(
-                    toVouchFor(),
-                    node -> new Scope(Scope.Level.ZONE, node.site().zone()));
-        }
-        return names.isEmpty() ? null : Words.vouchCommand(names);
+        List<String> racks =
+                scopes(names, node -> new Scope(Scope.Level.RACK, node.site().rack()));
+        return racks.size() <= MOST_NAMED
+                ? racks
+                : scopes(names, node -> new Scope(Scope.Level.ZONE, node.site().zone()));
     }
 
     private List<String> scopes(List<String> names, Function<NodeInfo, Scope> scopeOf) {
@@ -70,8 +71,11 @@ record UnprovenDisks(Map<String, Finding> findings, List<NodeInfo> fleet) {
         }
         if (!toRecoverFrom().isEmpty()) {
             advice.add(Advice.urgent(
-                            "The data folders of " + Words.some(toRecoverFrom()) + " are copies.",
-                            "They may lack later failovers, so they do not vote. If the originals exist, start the nodes on"
+                            "The data folders of " + Words.some(toRecoverFrom())
+                                    + " are copies, or a chown or chmod changed their files.",
+                            "They may lack later failovers, so they do not vote. If only owners or modes changed, and nothing"
+                                    + " was restored, `" + Words.vouchCommand(targets(toRecoverFrom()))
+                                    + " --moved` frees their cells. For copies whose originals exist, start the nodes on"
                                     + " those. Otherwise recover the cells from the copies, in epochs that were never used."
                                     + " This lists them, and changes nothing:")
                     .run(Words.RECOVER_COMMAND));

@@ -67,6 +67,15 @@ class AdviceTest {
     }
 
     @Test
+    void aClusterOfCopiesIsToldWhatToDoIfOnlyOwnersChanged() {
+        ids(0, 7).forEach(pool::losePower);
+        ids(0, 7).forEach(node -> pool.start(node, true));
+        pool.clock.runFor(5 * SECOND);
+        assertThat(status().advice().toString())
+                .contains("a chown or chmod changed their files", "`tidepool vouch n0 n1 n2 n3 n4 n5 n6 --moved`");
+    }
+
+    @Test
     void anOldDiskIsStillToldOfOnceItsSeatsAreReplaced() {
         int node = pool.id(3);
         Map<String, byte[]> image = pool.storage(node).disk().snapshot();

@@ -109,6 +109,62 @@ class RebootTest extends DiskStories {
         }
     }
 
+    /** Each container begins with a chown of its files, so each folder that returns is a copy. */
+    @ParameterizedTest
+    @CsvSource({"3, node, 0", "3, rack, 0", "3, zone, 0", "3, zone, 400", "1, node, 0", "1, rack, 0"})
+    void copiesNeedNoOperatorWhileOtherNodesKeptRunning(int zones, String lost, int stopGapMs) {
+        pool = new Pool(1, 54, 18, zones, 180);
+        List<Integer> nodes = switch (lost) {
+            case "zone" -> zone("z1");
+            case "rack" -> pool.idsIn(1);
+            default -> List.of(pool.id(1));
+        };
+        for (int node : nodes) {
+            pool.losePower(node);
+            pool.clock.runFor(stopGapMs * MS);
+        }
+        pool.clock.runFor(20 * SECOND);
+        nodes.forEach(node -> pool.start(node, true));
+        pool.clock.runFor(2_500 * MS);
+        assertThat(nodes).noneMatch(node -> finding(node) == Finding.COPY);
+        assertThat(IntStream.range(0, 180)).allMatch(this::commits);
+        pool.becomesWholeWithin(30 * SECOND);
+        assertThat(nodes).allMatch(node -> finding(node) == Finding.TRUSTED);
+    }
+
+    /** Nobody outside heard the last ticks, or a member is missing where seven suspects must all answer. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aZoneOfCopiesThatCouldHideAWriteWaitsForAVouch(boolean switchesWentFirst) {
+        pool = new Pool(3, 36, 12, 3, 30);
+        write(0);
+        List<Integer> zone = zone("z0");
+        if (switchesWentFirst) {
+            pool.losePowerOutOfTouch(zone);
+        } else {
+            zone.forEach(pool::losePower);
+        }
+        int missing = switchesWentFirst ? 0 : pool.members(0).get(0);
+        List<Integer> back = zone.stream().filter(node -> node != missing).toList();
+        back.forEach(node -> pool.start(node, true));
+        pool.clock.runFor(10 * SECOND);
+        assertThat(commits(0)).isFalse();
+        back.forEach(node -> pool.at(node).node().replicas().trust().vouch());
+        pool.clock.runFor(2_500 * MS);
+        assertWritten(0);
+    }
+
+    @Test
+    void aClusterThatRestartsWithItsMarksIsTrustedThoughItsFilesWereTouched() {
+        pool = new Pool(12, 7, 7, 1, 5);
+        write(0);
+        all().forEach(pool::kill);
+        all().forEach(node -> pool.start(node, true));
+        pool.clock.runFor(2_500 * MS);
+        assertThat(all()).allMatch(node -> finding(node) == Finding.TRUSTED);
+        assertWritten(0);
+    }
+
     /** Until one of these ends its doubt, it cannot be told from a zone that was restored. */
     @ParameterizedTest
     @CsvSource({"false, standing", "true, standing", "false, vouch", "true, vouch", "false, link", "true, link"})

@@ -237,7 +237,7 @@ public final class NodeProcess implements AutoCloseable {
                 disk.store().verdict().explanation());
         boolean copied = disk.store().verdict().keepsData() && (looksCopied || disk.wasRolledBack());
         if (copied) {
-            LOG.info("{} was copied, restored or moved here", config.dataDir());
+            LOG.info("{} was copied, restored or moved here, or a chown or chmod changed its files", config.dataDir());
         }
         var faultLog = new FaultLog(loop, LOG);
         var assembled = new Node(

@@ -123,7 +123,7 @@ class StoredDataTest {
                 assertThat(second).content().matches("[0-9]+ \\S+\n");
                 Files.writeString(second, Files.getAttribute(second, "unix:ino") + " -\n");
             } else {
-                // An archive keeps no birth time, so the notes of 0.5.0 are made again: a day older than they are.
+                // An archive keeps no change time, so the notes of 0.5.0 are made again: a day older than they are.
                 Files.delete(data.resolve("store.made"));
                 Files.delete(data.resolve("store.link"));
                 backdate(Files.createFile(data.resolve("store.made")));

@@ -1,6 +1,7 @@
 package dev.tidepool.server.disk;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.util.Objects.requireNonNull;
 
 import dev.tidepool.store.LogStore;
 import dev.tidepool.transport.Daemons;
@@ -14,6 +15,9 @@ import java.nio.file.attribute.BasicFileAttributeView;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
@@ -21,8 +25,9 @@ import java.util.concurrent.TimeUnit;
 import org.slf4j.LoggerFactory;
 
 /**
- * Tells a folder that was copied or restored from files. A note in it has a modification time one day before its birth,
- * which no copy keeps, as no tool can set a birth time. A snapshot of a whole disk is not noticed.
+ * Tells a folder that was copied or restored from files. A note in it has a modification time one day before its change
+ * time, which no tool can set. A {@code chown} or {@code chmod} moves that too, and counts as a copy, since it would hide
+ * one. A snapshot of a whole disk is not noticed.
  *
  * <p>One note is a link, which {@code cp} and {@code tar} make anew even in a restore over the existing files. The other
  * is a file, for tools that skip links. Both are replaced twice a second, and the file has another length each time, so
@@ -46,9 +51,6 @@ public final class FolderOrigin implements AutoCloseable {
     /** More than it takes to make a note, and less than it takes to stop a node and restore its folder. */
     private static final Duration LATEST = Duration.ofMillis(200);
 
-    /** Some systems give a birth time in whole seconds. */
-    private static final Duration EARLIEST = Duration.ofSeconds(-1);
-
     private static final int RENEW_EVERY_MS = 500;
 
     /** A length comes round again after 9 hours, and then for one note. */
@@ -58,7 +60,6 @@ public final class FolderOrigin implements AutoCloseable {
     private static final String UNKNOWN = "-";
 
     private final Path folder;
-    private final String birthAttribute;
     private final ScheduledExecutorService renewer =
             Executors.newSingleThreadScheduledExecutor(Daemons.named("folder-origin"));
     private final SegmentList segments;
@@ -66,13 +67,7 @@ public final class FolderOrigin implements AutoCloseable {
     private volatile boolean started;
 
     public FolderOrigin(Path folder) {
-        this(folder, "creationTime");
-    }
-
-    /** For the birth time, Java before 17.0.11 gives {@code lastModifiedTime}, as do file systems that have none. */
-    FolderOrigin(Path folder, String birthAttribute) {
         this.folder = folder;
-        this.birthAttribute = birthAttribute;
         segments = new SegmentList(folder);
     }
 
@@ -86,7 +81,7 @@ public final class FolderOrigin implements AutoCloseable {
                 return !isOriginal(FILE_NOTE)
                         || (has(LINK_NOTE) && !isOriginal(LINK_NOTE))
                         || segments.anyWasReplaced()
-                        || anySegmentWasBackdated()
+                        || !touchedSegments().isEmpty()
                         || anySegmentWasRewritten();
             }
             return !has(NOTE_OF_0_4) && !(has(NOTE_OF_0_3) && isOriginalOf03());
@@ -120,6 +115,12 @@ public final class FolderOrigin implements AutoCloseable {
     private void renew(boolean sync) {
         Path next = folder.resolve(FILE_NOTE + ".new");
         try {
+            // While the node runs its files are its own, whatever touched them.
+            for (Path segment : touchedSegments()) {
+                if (segment.toFile().setLastModified(System.currentTimeMillis())) {
+                    FileDisk.force(segment);
+                }
+            }
             Files.deleteIfExists(next);
             noteLength = noteLength % LONGEST_NOTE + 1;
             try (var note = new RandomAccessFile(next.toFile(), "rw")) {
@@ -147,29 +148,26 @@ public final class FolderOrigin implements AutoCloseable {
         Files.move(next, folder.resolve(note), StandardCopyOption.ATOMIC_MOVE);
     }
 
-    /** With no birth time the change time serves. No tool can set that either, but a {@code chmod} moves it too. */
     private boolean isOriginal(String name) throws IOException {
-        Path note = folder.resolve(name);
-        Instant modified = time(note, "lastModifiedTime");
-        Instant born = time(note, birthAttribute);
-        return isStampOf(modified, born.equals(modified) ? time(note, "unix:ctime") : born);
+        return !wasTouched(folder.resolve(name), BACKDATED);
     }
 
-    /** A node's write moves both of a file's times, and a {@code chown} of the whole folder changes the note too. */
-    private boolean anySegmentWasBackdated() throws IOException {
-        Path note = folder.resolve(FILE_NOTE);
-        Instant noted = time(note, "unix:ctime");
-        if (!isStampOf(time(note, "lastModifiedTime"), noted)) {
-            return false;
-        }
+    /** A node's write gives a file the same two times, whatever the clock says. */
+    private List<Path> touchedSegments() throws IOException {
+        var touched = new ArrayList<Path>();
         for (Path segment : segments.segments()) {
-            Instant changed = time(segment, "unix:ctime");
-            if (changed.isAfter(noted)
-                    && changed.isAfter(time(segment, "lastModifiedTime").plus(LATEST))) {
-                return true;
+            if (wasTouched(segment, Duration.ZERO)) {
+                touched.add(segment);
             }
         }
-        return false;
+        return touched;
+    }
+
+    private static boolean wasTouched(Path file, Duration backdated) throws IOException {
+        Map<String, Object> times = Files.readAttributes(file, "unix:lastModifiedTime,ctime", NOFOLLOW_LINKS);
+        Instant modified = ((FileTime) requireNonNull(times.get("lastModifiedTime"))).toInstant();
+        Instant changed = ((FileTime) requireNonNull(times.get("ctime"))).toInstant();
+        return Duration.between(modified.plus(backdated), changed).abs().compareTo(LATEST) > 0;
     }
 
     /**
@@ -188,15 +186,11 @@ public final class FolderOrigin implements AutoCloseable {
         return false;
     }
 
-    private static boolean isStampOf(Instant stamp, Instant time) {
-        Duration off = Duration.between(stamp.plus(BACKDATED), time);
-        return off.compareTo(EARLIEST) >= 0 && off.compareTo(LATEST) <= 0;
-    }
-
     private boolean isOriginalOf04() throws IOException {
         Path note = folder.resolve(NOTE_OF_0_4);
         String[] noted = wordsIn(note);
-        Instant born = time(note, birthAttribute);
+        Instant born = time(note, "creationTime");
+        // Java before 17.0.11 gives the modification time for the birth time, as do file systems that have none.
         return noted.length == 2
                 && noted[0].equals(inodeOf(note))
                 && (noted[1].equals(FileTime.from(born).toString())

@@ -1,7 +1,6 @@
 package dev.tidepool.server.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -15,7 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Backups and restores with the usual tools. Each is judged as by a Java that reads birth times, and by one that does not. */
+/** Backups and restores with the usual tools. */
 class FolderOriginTest {
     /** No node is stopped and restored faster. */
     private static final int RESTORE_MS = 300;
@@ -39,15 +38,51 @@ class FolderOriginTest {
         assertCopy(false);
     }
 
-    @Test
-    void changingOwnersAndPermissionsMakesNoCopyWhereBirthTimesAreKnown() throws Exception {
+    @ParameterizedTest
+    @ValueSource(strings = {"chown -R $(id -u) data", "chmod -R g+rw data", "chmod g+rw data/segment-1"})
+    void changingTheFilesOwnersOrModesMakesACopyUntilTheNodeHasRun(String change) throws Exception {
         run();
-        Path note = data.resolve("store.made");
-        assumeFalse(Files.getAttribute(note, "creationTime").equals(Files.getLastModifiedTime(note)));
-        later("chown -R $(id -u) data && chmod -R g+rw data");
+        later(change);
+        assertCopy(true);
+        run();
+        assertCopy(false);
+    }
+
+    /** As the Kubernetes manifest does at each start. */
+    @Test
+    void changingTheOwnerOfTheFolderAloneMakesNoCopy() throws Exception {
+        run();
+        later("chown $(id -u) data && chmod g+rw data");
+        assertCopy(false);
+    }
+
+    @Test
+    void changingOwnersUnderARunningNodeMakesNoCopy() throws Exception {
+        run();
         try (var origin = new FolderOrigin(data)) {
-            assertThat(origin.isCopy()).isFalse();
+            origin.start();
+            later("chown $(id -u) data/segment-1");
         }
+        assertCopy(false);
+    }
+
+    /** The tool puts back every byte and modification time in place, and the chown replaces every change time. */
+    @Test
+    void aChownDoesNotHideARestore() throws Exception {
+        run();
+        later("cp -a data backup && echo 'epoch 2' >data/segment-1");
+        later("cp -p backup/segment-1 data/ && chown -R $(id -u) data");
+        assertCopy(true);
+    }
+
+    /** The backup's time is then later than the restore's. */
+    @Test
+    void aClockThatWasSetBackDoesNotHideARestoreThatSetsTimes() throws Exception {
+        run();
+        later("cp -a data backup && touch -d '1 hour' backup/segment-1 && cp -p backup/segment-1 data/");
+        assertCopy(true);
+        run();
+        assertCopy(false);
     }
 
     /** The notes have not changed since the backup, as when the node is killed in the same half second. */
@@ -151,15 +186,14 @@ class FolderOriginTest {
         assertCopy(false);
     }
 
-    /** The segment was last written before the clock went back an hour, and that is the time which the power cut left. */
+    /** The segment was last written before the clock went back an hour, and a power cut may leave it with that time. */
     @Test
-    void aClockThatWentBackMakesNoCopy() throws Exception {
+    void aStampDoesNotGoBackWithTheClock() throws Exception {
         write("segment-2", "epoch 1");
-        later("touch -d '1 hour' data/segment-2 time");
+        Instant before = Instant.ofEpochSecond(Instant.now().getEpochSecond() + 3_600);
+        Files.setLastModifiedTime(data.resolve("segment-2"), FileTime.from(before));
         write("segment-2", "epoch 2");
-        run();
-        later("touch -r time data/segment-2");
-        assertCopy(false);
+        assertThat(WriteStamps.latestIn(data.resolve("segment-2"))).contains(before);
     }
 
     /** It leaves the stamp standing, and renews no note if it refuses to run. */
@@ -179,6 +213,15 @@ class FolderOriginTest {
         assertThat(data.resolve("store.birth")).exists();
         later("echo '1 -' >data/store.birth");
         assertCopy(true);
+        run();
+        assertCopy(false);
+    }
+
+    @Test
+    void aFolderOf04WhoseOwnerWasChangedIsNoCopyBeforeOrAfterItsUpgrade() throws Exception {
+        later("touch data/store.birth && echo \"$(stat -c %i data/store.birth) -\" >data/store.birth");
+        later("chown -R $(id -u) data");
+        assertCopy(false);
         run();
         assertCopy(false);
     }
@@ -211,10 +254,8 @@ class FolderOriginTest {
     }
 
     private void assertCopy(boolean expected) {
-        for (String birth : new String[] {"creationTime", "lastModifiedTime"}) {
-            try (var origin = new FolderOrigin(data, birth)) {
-                assertThat(origin.isCopy()).as("by " + birth).isEqualTo(expected);
-            }
+        try (var origin = new FolderOrigin(data)) {
+            assertThat(origin.isCopy()).isEqualTo(expected);
         }
     }
 }

@@ -43,7 +43,7 @@ public final class VouchCommand extends LookoutCommand {
     @Option(
             names = "--moved",
             description =
-                    "Also for a folder that was moved here, and never for a backup. Your word then is that it was copied after the node's last run there, and that the original is destroyed.")
+                    "Also for a folder that was moved here or only had a chown or chmod, and never for a backup. Your word then is that it holds the node's last run, and that no other copy will run.")
     private boolean moved;
 
     @Override
@@ -89,7 +89,7 @@ public final class VouchCommand extends LookoutCommand {
                         case SILENT -> "does not answer, and is not vouched for";
                         case RESTARTED -> "started again meanwhile; check its disk, and vouch again";
                         case COPIED ->
-                            "is not vouched for: its folder is a copy. If it is from a backup, use `recover`; if it was only moved, see --moved";
+                            "is not vouched for: its folder is a copy. If it is from a backup, use `recover`; if it was only moved or had a chown or chmod, see --moved";
                         case OLD -> "is not vouched for: a witness has shown that its disk is old";
                         case UNKNOWN -> "did not confirm; its disk may be faulty";
                     }));

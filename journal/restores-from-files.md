@@ -91,3 +91,6 @@ The order had also excused a `chown` from before the node's last run. Instead a 
 
 The stamps cannot be compared for difference: a sync does not save a file's times, so a true power cut leaves them earlier than the stamp. A tool that sets no times, under a clock that was set back, leaves the same.
 Only the position can then show it, if that had reached the disk.
+
+`testing/kernel/disks` ran both sides on seven real nodes, with kills and deleted marks for power cuts. A restore in place with its times and a `chown -R` left seven copies and no majority.
+A `chown -R` alone needed no operator with the marks or on one rack, and on all seven the command that `status` printed.

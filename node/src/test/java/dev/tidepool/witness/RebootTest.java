@@ -129,7 +129,15 @@ class RebootTest extends DiskStories {
         assertThat(nodes).noneMatch(node -> finding(node) == Finding.COPY);
         assertThat(IntStream.range(0, 180)).allMatch(this::commits);
         pool.becomesWholeWithin(30 * SECOND);
-        assertThat(nodes).allMatch(node -> finding(node) == Finding.TRUSTED);
+        for (var route : pool.routes) {
+            assertThat(pool.newest(route.cell()).membership().seats())
+                    .allMatch(seat -> pool.at(seat.node())
+                            .node()
+                            .replicas()
+                            .trust()
+                            .standing(seat.incarnation())
+                            .isProven());
+        }
     }
 
     /** Nobody outside heard the last ticks, or a member is missing where seven suspects must all answer. */
@@ -138,13 +146,13 @@ class RebootTest extends DiskStories {
     void aZoneOfCopiesThatCouldHideAWriteWaitsForAVouch(boolean switchesWentFirst) {
         pool = new Pool(3, 36, 12, 3, 30);
         write(0);
+        int missing = switchesWentFirst ? 0 : pool.members(0).get(0);
         List<Integer> zone = zone("z0");
         if (switchesWentFirst) {
             pool.losePowerOutOfTouch(zone);
         } else {
             zone.forEach(pool::losePower);
         }
-        int missing = switchesWentFirst ? 0 : pool.members(0).get(0);
         List<Integer> back = zone.stream().filter(node -> node != missing).toList();
         back.forEach(node -> pool.start(node, true));
         pool.clock.runFor(10 * SECOND);

@@ -32,6 +32,20 @@ tests:
               summary: "3 cells have too few members to rule out an old disk after a reboot"
               action: "Start a missing node. Or, if no disk was restored or cloned, run the `tidepool vouch NODE`, `rack:NAME` or `zone:NAME` that `tidepool status` prints."
 
+  - name: a zone that stays alone after its reboot pages
+    interval: 1m
+    input_series:
+      - {series: 'tidepool_disk_finding{instance="a", finding="asking"}', values: 0 1 0 1x5}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: TidepoolNodesAwaitWitnesses}
+      - eval_time: 6m
+        alertname: TidepoolNodesAwaitWitnesses
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations:
+              summary: "1 rebooted nodes cast no vote until they reach another zone"
+              action: "Start another zone, or mend the network to it. Or, if no disk was restored, run the `tidepool vouch` that `tidepool status` prints."
+
   - name: a node that Prometheus does not know of is noticed, and one that it cannot scrape is not taken for that
     interval: 1m
     input_series:

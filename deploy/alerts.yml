@@ -163,6 +163,13 @@ groups:
         annotations:
           summary: "Another process tried to run under the name of {{ $labels.instance }}"
           action: "`tidepool status` gives its address. Give another cluster a cluster file of its own, and stop a node before its replacement starts."
+      - alert: TidepoolNodesAwaitWitnesses
+        expr: sum(tidepool_disk_finding{finding="asking"}) > 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} rebooted nodes cast no vote until they reach another zone"
+          action: "Start another zone, or mend the network to it. Or, if no disk was restored, run the `tidepool vouch` that `tidepool status` prints."
       - alert: TidepoolDiskUnproven
         expr: tidepool_disk_finding{finding=~"asking|unwitnessed|suspect"} == 1
         for: 10m

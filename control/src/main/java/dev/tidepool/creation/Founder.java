@@ -84,7 +84,7 @@ public final class Founder {
 
     private void foundCatalog(List<NodeInfo> nodes, int shards, Consumer<@Nullable String> done) {
         int recorded = Shards.count(roster());
-        if (recorded > 0 && missingShards().isEmpty()) {
+        if (Shards.allRecorded(roster())) {
             done.accept(null);
             return;
         }

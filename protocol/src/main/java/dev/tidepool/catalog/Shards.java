@@ -3,6 +3,7 @@ package dev.tidepool.catalog;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.topology.Names;
+import java.util.stream.IntStream;
 
 /** How names are divided among shards. The hash and the cells' names are stored, so they never change. */
 public final class Shards {
@@ -31,6 +32,11 @@ public final class Shards {
     public static int count(RosterView roster) {
         String count = roster.setting(COUNT_SETTING);
         return count != null && count.matches("[0-9]{1,5}") ? Integer.parseInt(count) : 0;
+    }
+
+    /** Whether founding has ended: every shard has a location. */
+    public static boolean allRecorded(RosterView roster) {
+        return count(roster) > 0 && IntStream.range(0, count(roster)).allMatch(shard -> roster.shard(shard) != null);
     }
 
     /** A name's shard is its key modulo the number of shards, which an asker need not know. */

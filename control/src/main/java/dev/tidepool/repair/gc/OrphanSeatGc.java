@@ -1,6 +1,7 @@
 package dev.tidepool.repair.gc;
 
 import dev.tidepool.antientropy.SyncRequest;
+import dev.tidepool.catalog.Shards;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.member.Replicas;
@@ -78,8 +79,10 @@ public final class OrphanSeatGc {
             pull(node, cells, all -> askNext(cells, nodes, silent + (all ? 0 : 1)));
             return;
         }
+        // A founding that is run again makes the same cells, and counts on the seats that it was granted before.
+        boolean orphaned = conclusive && Shards.allRecorded(roster.view());
         for (SyncRequest.Known known : cells) {
-            if (conclusive && replicas.state(known.cell()) == null) {
+            if (orphaned && replicas.state(known.cell()) == null) {
                 replicas.drop(known.cell());
             }
         }

@@ -1,6 +1,6 @@
-# Benchmark runs up to 0.4.0
+# Earlier benchmark runs
 
-These runs are replaced by those in [the benchmark](../docs/benchmark.md). Those [of 0.4.0](#040) come last. The earlier storms arrive evenly, which
+These runs are replaced by those in [the benchmark](../docs/benchmark.md). Those [of 0.4.0](#040) and [on the way to 0.5.0](#on-the-way-to-050) come last. The earlier storms arrive evenly, which
 [flattered us](waves.md), and [their commands](#repeating-these-runs) work at commit `327c4ec`.
 
 2,000,000 volumes on 36 nodes, on virtual machines with 32 AMD EPYC cores, one disk and Java 17 (ZooKeeper on 25). Each
@@ -352,3 +352,58 @@ experiments/overload/confined.py /tmp/w --history /tmp/h.csv --scratch /tmp --no
 With 2, 10, 100 and 600 servers writing one volume, 1,000 times a second in all, every write is answered. The p99 waits
 are 13 ms, 45 ms, 0.35 s and 5.2 s. Writers [take turns](../docs/protocol.md#rivals), so the wait is about their number times one
 slot, and slower disks or networks lengthen it. An attach beside 100 writers took at most 6 ms. One volume serves at most 32 writes a slot.
+
+## On the way to 0.5.0
+
+Commit `1644d38` recorded these figures for one machine.
+
+The 36 nodes, their 2,000,000 volumes and the load generator share a virtual machine with 32 AMD EPYC cores, one disk and Java 17 (ZooKeeper has 25). A cell lists every run, with
+seeds from 9501 up, and waits are in ms. The verifier found no wrong answer, and every promote was granted.
+
+| measure | Tidepool | ZooKeeper | the floor | etcd † | 0.4.0 † | target |
+| --- | --- | --- | --- | --- | --- | --- |
+| **`waves`: the promotes' p99** | **290, 177, 192** | 488, 347, 423 | 36, 130, 41 | 879 | 770 | half the best peer's: met in one run of three |
+| their p50 | 25, 46, 21 | 120, 142, 99 | 4, 10, 5 | 231 | 199 | |
+| the attaches' p99 | 195, 80, 22 | | | | 313 | |
+| the longest check of the returning rack | 43, 184, 13 | | | | 1,539 | 1,000: met |
+| `at-once`, s | 0.81, 0.72, 0.68 | 1.69, 1.67, 1.57 | 0.43, 0.41, 0.45 | 2.16 | 1.51 | half the best peer's: met |
+| a node's CPU for a request, µs | 25, 22, 22 | | | | 44 | 18: missed |
+| a client's CPU for a promote, µs | 150, 141, 129 | | | | 247 | 100: missed |
+| `storm`: p99 | 5.9, 3.5, 3.2 | | 3.0, 2.4, 2.4 | | | 5: met in two runs |
+| `rate`: writes a second | 35,000 in each | | | | | 40,000: missed |
+| `zone`: the promotes' p99 | 8.8, 8.5 | | | | | |
+| the longest other wait during the outage | 557, 646 | | | | | 1,000: met |
+| checks unanswered as the zone returns | 4, 12 | | | | | none: missed |
+| `stale`: the reads' p99, with all answered | 104, 76 | | | | | |
+| `start`, s | 5.2, 5.2 | | | | | |
+
+† One run with seed 9503, on another such machine. etcd had cores of its own, which suited it better.
+
+The machines had other tenants, which took most from the first run of `waves` and of `storm`. In `rate`, two runs had a p99 of 75 and 54 ms at 30,000 a second, and yet held 35,000.
+The [journal](full-machine.md) has the profiles, and what the load generator's own settings gain.
+
+## The runs of 0.5.0
+
+These are the runs behind [the current table](../docs/benchmark.md#results-on-one-machine). 0.4.0 is `5428508`, played through `--baseline`.
+The last column is the steal time of all cores, for each seed.
+
+| machine | commit | cases | seeds | cores waited for the host, s |
+| --- | --- | --- | --- | --- |
+| 1 | `9105950` | `waves` and `at-once`, with the peers and the floor | 9601, 9602 | 36, 67 |
+| 1 | `5428508`, before each of those turns | `waves`, and `at-once` with the first seed | 9601 to 9603 | 65, 16, 12 |
+| 2 | `4a98a3a` | `storm`; `zone`; `start` | 9601 to 9603 | 91, 13, 18; 29, 17, 17; 0, 0, 1 |
+| 2 | `4a98a3a` | `rate`; `stale` | 9601, 9602 | 174, 55; 41, 31 |
+
+Between the two commits, the only change on a promote's path gave a name to a lambda. Machine 1 also played seed 9603, but our own time limit stopped it during etcd's turn,
+and its figures were lost unseen, except ZooKeeper's 1.41 s for `at-once`.
+
+**`rate`, `stale` and the promotes of `zone` are worse than in the table above.** The rate fell from 35,000 to 25,000 and 30,000, the stale reads' p99 is about three times as long, and the p99 of `zone` rose from 9 ms to 11.
+The hosts differ, and we did not play the older commit beside the new one. So we do not know whether the code or the host is the cause.
+
+| `rate`: the p99 in ms at | 20,000 | 25,000 | 30,000 | 35,000 | 40,000 |
+| --- | --- | --- | --- | --- | --- |
+| seed 9601 | 16 | 21 | 88 | 302 | 2,302 |
+| seed 9602 | 13 | 15 | 23 | 129 | 3,994, and 2 writes unanswered |
+
+In `stale`, the promotes' p99 was 151 and 121 ms. In `zone`, the returning zone's longest check took 456, 547 and 656 ms.
+`start` cost a node 7.3, 6.3 and 6.5 s of CPU. `footprint` and etcd without cores of its own were not measured again.

@@ -393,9 +393,10 @@ The last column is the steal time of all cores, for each seed.
 | 1 | `5428508`, before each of those turns | `waves`, and `at-once` with the first seed | 9601 to 9603 | 65, 16, 12 |
 | 2 | `4a98a3a` | `storm`; `zone`; `start` | 9601 to 9603 | 91, 13, 18; 29, 17, 17; 0, 0, 1 |
 | 2 | `4a98a3a` | `rate`; `stale` | 9601, 9602 | 174, 55; 41, 31 |
+| 3 | `507d8a1` | `waves` and `at-once`, with the peers and the floor | 9603 | 25 |
 
-Between the two commits, the only change on a promote's path gave a name to a lambda. Machine 1 also played seed 9603, but our own time limit stopped it during etcd's turn,
-and its figures were lost unseen, except ZooKeeper's 1.41 s for `at-once`.
+Between these commits of 0.5.0, the only change on a promote's path gave a name to a lambda. Machine 1 also played seed 9603, but our own time limit stopped it during etcd's turn,
+and its figures were lost unseen, except ZooKeeper's 1.41 s for `at-once`. So machine 3 played that seed again.
 
 **`rate`, `stale` and the promotes of `zone` are worse than in the table above.** The rate fell from 35,000 to 25,000 and 30,000, the stale reads' p99 is about three times as long, and the p99 of `zone` rose from 9 ms to 11.
 The hosts differ, and we did not play the older commit beside the new one. So we do not know whether the code or the host is the cause.

@@ -69,3 +69,21 @@ Three things made it worse, and we did not separate them:
   requests unanswered against 4 of 32,805. The 28 promotes that were lost are 0.7%, which is the share of cells that the plan gave for those racks.
 - **The rollout never began on 992 machines**, since the power cut came before it, and no step starts while a cell lacks a quorum. Play it first next time.
 - The census lags in a storm. It showed all of a silent rack's cells only after 12 to 14 s, probably because its pass gives way to the waves.
+
+## The second run on 992 machines
+
+It was of 432c4e7, to try [the returning zone](returning-zone.md#at-full-size) and the rollout. [The benchmark](../docs/benchmark.md#results-on-the-fleet) has its figures. ZooKeeper and the stale crowd were not played again.
+
+- **The play began 106 s after the last volume was made, and it showed.** In the first storm some senders were seconds late, and an idle ping's p99 was 40 ms, where the first run had 8. The clocks' error was 131 ms, where it had been 10, which makes the verifier more lenient.
+- **111 of 992 shares gave up on the roster**, which all fetched from the few seeds at once. That did not happen in the first run. A storage server needs no such fetch for a failover, but commands do.
+- **The returning rack was slower than in the first run**, with a p99 of 4.0 and 5.4 s. The slowest tenth had made three or more tries, and had next to no hints, so its packets were lost or late. We feared a regression, and played the return on 21 machines at the same 1,900 checks a second from one machine.
+  Over three storms, 9489b37 had a p99 of 48, 82 and 62 ms, and 432c4e7 had 66, 59 and 79. The promotes had 111, 138 and 74 against 109, 101 and 89. So the senders' rate is not the limit, as we had thought, and the versions do not differ at that size.
+  What grows with the fleet is the number of peers, with which the rack's nodes catch up, and to which the machines' tunnels must reconnect. A regression that shows only at full size is not ruled out.
+- **The rollout planned 412 steps in 48 s.** Its first machine came back on the bad release, met the load's failovers, and failed its own test: "the secondary's promote that needs its vote gets no answer". So we did not see the comparison of traffic at this size. We collected the load's histories too early, and have only 1,505 of its promotes, which were all granted.
+- Repair had made 727,000 swaps by the end of the main cases, of which the attaches explain at most 150,000. We did not trace the rest.
+- `status` counted 2,008,000 to 2,050,000 cells, where there are 2,004,096. We take the first excess for leftovers of creations, and the later one for members that had yet to learn of their replacement.
+
+## A founding that could not end
+
+Seed 54 of the fleet simulator began to fail after unrelated changes of timing. A founder died, and left seats of a catalog shard with no state. The next founder makes the same cells, and was granted the same seats.
+Their nodes then dropped them as orphans, just before the state came. The shard had two seats left, and every later `init` failed. Nodes now drop no orphan until every shard has a location.

@@ -84,3 +84,23 @@ That accounts for 45 of the 53 points. We did not trace the rest.
   Members that reboot after the partner ask it at once, so the exposed quorum is one that could have answered without it before its return, in 0.4.0 too.
   Otherwise the partner is asked as soon as gossip says that it is fit. The test of that found an older gap: a partner that had been given up was never asked at all.
 - A swap still costs about 18 requests in a large zone, nearly one for each step and member.
+
+## At full size
+
+We played the cut on one zone of 933 nodes and 319 one-core machines, with two small zones beside it and no clients, and then on the whole fleet under writes. Times are from the restart, and 3% of the zone's machines stayed dead.
+`status` counts a node as silent if it misses 2 s. The reports are in `experiments/fleet/results`.
+
+| | the zone, 9489b37 | the zone, 1a4c15d | the fleet, 1b2b042 | the fleet, 432c4e7 |
+| --- | --- | --- | --- | --- |
+| `up`: the median, and the slowest | 23 s, 123 s | 14 s, 85 s | 47 s, 123 s | 24 s, 164 s |
+| live nodes that were silent | 385 at 140 s | 27 at 116 s, 16 at 156 s | about 323 at 240 s | 164 at 141 s, 19 at 219 s |
+| cells without a quorum | not counted | 2,841 at 116 s, 1,355 at 156 s | 90,120 at 240 s | 66,402 at 141 s, 1,185 at 219 s |
+| cells that were whole | not counted | 84% at 156 s | | 94% at 219 s, from 47% at the cut |
+
+**The collapse is gone, and both targets are still missed.** We gave the machines back before the last cells were whole, so the end was not seen at either size.
+With 5% of a zone's nodes dead or silent, about 0.4% of its cells lack the five members that they need, which is about what was left.
+
+On the whole fleet the silent nodes rose again, from 254 at 60 s to 489 at 80 s, as renewal began. The lone zone had no such rise. The fleet's zone also had the writes, agents and a rollout just behind it, and 1,900 outside nodes to drive swaps at it.
+Those have idle cores and go at their own pace, so we suspect that they swamp it. Pacing a swap by its slowest member's lateness is the next thing to try.
+
+On the lone zone, passes over the table were still 23% of a loop, and the tunnel and kernel took a quarter of a machine. The resolver took 4% of a core, as it looked up every name in use each 10 s. It now does so only for a node that stops answering, which in a power cut is still most of them.

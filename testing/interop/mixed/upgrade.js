@@ -148,9 +148,24 @@ export async function start(work, old, manner) {
       );
       // A rolling upgrade always leaves a quorum, so whoever retries by itself must get an answer.
       const unanswered = rows.filter((row) => row.via !== "http+grpc" && !answered(row) && row.reason !== "forbidden");
-      if (manner === "rolling") assert.deepEqual(unanswered.slice(0, 5), []);
+      const unexplained = unanswered.filter((row) => !repeatsGrantedPromote(row, rows));
+      if (manner === "rolling") assert.deepEqual(unexplained.slice(0, 5), []);
     },
   };
+}
+
+/**
+ * Here several callers act as one server. A takeover carries no id, so a caller that repeats another's promote after
+ * the volume has moved on cannot tell whose it was, and rightly says so at once.
+ */
+function repeatsGrantedPromote({ request, reason, startUs, endUs }, rows) {
+  const same = (other) => ["op", "volume", "server", "epoch"].every((field) => other[field] === request[field]);
+  return (
+    request.op === "promote" &&
+    reason === "forgotten" &&
+    endUs - startUs < 1e6 &&
+    rows.some((other) => other.outcome === "ok" && other.startUs < endUs && same(other.request))
+  );
 }
 
 function assertAllRun(checkout, cluster) {

@@ -394,17 +394,19 @@ The last column is the steal time of all cores, for each seed.
 | 2 | `4a98a3a` | `storm`; `zone`; `start` | 9601 to 9603 | 91, 13, 18; 29, 17, 17; 0, 0, 1 |
 | 2 | `4a98a3a` | `rate`; `stale` | 9601, 9602 | 174, 55; 41, 31 |
 | 3 | `507d8a1` | `waves` and `at-once`, with the peers and the floor | 9603 | 25 |
+| 4 | `2577084` | `rate` | 9603 | 150 |
 
 Between these commits of 0.5.0, the only change on a promote's path gave a name to a lambda. Machine 1 also played seed 9603, but our own time limit stopped it during etcd's turn,
 and its figures were lost unseen, except ZooKeeper's 1.41 s for `at-once`. So machine 3 played that seed again.
 
-**`rate`, `stale` and the promotes of `zone` are worse than in the table above.** The rate fell from 35,000 to 25,000 and 30,000, the stale reads' p99 is about three times as long, and the p99 of `zone` rose from 9 ms to 11.
+**`rate`, `stale` and the promotes of `zone` are worse than in the table above.** The rate held 35,000 in only one run of three, the stale reads' p99 is about three times as long, and the p99 of `zone` rose from 9 ms to 11.
 The hosts differ, and we did not play the older commit beside the new one. So we do not know whether the code or the host is the cause.
 
 | `rate`: the p99 in ms at | 20,000 | 25,000 | 30,000 | 35,000 | 40,000 |
 | --- | --- | --- | --- | --- | --- |
 | seed 9601 | 16 | 21 | 88 | 302 | 2,302 |
 | seed 9602 | 13 | 15 | 23 | 129 | 3,994, and 2 writes unanswered |
+| seed 9603 | 13 | 15 | 107 | 27 | 1,596 |
 
 In `stale`, the promotes' p99 was 151 and 121 ms. In `zone`, the returning zone's longest check took 456, 547 and 656 ms.
 `start` cost a node 7.3, 6.3 and 6.5 s of CPU. `footprint` and etcd without cores of its own were not measured again.

@@ -108,7 +108,7 @@ members. So clients are upgraded last. Keyed attaches, which are all those of ga
 
 ## An `unknown` in a rolling upgrade
 
-One rolling upgrade at 78dc6c7 failed its check that every Java call is answered, on one promote. Another caller, acting as the same server, had been granted that promote 46 ms before, and had already attached a secondary.
-The second caller's claim of a takeover then met a later epoch. A takeover carries no id, so it could not tell whether its own claim had caused it, and said `unknown` after 10 ms. 0.4.0 has the same rule, and a repeat is refused.
+One rolling upgrade at 78dc6c7 failed its check that every Java call is answered, on one promote. Another caller, acting as the same server, had been granted that promote 46 ms before, and an attach was decided while this one ran.
+We infer that its claim of a takeover then met that later epoch. A takeover carries no id, so it could not tell whether its own claim had caused it, and said `unknown` after 10 ms. 0.4.0 has the same rule, and a repeat is refused.
 
-That reply is true, so the check was wrong. It now passes over exactly this case: a promote that ends as `forgotten` within a second, while the same server's same promote was granted to another call.
+That reply is true, so the check was wrong. It now passes over exactly this case: a promote that ends as `forgotten` within a second, while the same server's same promote was granted to another call and the volume has moved on. A second reader asked for that last condition.

@@ -158,13 +158,16 @@ export async function start(work, old, manner) {
  * Here several callers act as one server. A takeover carries no id, so a caller that repeats another's promote after
  * the volume has moved on cannot tell whose it was, and rightly says so at once.
  */
-function repeatsGrantedPromote({ request, reason, startUs, endUs }, rows) {
+function repeatsGrantedPromote({ request, outcome, reason, startUs, endUs }, rows) {
   const same = (other) => ["op", "volume", "server", "epoch"].every((field) => other[field] === request[field]);
+  const earlier = rows.filter((other) => other.request.volume === request.volume && other.startUs < endUs);
   return (
     request.op === "promote" &&
+    outcome === "unknown" &&
     reason === "forgotten" &&
     endUs - startUs < 1e6 &&
-    rows.some((other) => other.outcome === "ok" && other.startUs < endUs && same(other.request))
+    earlier.some((other) => other.outcome === "ok" && same(other.request)) &&
+    earlier.some((other) => other.record?.epoch > request.epoch + 1)
   );
 }
 

@@ -703,3 +703,49 @@ That happened 28 times in ten runs, and never to another server. The reply is tr
 - A node that dies soon after its reboot is found after up to 10 s, not 2.
 - A zone that reboots behind a cut now waits, so `RebootTest`'s story of that needs a vouch or one link. Its limits are the same.
 - The simulator's `Chronicle` takes a value and its override as one, which is sound as it also compares their states. `InventoryTest` had come to accept two verdicts for a removed server, and now names one.
+
+# The ninth check, of the final code for 0.5.0
+
+Another model that wrote no product code ran the soak with new seeds, and did not change its judge. Each soak had 4 cores of a machine at a load of 30 to 80,
+so no time below is a measure of speed. **No wrong answer or lost write was found. Both soaks with clients of 0.4.0 failed the check for unanswered calls.**
+
+## Soaks
+
+| Commit, seed | Minutes | Calls | Rounds of faults | Disks destroyed | Slowest healing | Result |
+| --- | --- | --- | --- | --- | --- | --- |
+| `9105950`, 9201 | 20 | 200,635 | 43 | 26 | 28 s | Passed |
+| `4a98a3a` with the Java client and two agents of 0.4.0, 9202, eight kinds of round | 5 | 46,629 | 13 | 8 | 22 s | **Failed: 2 calls unanswered** |
+| `4a98a3a`, 9231 | 30 | 305,479 | 64 | 38 | 47 s | Passed |
+| `4a98a3a` with the same clients of 0.4.0, 9232 | 30 | 288,222 | 66 | 35 | 29 s | **Failed: 12 calls unanswered** |
+
+The rounds are those of the eighth check. Of the 107 disks, 53 were wiped, 23 rolled back, 11 cloned, 10 restored from files and 10 damaged, at most 3 in a round.
+The failed runs kept every other promise. The judge took about 3 minutes over 9232, for one reused name with over 60 writes of unknown outcome.
+`78dc6c7` came after these runs, and changed only founding and an alert.
+
+## A client of 0.4.0 hears no veto
+
+All 14 calls came from clients of 0.4.0 during a bar. Five attached the barred server, and nine were its own promotes. Members veto both, and such a client cannot read a veto, so it tries until its time is up.
+
+The attach was reproduced on 7 healthy nodes: an agent attaches a server, that server is barred, and the agent attaches it to another volume. For 5 s the agent remembers its look-up, and so sends the write.
+It ended as `unknown` after its 4 s, and changed nothing. An agent of 0.5.0 got `barred` in 0.1 s. The old agent's own promote of that volume waited 3.7 s behind the attach, while the other copy's took 75 ms.
+The promotes were explained by reading: they end once the volume is handed over. The changelog now says so, and the cure is to upgrade the client.
+
+## Three zones
+
+The soak has one zone, so these were replays on real nodes, with 3 cores and no optimizing compiler. `verify` passed each.
+
+| Commit | Workload, seed | Operations | Unanswered | Why |
+| --- | --- | --- | --- | --- |
+| `9105950` | `switches-first`, 9211 | 5,646 | 977 | 1,332 of 6,064 cells had two dead members and two rebooted ones, and still waited at the end. `9489b37` left as many, and 976 unanswered |
+| `9105950` | `power-loss-dead`, 9212 | 5,639 | 2,183 | The restart, and 1,544 cells that ended without a quorum, as three nodes stayed dead |
+| `9105950` | `power-loss-empty`, 9216 | 5,656 | 2,955 | The same, with 1,370 cells. `4a98a3a` then had 2,422 unanswered on 4 cores, and `9489b37` 2,689 |
+| `9105950` | `power-loss-old`, 9215 | 5,708 | 0 | |
+| `9105950` | `rolling-power-loss`, 9213 | 8,296 | 557 | Nodes lost power faster than they could start. No promote among them |
+| `9105950` | `old-disks`, 9214 | 10,269 | 729 | No promote among them, and every cell ended whole |
+| `4a98a3a` | A zone of 8 nodes boots on snapshots behind a cut, and deposed primaries promote there, 9221 | 3,933 | 2,419 | None of the 300 stale promotes was granted. 712 of 964 cells ended without a quorum, as their disks were old |
+| `4a98a3a` | All 14 nodes lose power, and the zones return one by one, 9222 | 5,366 | 1,183 | The first zone waited for the second. Every cell ended whole |
+
+The fourteen small cases that failed on 0.4.0 pass at `9105950`.
+
+**A zone that waited raised no alert of its own.** `status` and `explain` said why no cell could commit, and `vouch zone:NAME` freed them. But the nodes' metrics, and the replay's record of health, counted the members as healthy.
+`78dc6c7` added `TidepoolNodesAwaitWitnesses`. `tidepool_cells` still counts them so.

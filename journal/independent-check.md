@@ -717,10 +717,11 @@ so no time below is a measure of speed. **No wrong answer or lost write was foun
 | `4a98a3a` with the Java client and two agents of 0.4.0, 9202, eight kinds of round | 5 | 46,629 | 13 | 8 | 22 s | **Failed: 2 calls unanswered** |
 | `4a98a3a`, 9231 | 30 | 305,479 | 64 | 38 | 47 s | Passed |
 | `4a98a3a` with the same clients of 0.4.0, 9232 | 30 | 288,222 | 66 | 35 | 29 s | **Failed: 12 calls unanswered** |
+| `78dc6c7`, 9251 | 30 | 277,194 | 64 | 36 | 31 s | Passed |
 
-The rounds are those of the eighth check. Of the 107 disks, 53 were wiped, 23 rolled back, 11 cloned, 10 restored from files and 10 damaged, at most 3 in a round.
+The rounds are those of the eighth check. Of the 143 disks, 71 were wiped, 30 rolled back, 14 cloned, 14 restored from files and 14 damaged, at most 3 in a round.
 The failed runs kept every other promise. The judge took about 3 minutes over 9232, for one reused name with over 60 writes of unknown outcome.
-`78dc6c7` came after these runs, and changed only founding and an alert.
+`78dc6c7` changed only founding and an alert. Its author started its soak, with the same harness and judge.
 
 ## A client of 0.4.0 hears no veto
 

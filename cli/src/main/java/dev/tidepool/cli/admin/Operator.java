@@ -35,7 +35,6 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** An operator's hold on a founded cluster: it reads and changes the roster, and asks the nodes. Any thread but its own loop's may use it. */
@@ -225,8 +224,6 @@ public final class Operator implements AutoCloseable {
     }
 
     private boolean knowsCatalog() {
-        RosterView view = editor.reader().view();
-        int shards = Shards.count(view);
-        return shards > 0 && IntStream.range(0, shards).allMatch(shard -> view.shard(shard) != null);
+        return Shards.allRecorded(editor.reader().view());
     }
 }

@@ -13,8 +13,10 @@ Each figure is one storm, in ms. The ping is within a zone, in the tenths of a s
 | 66 | 0.4.0 | 70 | 7 | |
 | 66 | dbc1931 | 30, 33, 21, 35 | 2 to 3 | 7 to 9 |
 | 66 | shortly after 55891b1, with the storms of the second row | 23, 25 | 2 | |
+| 66 | 27d39ff, on another day, minutes after a zone's power cut | 47, 30 | 4, 3 | 13, 8 |
 | 250 | 1644d38 | 82, 44 | 10, 6 | 50, 8 |
 | 992 | 1b2b042 | 74, 60 | 10, 11 | 25, 22 |
+| 992 | 432c4e7, [with late senders in the first](#the-second-run-on-992-machines) | 752, 81 | 708, 11 | 45, 27 |
 
 The other storm of the second row is void, since its senders started late. 0.4.0 had 91 to 120 on 251 machines that all had 2 cores, on another day. It was not played at 250 or 992 here, so only the smallest fleet has a pair.
 

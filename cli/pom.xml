@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.tidepool</groupId>
     <artifactId>tidepool</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0</version>
   </parent>
   <artifactId>tidepool-cli</artifactId>
   <description>The tidepool command</description>
@@ -31,6 +31,13 @@
     <dependency>
       <groupId>tools.jackson.core</groupId>
       <artifactId>jackson-databind</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.tidepool</groupId>
+      <artifactId>tidepool-node</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.tidepool</groupId>
     <artifactId>tidepool</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0</version>
   </parent>
   <artifactId>tidepool-server</artifactId>
   <description>The node process</description>
@@ -74,6 +74,13 @@
     <dependency>
       <groupId>io.grpc</groupId>
       <artifactId>grpc-stub</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.tidepool</groupId>
+      <artifactId>tidepool-node</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
       <scope>test</scope>
     </dependency>
   </dependencies>

@@ -60,8 +60,8 @@ class UpgradeTest {
         assertThat(status().upgrade().advice()).anyMatch(line -> line.contains("tidepool upgrade finish"));
 
         release();
-        assertThat(ids).allMatch(id -> view(id).protocol() == Protocol.V3);
-        assertThat(ids).allMatch(id -> storedLevel(id) == Protocol.V3);
+        assertThat(ids).allMatch(id -> view(id).protocol() == Protocol.LATEST);
+        assertThat(ids).allMatch(id -> storedLevel(id) == Protocol.LATEST);
         assertThat(status().upgrade().advice()).isEmpty();
     }
 
@@ -75,7 +75,7 @@ class UpgradeTest {
 
         pool.change(new RosterChange().setRole(lastName, NodeRole.REMOVED));
         pool.clock.runFor(30 * SECOND);
-        assertThat(view(first).protocol()).isEqualTo(Protocol.V3);
+        assertThat(view(first).protocol()).isEqualTo(Protocol.LATEST);
     }
 
     @Test
@@ -90,7 +90,7 @@ class UpgradeTest {
 
         pool.start(last);
         pool.clock.runFor(30 * SECOND);
-        assertThat(view(first).protocol()).isEqualTo(Protocol.V3);
+        assertThat(view(first).protocol()).isEqualTo(Protocol.LATEST);
     }
 
     @Test
@@ -117,12 +117,12 @@ class UpgradeTest {
 
     @Test
     void theLevelDoesNotFallInACrashBeforeTheRosterIsSaved() {
-        node(last).roster().raiseProtocol(Protocol.V3);
+        node(last).roster().raiseProtocol(Protocol.LATEST);
         Store store = pool.at(last).store();
         pool.await(done -> store.whenDurable(() -> done.accept(true)));
         pool.losePower(last);
         pool.start(last);
-        assertThat(view(last).protocol()).isEqualTo(Protocol.V3);
+        assertThat(view(last).protocol()).isEqualTo(Protocol.LATEST);
     }
 
     @Test

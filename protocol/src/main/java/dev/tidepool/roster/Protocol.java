@@ -17,11 +17,14 @@ public final class Protocol {
     /** Release 0.5.0. */
     public static final int V3 = 3;
 
+    /** Release 0.6.0. */
+    public static final int V4 = 4;
+
     /** The lowest level at which this program runs a cluster. */
     public static final int OLDEST = V2;
 
     /** The highest level that this program has. */
-    public static final int LATEST = V3;
+    public static final int LATEST = V4;
 
     static final String SETTING = "protocol.level";
 

@@ -48,6 +48,8 @@ public final class Roster {
                 StoredProtocol.raise(store, view.protocol());
             }
         });
+        // Earlier releases wrote a removal with a version that can be beaten.
+        view.followRemovals(node -> ledger.merge(List.of(RosterChange.removalEntry(node))));
         var peers = new Members(self.id(), this.seeds, view);
         gossip = new Gossip(rpc, dispatcher, RosterMethods.TOPIC, ledger, peers);
         freshness = new Freshness(self.id(), view);

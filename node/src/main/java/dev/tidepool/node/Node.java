@@ -156,10 +156,7 @@ public final class Node {
         // Its cells may have been recovered without it, and must not answer beside their successors.
         replicas.abstainWhile(() -> roster.view().role(replicas.node()) == NodeRole.REMOVED);
         RosterView view = roster.view();
-        replicas.bars()
-                .follow(
-                        server -> view.barred(server) || view.removed(server),
-                        server -> roster.ready() && view.server(server) == null);
+        replicas.bars().follow(view::shutOut, server -> roster.ready() && view.server(server) == null);
         replicas.bars().deferUntil(roster::hasAllSaved);
         replicas.bars().onVeto(SlotFinisher.afterVetoes(replicas, driver(), rpc));
         dispatcher.serve(

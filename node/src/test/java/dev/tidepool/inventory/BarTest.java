@@ -4,6 +4,7 @@ import static dev.tidepool.env.Scheduler.MS;
 import static dev.tidepool.env.Scheduler.SECOND;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 
 import dev.tidepool.catalog.ShardMap;
 import dev.tidepool.cell.Action;
@@ -17,6 +18,9 @@ import dev.tidepool.consensus.Accept;
 import dev.tidepool.consensus.Ballot;
 import dev.tidepool.consensus.Consensus;
 import dev.tidepool.consensus.Vote;
+import dev.tidepool.creation.Creation;
+import dev.tidepool.creation.Creator;
+import dev.tidepool.creation.NewVolume;
 import dev.tidepool.driver.Driver;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
@@ -31,6 +35,7 @@ import dev.tidepool.rpc.Priority;
 import dev.tidepool.topology.NodeInfo;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -87,6 +92,100 @@ class BarTest {
 
         members.subList(4, 7).forEach(pool::kill);
         assertThat(record()).isEqualTo(FIRST);
+    }
+
+    @Test
+    void aRemovalClearsAwayALoneVote() {
+        askVotes(members.subList(0, 1), 1, ATTACH);
+        assertThat(change(inventory::remove, "s3").status()).isEqualTo(Status.OK);
+        members.subList(4, 7).forEach(pool::kill);
+        assertThat(record()).isEqualTo(FIRST);
+    }
+
+    /** The attach is decided at each point of the removal in turn. */
+    @Test
+    void noRemovalSucceedsBesideAnAttach() {
+        int raced = 0;
+        for (int step = 0; step < 60; step++) {
+            String server = "x" + step;
+            pool.change(new RosterChange().addServer(server, pool.infos.get(0).site()));
+            pool.clock.runFor(SECOND);
+            long epoch = record().epoch();
+            var ended = new ArrayList<ServerChange>();
+            inventory.remove(server, ended::add);
+            pool.clock.runFor(step * MS / 2);
+            boolean granted = pool.answer(0, new Action.Attach("s0", epoch, server))
+                            .result()
+                            .verdict()
+                    == Verdict.OK;
+            pool.within(60 * SECOND, () -> !ended.isEmpty());
+
+            assertThat(ended.get(0).status()).as("step %d", step).isEqualTo(granted ? Status.IN_USE : Status.OK);
+            if (roster.removed(server)) {
+                assertThat(record().hasCopyOn(server)).isFalse();
+                raced += granted ? 1 : 0;
+            }
+        }
+        assertThat(raced).as("attaches between the search and the mark").isPositive();
+    }
+
+    /** As a removal that died halfway leaves it, or one of an earlier release. */
+    @ParameterizedTest
+    @ValueSource(strings = {"s0", "s1"})
+    void aVolumeThatNamesARemovedServerCanBeTakenFromEitherCopy(String barred) {
+        pool.change(new RosterChange().removeServer("s1"));
+        boolean primary = barred.equals("s0");
+        assertThat(bar(barred)).isEqualTo(primary ? Status.IN_USE : Status.OK);
+        assertThat(record())
+                .isEqualTo(primary ? new VolumeRecord(3, "barred:s0", null) : new VolumeRecord(2, "s0", null));
+    }
+
+    @Test
+    void aRemovalOrAnUnbarThatMissesANodeIsUnknownUntilItIsRepeated() {
+        assertThat(bar("s3")).isEqualTo(Status.OK);
+        pool.network.isolate(node -> node == members.get(6));
+        assertThat(change(inventory::unbar, "s3").status()).isEqualTo(Status.UNKNOWN);
+        assertThat(change(inventory::remove, "s4").status()).isEqualTo(Status.UNKNOWN);
+        pool.network.heal();
+        pool.clock.runFor(30 * SECOND);
+        assertThat(change(inventory::unbar, "s3").status()).isEqualTo(Status.OK);
+        assertThat(change(inventory::remove, "s4").status()).isEqualTo(Status.OK);
+    }
+
+    @Test
+    void aBarListsEverySoleCopy() {
+        int count = VolumeQuery.MAX_LIMIT + 5;
+        var creator = new Creator(pool.client, roster);
+        for (int i = 0; i < count; i++) {
+            var volume = new NewVolume("sole" + i, "s3", null);
+            pool.<Creation>await(done -> creator.create(volume, done));
+        }
+        ServerChange barred = change(inventory::bar, "s3");
+        assertThat(barred.status()).isEqualTo(Status.IN_USE);
+        assertThat(barred.remaining().size()).isEqualTo(count);
+        assertThat(barred.message()).contains("no other copy: " + count);
+        assertThat(change(inventory::unbar, "s3").message()).endsWith("only copy: " + count);
+    }
+
+    /** The caller loses its network at each point in turn. */
+    @Test
+    void aBarThatCannotListTheSoleCopiesDoesNotSayThatThereAreNone() {
+        pool.answer(0, new Action.Promote("s0", 1));
+        assertThat(bar("s0")).isEqualTo(Status.IN_USE);
+        for (int step = 0; step < 40; step++) {
+            var ended = new ArrayList<ServerChange>();
+            inventory.bar("s0", ended::add);
+            pool.clock.runFor(step * MS / 2);
+            pool.network.isolate(node -> node < 0);
+            pool.within(600 * SECOND, () -> !ended.isEmpty());
+            pool.network.heal();
+            assertThat(ended.get(0).status()).as("step %d", step).isIn(Status.IN_USE, Status.UNKNOWN);
+            if (ended.get(0).status() == Status.IN_USE) {
+                assertThat(ended.get(0).remaining()).allMatch(volume -> volume.record() != null);
+                return;
+            }
+        }
+        fail("no bar ended before its cut");
     }
 
     /** It has no seat, but a swap or a creation could give it one before gossip reaches it. */
@@ -287,7 +386,11 @@ class BarTest {
     }
 
     private Status bar(String server) {
-        return pool.<ServerChange>await(done -> inventory.bar(server, done)).status();
+        return change(inventory::bar, server).status();
+    }
+
+    private ServerChange change(BiConsumer<String, Consumer<ServerChange>> change, String server) {
+        return pool.await(done -> change.accept(server, done));
     }
 
     private VolumeRecord record() {

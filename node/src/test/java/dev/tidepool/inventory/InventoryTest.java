@@ -110,7 +110,8 @@ class InventoryTest {
 
         assertThat(change(inventory::remove, "s1").status()).isEqualTo(ServerChange.Status.OK);
         assertThat(servers()).extracting(ServerPage.Server::name).containsExactly("s0", "s2", "s3", "s4", "s5");
-        assertThat(change(inventory::bar, "s1").status()).isEqualTo(ServerChange.Status.NO_SUCH_SERVER);
+        assertThat(change(inventory::unbar, "s1").status()).isEqualTo(ServerChange.Status.NO_SUCH_SERVER);
+        assertThat(change(inventory::bar, "s9").status()).isEqualTo(ServerChange.Status.NO_SUCH_SERVER);
 
         var lateAttach = new Action.Attach("s0", 2, "s1");
         assertThat(pool.answer(0, lateAttach).result().verdict())
@@ -120,6 +121,10 @@ class InventoryTest {
         Outcome told = pool.await(done -> caller.submit("v0", Request.of(lateAttach, 5 * SECOND), done));
         assertThat(((Outcome.Answered) told).result().verdict()).isEqualTo(Verdict.NO_SUCH_SERVER);
         pool.change(new RosterChange().addServer("s1", new Site("z0", "r1")));
+        assertThat(pool.answer(0, lateAttach).result().verdict())
+                .as("an old list of servers lifts no bar")
+                .isEqualTo(Verdict.BARRED);
+        assertThat(change(inventory::unbar, "s1").status()).isEqualTo(ServerChange.Status.OK);
         assertThat(pool.answer(0, lateAttach).result().verdict()).isEqualTo(Verdict.OK);
     }
 

@@ -3,6 +3,7 @@ package dev.tidepool.roster;
 import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidepool.gossip.Entry;
 import dev.tidepool.roster.SimCluster.Member;
 import dev.tidepool.testing.MemoryStore;
 import dev.tidepool.topology.NodeInfo;
@@ -12,6 +13,8 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class RosterTest {
     private final SimCluster cluster = new SimCluster(1, 36, 9, 3);
@@ -217,6 +220,74 @@ class RosterTest {
         cluster.network.heal();
         assertThat(cluster.timeUntilAlike(20 * SECOND)).isNotNegative();
         assertThat(cluster.node(30).view().setting("colour")).isEqualTo("red");
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"ACTIVE", "DRAINING"})
+    void aRemovalOutlastsAnyRoleThatComesThroughAStaleCopy(NodeRole role) {
+        cluster.founded(0, 0);
+        int removed = cluster.infos.get(30).id();
+        RosterView stale = cluster.node(20).view();
+        cluster.network.cut(node -> node > 0, node -> node > 0); // No gossip.
+        assertThat(cluster.apply(new RosterChange().setRole("node-30", NodeRole.REMOVED)))
+                .isNull();
+        for (int i = 0; i < 3; i++) {
+            stale.ledger.merge(new RosterChange().setRole("node-30", role).entries(stale));
+        }
+        assertThat(cluster.apply(new RosterChange().setRole("node-30", role))).contains("removed, for good");
+        cluster.network.heal();
+        cluster.clock.runFor(30 * SECOND);
+        assertThat(cluster.running(info -> info.id() != removed))
+                .allMatch(node -> node.view().role(removed) == NodeRole.REMOVED);
+    }
+
+    @Test
+    void aRemovalByAnEarlierReleaseBecomesFinalToo() {
+        cluster.founded(0, 0);
+        int removed = cluster.infos.get(30).id();
+        RosterView view = cluster.node(20).view();
+        Entry removal = RosterChange.removalEntry(removed);
+        view.ledger.merge(List.of(new Entry(removal.key(), 1, removal.value())));
+        view.ledger.merge(new RosterChange()
+                .setRole("node-30", NodeRole.ACTIVE).entries(view).stream()
+                        .map(active -> new Entry(active.key(), 2, active.value()))
+                        .toList());
+        assertThat(view.role(removed)).isEqualTo(NodeRole.REMOVED);
+    }
+
+    @Test
+    void aFreshCopyHasEachConfirmedChangeOrIsNotGiven() {
+        cluster.founded(0, 0);
+        cluster.network.cut(node -> node > 0, node -> node > 0); // No gossip.
+        RosterEditor editor = cluster.editor();
+        editor.reader().fetch(SECOND, fetched -> {});
+        cluster.clock.runFor(SECOND);
+        cluster.network.cut(node -> node < 0, cluster.seeds::contains);
+        editor.apply(
+                new RosterChange().set("colour", "red"),
+                problem -> assertThat(problem).isNull());
+        cluster.clock.runFor(10 * SECOND);
+        List<Member> holders = cluster.running().stream()
+                .filter(node -> node.view().setting("colour") != null)
+                .toList();
+        assertThat(holders).hasSize(4);
+        cluster.network.heal();
+        cluster.network.cut(node -> node > 0, node -> node > 0);
+
+        holders.subList(0, 3).forEach(cluster::kill);
+        assertThat(freshColour()).containsExactly("red");
+        cluster.kill(holders.get(3));
+        assertThat(freshColour()).containsExactly("not fresh");
+    }
+
+    private List<String> freshColour() {
+        RosterReader reader = cluster.editor().reader();
+        var ended = new ArrayList<String>();
+        reader.fetchFresh(
+                5 * SECOND,
+                fresh -> ended.add(fresh ? String.valueOf(reader.view().setting("colour")) : "not fresh"));
+        cluster.clock.runFor(10 * SECOND);
+        return ended;
     }
 
     @Test

@@ -16,7 +16,7 @@ public record Entry(long key, long version, Bytes value) implements Writable {
     private static final int ITEM_BITS = 52;
 
     /** Leaves room to count on from any version that is accepted. */
-    private static final long MAX_VERSION = Long.MAX_VALUE / 2;
+    public static final long MAX_VERSION = Long.MAX_VALUE / 2;
 
     public Entry {
         if (key < 0 || version < 0) {

@@ -41,6 +41,8 @@ final class Eviction {
     private final List<VolumePage.Volume> unanswered = new ArrayList<>();
     private int passes;
     private int handedOver;
+    private int inherited;
+    private boolean named;
     private boolean settled;
     private String doubt = UNSETTLED;
 
@@ -49,11 +51,21 @@ final class Eviction {
         Listing of(VolumeQuery query, Consumer<VolumePage> done);
     }
 
-    /** The heir gets each volume that has no other copy, or only one that is barred. */
-    record Plan(String evicted, String heir, Predicate<String> barred) {}
+    /** The heir gets each volume that has no other copy, or only one that is shut out. */
+    record Plan(String evicted, String heir, Predicate<String> shutOut) {}
 
-    /** If it is settled, no volume names the evicted, and nothing that is under way can make one do so. If not, {@code doubt} says why. */
-    record Report(boolean settled, String doubt, int handedOver, List<VolumePage.Volume> unanswered) {}
+    /**
+     * @param settled no volume names the evicted, and nothing that is under way can make one do so
+     * @param doubt why it is not settled
+     * @param named whether any volume was found to name the evicted
+     */
+    record Report(
+            boolean settled,
+            String doubt,
+            boolean named,
+            int handedOver,
+            int inherited,
+            List<VolumePage.Volume> unanswered) {}
 
     Eviction(Rpc rpc, Volumes volumes, Lister lister, Plan plan, Consumer<Report> done) {
         this.rpc = rpc;
@@ -93,9 +105,10 @@ final class Eviction {
     }
 
     private void handOver(String name, VolumeRecord record, Runnable then) {
+        named = true;
         boolean isPrimary = plan.evicted().equals(record.primary());
         String other = isPrimary ? record.secondary() : record.primary();
-        if (other != null && !plan.barred().test(other)) {
+        if (other != null && !plan.shutOut().test(other)) {
             submit(name, new Action.Promote(other, record.epoch()), granted -> {
                 handedOver += granted != null && granted.verdict() == Verdict.OK ? 1 : 0;
                 then.run();
@@ -106,7 +119,10 @@ final class Eviction {
         String heir = isPrimary ? plan.heir() : Names.standInFor(record.primary());
         submit(name, new Action.Attach(record.primary(), record.epoch(), heir), attached -> {
             if (attached != null && attached.verdict() == Verdict.OK) {
-                submit(name, new Action.Promote(heir, attached.record().epoch()), promoted -> then.run());
+                submit(name, new Action.Promote(heir, attached.record().epoch()), promoted -> {
+                    inherited += promoted != null && promoted.verdict() == Verdict.OK ? 1 : 0;
+                    then.run();
+                });
             } else {
                 then.run();
             }
@@ -147,7 +163,7 @@ final class Eviction {
         if (!settled && passes < MAX_PASSES) {
             start();
         } else {
-            done.accept(new Report(settled, doubt, handedOver, List.copyOf(unanswered)));
+            done.accept(new Report(settled, doubt, named, handedOver, inherited, List.copyOf(unanswered)));
         }
     }
 }

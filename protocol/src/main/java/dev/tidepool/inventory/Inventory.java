@@ -11,13 +11,13 @@ import dev.tidepool.rpc.Rpc;
 import dev.tidepool.topology.Names;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.volumes.Volumes;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
-import org.jspecify.annotations.Nullable;
 
 /** Lists volumes and storage servers, and bars and removes servers, for any party. Each callback runs once, later. */
 public final class Inventory {
@@ -67,119 +67,117 @@ public final class Inventory {
 
     /**
      * Hands each volume of the server to its other copy, or else to a {@linkplain Names#standInFor stand-in}. Unless the
-     * status is unknown, the server is granted nothing from then on.
+     * status is unknown, the server is granted nothing from then on, and all volumes of the stand-in are listed.
      */
     public void bar(String server, Consumer<ServerChange> done) {
-        ifKnown(server, done, () -> {
-            // Below this level any node may run 0.4.0, or go back to it, and would then vote for the server.
-            boolean enforced = roster().protocol() >= Protocol.V3;
-            change(
-                    new RosterChange().barServer(server, true),
-                    done,
-                    unreached -> evict(
-                            server,
-                            Names.standInFor(server),
-                            Listing::seekingEveryVote,
-                            report -> barred(server, doubt(enforced, unreached, report), report, done)));
-        });
-    }
-
-    private @Nullable String doubt(boolean enforced, Set<Integer> unreached, Eviction.Report report) {
-        if (!enforced) {
-            return "; nodes of 0.4.0 could still give it a copy, so bar it again after `tidepool upgrade finish`";
-        }
-        // Even a node with no seat counts, since it could get one before it hears of the bar.
-        if (!unreached.isEmpty()) {
-            return "; it could still get a copy, so bar it again once the nodes that did not answer ("
-                    + unreached.size() + ") are back or removed";
-        }
-        return report.settled() ? null : "; it could still get a copy, so bar it again: " + report.doubt();
-    }
-
-    private void barred(String server, @Nullable String doubt, Eviction.Report report, Consumer<ServerChange> done) {
-        String message = server + " is barred; volumes handed to their other copy: " + report.handedOver();
-        if (doubt != null) {
-            done.accept(new ServerChange(ServerChange.Status.UNKNOWN, message + doubt, report.unanswered()));
-            return;
-        }
-        String standIn = Names.standInFor(server);
-        firstNaming(
-                standIn,
-                "",
-                page -> done.accept(
-                        page.volumes().isEmpty()
-                                ? ServerChange.of(ServerChange.Status.OK, message)
-                                : new ServerChange(
-                                        ServerChange.Status.IN_USE,
-                                        message + "; some have no other copy, and name " + standIn + " until `unbar`",
-                                        page.volumes())));
+        Runnable bar = () ->
+                shutOut(server, new RosterChange().barServer(server, true), done, ended -> done.accept(ended.asBar()));
+        ifKnown(server, done, bar, bar);
     }
 
     /** Also gives the server back the volumes that its stand-in has. */
     public void unbar(String server, Consumer<ServerChange> done) {
-        Consumer<Eviction.Report> reply = report -> done.accept(
-                report.settled()
-                        ? ServerChange.of(ServerChange.Status.OK, server + " may take copies again")
-                        : new ServerChange(
-                                ServerChange.Status.UNKNOWN,
-                                server
-                                        + " may take copies again; it may lack volumes that had no other copy, so unbar it again: "
-                                        + report.doubt(),
-                                report.unanswered()));
+        Runnable unbar = () -> change(
+                new RosterChange().barServer(server, false),
+                done,
+                unreached -> evict(
+                        Names.standInFor(server),
+                        server,
+                        listing -> listing,
+                        report -> done.accept(unbarred(server, unreached, report))));
+        ifKnown(server, done, unbar, () -> done.accept(noSuchServer(server)));
+    }
+
+    private static ServerChange unbarred(String server, Set<Integer> unreached, Eviction.Report report) {
+        String message = server + " may take copies again";
+        if (report.inherited() > 0) {
+            message += "; volumes that it got back as their only copy: " + report.inherited();
+        }
+        if (!report.settled()) {
+            message += "; it may lack volumes that had no other copy, so unbar it again: " + report.doubt();
+        } else if (!unreached.isEmpty()) {
+            message += "; it could still be refused as barred, so unbar it again " + ShutOut.onceBack(unreached);
+        } else {
+            return ServerChange.of(ServerChange.Status.OK, message);
+        }
+        return new ServerChange(ServerChange.Status.UNKNOWN, message, report.unanswered());
+    }
+
+    /**
+     * Also revokes its credentials and tokens. Refused while any volume names the server, or its stand-in. A volume that
+     * comes to name it meanwhile is handed over as by a bar, and the status is then in use.
+     */
+    public void remove(String server, Consumer<ServerChange> done) {
+        Runnable remove = () ->
+                shutOut(server, new RosterChange().removeServer(server), done, ended -> done.accept(ended.asRemoval()));
+        // A stale copy may show a removal of a server that is back, and has volumes.
+        Runnable finish = () -> editor.reader().fetchFresh(TIMEOUT_NS, fresh -> {
+            if (!fresh) {
+                done.accept(ServerChange.UNANSWERED);
+            } else if (roster().removed(server)) {
+                remove.run();
+            } else {
+                remove(server, done);
+            }
+        });
         ifKnown(
                 server,
                 done,
-                () -> change(
-                        new RosterChange().barServer(server, false),
-                        done,
-                        unreached -> evict(Names.standInFor(server), server, listing -> listing, reply)));
+                () -> ifUnused(server, done, () -> ifUnused(Names.standInFor(server), done, remove)),
+                finish);
+    }
+
+    /** Has the members veto the server, and then takes it out of every record. */
+    private void shutOut(String server, RosterChange mark, Consumer<ServerChange> failed, Consumer<ShutOut> then) {
+        // Below this level any node may run 0.4.0, or go back to it, and would then vote for the server.
+        boolean enforced = roster().protocol() >= Protocol.V3;
+        String standIn = Names.standInFor(server);
+        change(
+                mark,
+                failed,
+                unreached -> evict(
+                        server,
+                        standIn,
+                        Listing::seekingEveryVote,
+                        report -> allNaming(
+                                standIn,
+                                "",
+                                new ArrayList<>(),
+                                sole -> then.accept(new ShutOut(server, enforced, unreached, report, sole)))));
     }
 
     private void evict(String evicted, String heir, UnaryOperator<Listing> search, Consumer<Eviction.Report> done) {
         Set<Integer> unheard = new TreeSet<>();
         Eviction.Lister lister = (query, then) ->
                 search.apply(new Listing(rpc, volumes, roster().nodes(), unheard, query, TIMEOUT_NS, then));
-        new Eviction(rpc, volumes, lister, new Eviction.Plan(evicted, heir, roster()::barred), done).start();
-    }
-
-    /** Also revokes its credentials and tokens. Refused while any volume names the server, or its stand-in. */
-    public void remove(String server, Consumer<ServerChange> done) {
-        Runnable remove = () -> change(
-                new RosterChange().removeServer(server),
-                done,
-                unreached -> Enforcement.holds(
-                        rpc,
-                        volumes,
-                        roster().nodes(),
-                        unreached,
-                        holds -> done.accept(removed(server, holds, unreached.size()))));
-        ifKnown(server, done, () -> ifUnused(server, done, () -> ifUnused(Names.standInFor(server), done, remove)));
-    }
-
-    private ServerChange removed(String server, boolean everyCellKnows, int unreached) {
-        if (everyCellKnows && roster().protocol() >= Protocol.V3) {
-            String late = unreached == 0
-                    ? ""
-                    : "; a node that did not answer lets its tokens read until it hears from another";
-            return ServerChange.of(
-                    ServerChange.Status.OK, server + " is removed, and its credentials and tokens are revoked" + late);
-        }
-        String doubt = everyCellKnows
-                ? "nodes of 0.4.0 take its tokens until `tidepool upgrade finish`"
-                : "some cells did not answer, so run `tidepool credential revoke server` on it until that succeeds";
-        return ServerChange.of(ServerChange.Status.UNKNOWN, server + " is removed, but " + doubt);
+        new Eviction(rpc, volumes, lister, new Eviction.Plan(evicted, heir, roster()::shutOut), done).start();
     }
 
     private void ifUnused(String server, Consumer<ServerChange> refused, Runnable then) {
         firstNaming(server, "", page -> {
             if (!page.volumes().isEmpty()) {
                 refused.accept(new ServerChange(
-                        ServerChange.Status.IN_USE, server + " still has copies of volumes", page.volumes()));
+                        ServerChange.Status.IN_USE,
+                        server + " still has copies of volumes; `" + ShutOut.listCommand(server) + "` shows them all",
+                        page.volumes()));
             } else if (!page.complete()) {
                 refused.accept(ServerChange.of(
                         ServerChange.Status.UNKNOWN, server + " may still have copies: " + page.doubt()));
             } else {
                 then.run();
+            }
+        });
+    }
+
+    /** The server's volumes as one page. It ends at the first doubt. */
+    private void allNaming(String server, String after, List<VolumePage.Volume> found, Consumer<VolumePage> done) {
+        firstNaming(server, after, page -> {
+            found.addAll(page.volumes());
+            String next = page.next();
+            if (page.complete() && next != null) {
+                allNaming(server, next, found, done);
+            } else {
+                done.accept(VolumePage.of(List.copyOf(found), null, page.doubt()));
             }
         });
     }
@@ -196,21 +194,27 @@ public final class Inventory {
         });
     }
 
-    private void ifKnown(String server, Consumer<ServerChange> done, Runnable then) {
+    private void ifKnown(String server, Consumer<ServerChange> done, Runnable ifListed, Runnable ifRemoved) {
         editor.reader().fetch(TIMEOUT_NS, fetched -> {
             if (!fetched) {
                 done.accept(ServerChange.UNANSWERED);
                 return;
             }
-            editor.reader().seekServers(List.of(server), () -> {
+            // One round. Where too few answer it, the change itself ends as unknown.
+            editor.reader().fetchFresh(0, fresh -> {
                 if (roster().server(server) != null) {
-                    then.run();
+                    ifListed.run();
+                } else if (roster().removed(server)) {
+                    ifRemoved.run();
                 } else {
-                    done.accept(ServerChange.of(
-                            ServerChange.Status.NO_SUCH_SERVER, "there is no storage server named " + server));
+                    done.accept(fresh ? noSuchServer(server) : ServerChange.UNANSWERED);
                 }
             });
         });
+    }
+
+    private static ServerChange noSuchServer(String server) {
+        return ServerChange.of(ServerChange.Status.NO_SUCH_SERVER, "there is no storage server named " + server);
     }
 
     /** {@code then} hears which nodes have yet to learn of it. */

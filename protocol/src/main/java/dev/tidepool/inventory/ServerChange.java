@@ -7,7 +7,8 @@ import java.util.List;
  * How the barring, unbarring or removal of a storage server ended. Each is safe to repeat.
  *
  * @param message what was done, or what stands in the way, for the user
- * @param remaining the first of the volumes that still name the server, or may
+ * @param remaining after a bar that is in use, all volumes of the stand-in; otherwise the first of those that still name
+ *     the server, or may
  */
 public record ServerChange(Status status, String message, List<VolumePage.Volume> remaining) {
     public static final ServerChange UNANSWERED = of(Status.UNKNOWN, "the cluster did not answer; try again");
@@ -15,7 +16,7 @@ public record ServerChange(Status status, String message, List<VolumePage.Volume
     /** What became of it. */
     public enum Status {
         OK,
-        /** Volumes still name the server, or its stand-in. A bar has succeeded all the same. */
+        /** Volumes still name the server, or its stand-in. A bar has succeeded all the same. So has a removal that says so. */
         IN_USE,
         NO_SUCH_SERVER,
         /** It may have been done, wholly or in part. */

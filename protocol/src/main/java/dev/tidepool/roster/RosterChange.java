@@ -56,11 +56,11 @@ public final class RosterChange {
         return this;
     }
 
-    /** Also revokes it, so that adding the name again does not let the old machine in. */
+    /** Also revokes it, so that adding the name again does not let the old machine in. A bar stays too. */
     public RosterChange removeServer(String name) {
         removedServers.add(Names.check("server", name));
         enforced.add(Kind.SERVER.key(name));
-        return revoke(name, 0).barServer(name, false);
+        return revoke(name, 0);
     }
 
     /** Ends all that the holder was issued so far. Its next generation is at least {@code least}. */
@@ -124,6 +124,11 @@ public final class RosterChange {
         return new Entry(Kind.SHARD.key(shard), location.generation(), Kind.encode(location));
     }
 
+    /** No version beats it, so a role that was written from a stale copy cannot bring the node back. */
+    static Entry removalEntry(int node) {
+        return new Entry(Kind.ROLE.key(node), Entry.MAX_VERSION, Kind.encode(encoding(NodeRole.REMOVED)));
+    }
+
     List<NodeInfo> nodes() {
         return nodes;
     }
@@ -142,6 +147,9 @@ public final class RosterChange {
                     && nodes.stream().noneMatch(node -> node.name().equals(name))) {
                 return "there is no node named " + name;
             }
+            if (roles.get(name) != NodeRole.REMOVED && view.role(NodeInfo.idOf(name)) == NodeRole.REMOVED) {
+                return "the node " + name + " was removed, for good";
+            }
         }
         // A conflict that two racing changes made must not lock an operator out of the stop button.
         return nodes.isEmpty() && servers.isEmpty() ? null : Conflicts.find(view, nodes, servers);
@@ -154,7 +162,14 @@ public final class RosterChange {
         for (NodeInfo node : nodes) {
             put.accept(Kind.NODE.key(node.id()), node);
         }
-        roles.forEach((name, role) -> put.accept(Kind.ROLE.key(NodeInfo.idOf(name)), encoding(role)));
+        roles.forEach((name, role) -> {
+            int node = NodeInfo.idOf(name);
+            if (role == NodeRole.REMOVED) {
+                entries.put(Kind.ROLE.key(node), removalEntry(node));
+            } else {
+                put.accept(Kind.ROLE.key(node), encoding(role));
+            }
+        });
         servers.forEach((name, site) -> put.accept(Kind.SERVER.key(name), new Server(name, site)));
         removedServers.forEach(name -> put.accept(Kind.SERVER.key(name), new Server(name, null)));
         settings.forEach((name, value) -> put.accept(Kind.SETTING.key(name), new Setting(name, value)));

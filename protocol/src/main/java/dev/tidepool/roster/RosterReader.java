@@ -3,6 +3,7 @@ package dev.tidepool.roster;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.gossip.Ledger;
 import dev.tidepool.gossip.Pull;
+import dev.tidepool.rpc.BoundedWork;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import java.util.Collection;
@@ -10,6 +11,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** A client's copy of the roster, which it pulls from any node. A fetch after the first moves only what differs. */
@@ -53,6 +55,22 @@ public final class RosterReader {
         attempt(rpc.scheduler().nowNs() + timeoutNs, done);
     }
 
+    /**
+     * Like {@link #fetch}, but true only if the copy has every change that was confirmed before this call. It merges the
+     * copies of all nodes that a change can be confirmed on, and fails if enough to confirm one stay unheard. The
+     * network must {@linkplain RosterView#followNodes follow} the view.
+     */
+    public void fetchFresh(long timeoutNs, Consumer<Boolean> done) {
+        long deadlineNs = rpc.scheduler().nowNs() + timeoutNs;
+        attempt(deadlineNs, fetched -> {
+            if (fetched) {
+                mergeHolders(new HashSet<>(), deadlineNs, done);
+            } else {
+                done.accept(false);
+            }
+        });
+    }
+
     /** Asks one node, once. {@code DECLINED} says that it runs but is not ready, as before the cluster is founded. */
     public void fetchFrom(int node, Consumer<Pull.Result> done) {
         pull.from(node, false, done);
@@ -93,6 +111,33 @@ public final class RosterReader {
                 rpc.scheduler().after(RETRY_PAUSE_NS, () -> attempt(deadlineNs, done));
             }
         });
+    }
+
+    private void mergeHolders(Set<Integer> merged, long deadlineNs, Consumer<Boolean> done) {
+        List<Integer> asked = holdersBut(merged);
+        BiConsumer<Integer, Runnable> merge = (node, next) -> fetchFrom(node, result -> {
+            if (result == Pull.Result.LEVEL) {
+                merged.add(node);
+            }
+            next.run();
+        });
+        BoundedWork.over(asked, Upload.MAX_NODES_TRIED, merge, () -> {
+            // The copies may have named more nodes.
+            List<Integer> unheard = holdersBut(merged);
+            boolean fresh = unheard.size() < Upload.COPIES;
+            if ((fresh && asked.containsAll(unheard)) || rpc.scheduler().nowNs() - deadlineNs >= 0) {
+                done.accept(fresh);
+            } else {
+                rpc.scheduler().after(RETRY_PAUSE_NS, () -> mergeHolders(merged, deadlineNs, done));
+            }
+        });
+    }
+
+    private List<Integer> holdersBut(Set<Integer> merged) {
+        return Upload.order(seeds, view.nodes()).stream()
+                .limit(Upload.MAX_NODES_TRIED)
+                .filter(node -> !merged.contains(node) && view.role(node) != NodeRole.REMOVED)
+                .toList();
     }
 
     /** A known node goes first, to spare the seeds. Every other is a seed, as the known may all be gone. */

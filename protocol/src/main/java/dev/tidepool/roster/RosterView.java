@@ -199,6 +199,11 @@ public final class RosterView {
         return !barred.isEmpty() && barred.contains(Names.hash(server));
     }
 
+    /** Whether the server is barred or removed. Members grant it nothing, and nobody may hand it a volume. */
+    public boolean shutOut(String server) {
+        return barred(server) || removed(server);
+    }
+
     /** Whether the cluster once had the server, and has not got it back. */
     public boolean removed(String server) {
         return !removedServers.isEmpty() && removed(Names.hash(server));

@@ -20,7 +20,7 @@ final class Upload {
     static final int COPIES = 4;
 
     /** Bounds the wait when most of the cluster is unreachable: 16 timeouts in a row. */
-    private static final int MAX_NODES_TRIED = 64;
+    static final int MAX_NODES_TRIED = 64;
 
     private static final long PAGE_TIMEOUT_NS = 2 * Scheduler.SECOND;
 

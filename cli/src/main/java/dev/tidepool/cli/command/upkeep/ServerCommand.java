@@ -70,7 +70,13 @@ public abstract class ServerCommand extends ClusterCommand {
         }
     }
 
-    @Command(name = "remove-server", header = "Forget a storage server that no volume names, and revoke it.")
+    @Command(
+            name = "remove-server",
+            header = "Forget a storage server that no volume names, and revoke it.",
+            description = {
+                "A volume that gets a copy there meanwhile is handed over as by `bar`, and the exit code is then 1.",
+                "It is safe to run again, and exits with 4 if it must be, as while any node is silent."
+            })
     public static final class Remove extends ServerCommand {
         @Override
         CompletableFuture<ServerChange> change(InventoryClient inventory, String name) {

@@ -76,13 +76,6 @@
       <artifactId>grpc-stub</artifactId>
       <scope>test</scope>
     </dependency>
-    <dependency>
-      <groupId>dev.tidepool</groupId>
-      <artifactId>tidepool-node</artifactId>
-      <version>${project.version}</version>
-      <type>test-jar</type>
-      <scope>test</scope>
-    </dependency>
   </dependencies>
 
   <build>

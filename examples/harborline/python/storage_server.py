@@ -4,8 +4,10 @@
 usage: storage_server.py NAME DATA_DIR AGENT_SOCKET VOLUME SERVER=127.X.Y.Z:PORT...
 
 The invariant: an acknowledged block is on every server that Tidepool could let promote, now or after a request that is
-still under way. The packets are those of the Java sample.
+still under way, unless that server knows that it lacks blocks, and so does not ask.
+The packets are those of the Java sample.
 """
+import contextlib
 import http.client
 import ipaddress
 import itertools
@@ -18,10 +20,13 @@ import threading
 import time
 import traceback
 import uuid
+import zlib
 from typing import Any, NamedTuple
 
 BLOCKS, BLOCK_BYTES = 256, 4096
 TICK_S, CALL_TIMEOUT_S, PEER_LOST_S = 0.05, 0.5, 1.0
+# The key in which a volume's first primary stores its epoch. No other volume of that name ever has that epoch.
+FIRST_EPOCH = "first-epoch"
 
 Address = tuple[str, int]
 SLOT = struct.Struct(f">qiq{BLOCK_BYTES}s")
@@ -32,6 +37,17 @@ class Block(NamedTuple):
     number: int
     version: int
     data: bytes
+
+
+BLANK = Block(0, 0, 0, bytes(BLOCK_BYTES))
+
+
+class Packet(NamedTuple):
+    kind: str
+    volume: str
+    sender: str
+    first_epoch: int  # A copy gives 0 unless it has every block.
+    block: Block
 
 
 class Standing(NamedTuple):
@@ -54,7 +70,7 @@ class Agent(http.client.HTTPConnection):
     def ask(self, operation: str, **fields: object) -> Any:
         """The reply, which has a record if it was granted or refused. No reply is the same as an unknown outcome."""
         headers = {"Content-Type": "application/json", "Tidepool-Timeout-Ms": "2000"}
-        if operation == "attach":  # Its epoch lets it take effect only once, so each try may have a new key.
+        if operation in ("attach", "put"):  # A repeat of either changes nothing, so each try may have a new key.
             headers["Idempotency-Key"] = f"{time.time():.6f}-{uuid.uuid4()}"
         try:
             self.request("POST", f"/v1/{operation}", json.dumps(fields).encode(), headers)
@@ -72,35 +88,73 @@ class Server:
         os.makedirs(folder, exist_ok=True)
         self.blocks = os.open(f"{folder}/blocks", os.O_RDWR | os.O_CREAT | os.O_DSYNC, 0o600)
         os.ftruncate(self.blocks, BLOCKS * SLOT.size)
-        self.standing = Standing(0, None)
-        if os.path.exists(f"{folder}/standing"):
-            with open(f"{folder}/standing") as file:
-                self.standing = Standing(*json.load(file))
+        self.standing = Standing(*self.load("standing", [0, None]))
+        # The first epoch of the volume of which this disk has had every block. With 0 it neither serves nor promotes.
+        self.whole: int = self.load("whole", 0)
+        self.mirror_whole = False
 
     # Every call to Tidepool is here. It has a thread of its own, so that a healthy pair goes on without Tidepool.
 
     def steward(self) -> None:
-        promoting_from = answered_in = None
+        promoting_from = looked_in = unnamed_in = None
+        latest = 0
         while True:
             now = self.standing
             claim = {"volume": self.volume, "server": self.name, "epoch": now.epoch}
             alone = now.primary == self.name and not mirror_of(now)
             peer_lost = not alone and self.silence() > PEER_LOST_S
+            current = self.whole and now.epoch >= latest and self.name in (now.primary, now.secondary)
             # A promote without an answer may have dropped the peer, so it is repeated even if the peer is back.
-            if (peer_lost and self.name in (now.primary, now.secondary)) or promoting_from == now.epoch:
+            if current and (peer_lost or promoting_from == now.epoch):
                 promoting_from = now.epoch
-                reply = self.agent.ask("promote", **claim)
-            elif now.recruit:
-                reply = self.agent.ask("attach", secondary=now.recruit, **claim)
-            elif peer_lost or answered_in != now.epoch:
+                reply = self.change("promote", **claim)
+            elif current and unnamed_in == now.epoch and now.primary == self.name:
+                unnamed_in = None
+                reply = self.agent.ask("put", key=FIRST_EPOCH, value=str(now.epoch), **claim)
+            elif current and now.recruit and self.mirror_whole:  # It may have lost its disk while this one was down.
+                reply = self.change("attach", secondary=now.recruit, **claim)
+            elif peer_lost or looked_in != now.epoch or now.epoch < latest:
                 # A record that names this server makes the agent hold the volume.
-                reply = self.agent.ask("read", volume=self.volume)
+                reply = self.agent.ask("get", volume=self.volume, key=FIRST_EPOCH)
+                if reply["outcome"] == "ok":
+                    record, first = Standing(**reply["record"]), first_epoch_in(reply)
+                    self.learn_volume(record, first)
+                    looked_in = record.epoch if first else None
+                    unnamed_in = record.epoch if not first and self.whole == record.epoch else None
             else:
                 reply = {}
             if "record" in reply:
-                promoting_from, answered_in = None, reply["record"]["epoch"]
-                self.learn(Standing(**reply["record"]))
+                promoting_from, latest = None, max(latest, reply["record"]["epoch"])
             time.sleep(max(TICK_S, reply.get("retry_after_ms", 0) / 1000))
+
+    def change(self, operation: str, **fields: object) -> Any:
+        """A refusal's record may be that of a new volume of the name, so it only makes the steward look."""
+        reply = self.agent.ask(operation, **fields)
+        if reply["outcome"] == "ok":
+            self.learn(Standing(**reply["record"]))
+        return reply
+
+    def open_for_host(self, port: socket.socket, host: Address) -> None:
+        """Only a read that begins now will do: this server's own copy may be of a volume that was deleted."""
+        with contextlib.closing(Agent(self.agent.path)) as agent:
+            reply = agent.ask("get", volume=self.volume, key=FIRST_EPOCH)
+        first = first_epoch_in(reply) if reply["outcome"] == "ok" else 0
+        port.sendto(encode(Packet("DONE" if first else "NOT_DONE", self.volume, "", first, BLANK)), host)
+
+    # The data path.
+
+    def learn_volume(self, record: Standing, first_epoch: int) -> None:
+        with self.lock:
+            if record.epoch < self.standing.epoch:
+                return
+            if first_epoch:
+                self.forget_unless_of(first_epoch)
+            elif not any(self.read(number).version for number in range(BLOCKS)):
+                self.set_whole(record.epoch if self.name in (record.primary, record.secondary) else 0)
+            else:  # A new volume of the name looks like this one after a recovery that lost its keys.
+                print(self.volume, "has no first epoch. Store it again, or remove this copy", flush=True)
+                return
+            self.learn(record)
 
     def learn(self, record: Standing) -> None:
         with self.lock:  # A record of the same epoch must not make a primary forget its recruit.
@@ -108,80 +162,115 @@ class Server:
             if record.epoch > now.epoch or (record.epoch == now.epoch and now.primary != self.name):
                 self.adopt(record)
 
-    # The data path.
-
     def serve(self) -> None:
         with socket.socket(type=socket.SOCK_DGRAM) as port:
             port.bind(self.addresses[self.name])
             while True:
-                packet, caller = port.recvfrom(2 * SLOT.size)
+                datagram, caller = port.recvfrom(2 * SLOT.size)
                 try:
-                    kind, volume, sender, block = decode(packet)
+                    request = decode(datagram)
                 except (struct.error, ValueError):
                     continue
-                if volume == self.volume and kind in ("READ", "WRITE", "MIRROR"):
-                    with self.lock:
-                        done = self.serve_primary(sender, block) if kind == "MIRROR" else self.serve_host(kind, block)
-                        held = self.read(block.number)._replace(epoch=self.standing.epoch)
-                    port.sendto(encode("DONE" if done else "NOT_DONE", volume, self.name, held), caller)
+                if request.volume == self.volume and request.kind == "OPEN":
+                    threading.Thread(target=self.open_for_host, args=(port, caller), daemon=True).start()
+                elif request.volume == self.volume and request.kind in ("READ", "WRITE", "MIRROR", "COPIED"):
+                    port.sendto(encode(self.answer(request)), caller)
 
-    def serve_host(self, kind: str, block: Block) -> bool:
-        now = self.standing
+    def answer(self, request: Packet) -> Packet:
+        with self.lock:
+            done = self.serve_host(request) if request.kind in ("READ", "WRITE") else self.serve_primary(request)
+            return self.packet("DONE" if done else "NOT_DONE", self.read(request.block.number))
+
+    def serve_host(self, request: Packet) -> bool:
+        now, block = self.standing, request.block
         mirror = mirror_of(now)
-        if now.primary != self.name or (mirror and self.silence() > CALL_TIMEOUT_S):
+        if not self.whole or request.first_epoch != self.whole or now.primary != self.name:
             return False
-        if kind == "WRITE" and block.version > self.read(block.number).version:
+        if mirror and self.silence() > CALL_TIMEOUT_S:
+            return False
+        if request.kind == "WRITE" and block.version > self.read(block.number).version:
             self.write(block._replace(epoch=now.epoch))
-        # A read is mirrored too, which is what stops a deposed primary.
-        return not mirror or self.send(now, mirror, block.number)
+        # A read is mirrored too. That stops a deposed primary, and shows no block that a failover could take back.
+        return not mirror or self.call(mirror, self.packet("MIRROR", self.read(block.number))) is True
 
-    def serve_primary(self, sender: str, block: Block) -> bool:
-        if block.epoch < self.standing.epoch:
+    def serve_primary(self, request: Packet) -> bool:
+        block = request.block
+        # An empty disk may have forgotten the epoch that deposed the sender, so Tidepool must answer first.
+        if not self.standing.epoch or block.epoch < self.standing.epoch:
             return False
+        self.forget_unless_of(request.first_epoch)
         if block.epoch > self.standing.epoch:  # If this server is only a recruit, Tidepool will refuse its promote.
-            self.adopt(Standing(block.epoch, sender, self.name))
+            self.adopt(Standing(block.epoch, request.sender, self.name))
+        self.heard = time.monotonic()
+        if request.kind == "COPIED":  # The first blocks may have gone to a disk that was wiped since.
+            same = block.data == self.digest().data
+            if same:
+                self.set_whole(request.first_epoch)
+            return same
         held = self.read(block.number)
         if (block.epoch, block.version) > (held.epoch, held.version):
             self.write(block)
-        self.heard = time.monotonic()
         return True
 
     def keep_mirror(self) -> None:
         for spare in itertools.cycle(name for name in self.addresses if name != self.name):
-            now = self.standing
-            if now.primary == self.name and (mirror := mirror_of(now)):
-                self.send(now, mirror, 0)  # The heartbeat.
-            elif now.primary == self.name:
-                self.recruit(now, spare)
+            self.tend(spare)
             time.sleep(TICK_S)
 
-    def recruit(self, alone: Standing, spare: str) -> None:
+    def tend(self, spare: str) -> None:
+        now = self.standing
+        if now.primary == self.name and (mirror := mirror_of(now)):
+            if self.send(now, mirror, 0) and not self.mirror_whole:  # The heartbeat.
+                self.copy_to(now, mirror)
+        elif now.primary == self.name:
+            self.copy_to(now, spare)
+
+    def copy_to(self, primary: Standing, peer: str) -> None:
         """Copy first, attach last. Hosts wait only for the blocks that they wrote meanwhile."""
         sent = [self.read(number).version for number in range(BLOCKS)]
-        if all(self.send(alone, spare, number) for number in range(BLOCKS)):
+        if all(self.send(primary, peer, number) for number in range(BLOCKS)):
             with self.lock:
                 changed = [number for number in range(BLOCKS) if self.read(number).version != sent[number]]
-                if all(self.send(alone, spare, number) for number in changed) and self.standing == alone:
-                    self.adopt(alone._replace(recruit=spare))
+                if all(self.send(primary, peer, number) for number in changed) and self.standing == primary:
+                    if self.call(peer, self.packet("COPIED", self.digest())) and not mirror_of(primary):
+                        self.adopt(primary._replace(recruit=peer))
 
     def send(self, standing: Standing, peer: str, number: int) -> bool:
         with self.lock:
-            if self.standing != standing:
+            if self.standing != standing or not self.whole:
                 return False
-            block = self.read(number)._replace(epoch=standing.epoch)
+            request = self.packet("MIRROR", self.read(number))
+        return self.call(peer, request) is not None
+
+    def call(self, peer: str, request: Packet) -> bool | None:
+        """Whether the peer has every block, if it did as asked."""
+        answer, block = self.exchange(peer, request), request.block
+        if not answer or answer.kind != "DONE":
+            return None
+        if answer.block.number != block.number or answer.block.version < block.version:
+            return None
+        self.heard = time.monotonic()
+        self.mirror_whole = has_all = answer.first_epoch == request.first_epoch
+        return has_all
+
+    def exchange(self, peer: str, request: Packet) -> Packet | None:
         with socket.socket(type=socket.SOCK_DGRAM) as call:  # A socket for each call, so a late answer finds nobody.
             try:
                 call.bind((self.addresses[self.name][0], 0))
                 call.settimeout(CALL_TIMEOUT_S)
                 call.connect(self.addresses[peer])
-                call.send(encode("MIRROR", self.volume, self.name, block))
-                kind, _, _, held = decode(call.recv(2 * SLOT.size))
+                call.send(encode(request))
+                return decode(call.recv(2 * SLOT.size))
             except OSError:
-                return False
-        stored = kind == "DONE" and held.number == number and held.version >= block.version
-        if stored:
-            self.heard = time.monotonic()
-        return stored
+                return None
+
+    def packet(self, kind: str, block: Block) -> Packet:
+        return Packet(kind, self.volume, self.name, self.whole, block._replace(epoch=self.standing.epoch))
+
+    def digest(self) -> Block:
+        """A checksum of every block, in the form of a block."""
+        checksum = zlib.crc32(b"".join(SLOT.pack(*self.read(number))[8:] for number in range(BLOCKS)))
+        return BLANK._replace(data=struct.pack(">q", checksum).ljust(BLOCK_BYTES, b"\0"))
 
     def silence(self) -> float:
         return time.monotonic() - self.heard
@@ -196,38 +285,61 @@ class Server:
     def adopt(self, standing: Standing) -> None:
         """On disk first: a forgotten epoch would let an old primary in, and a forgotten recruit would miss writes."""
         if standing != self.standing:
-            with open(f"{self.folder}/standing.next", "w") as file:
-                json.dump(standing, file)
-                file.flush()
-                os.fsync(file.fileno())
-            os.replace(f"{self.folder}/standing.next", f"{self.folder}/standing")
-            folder = os.open(self.folder, os.O_RDONLY)
-            os.fsync(folder)
-            os.close(folder)
+            self.save("standing", standing)
             self.standing, self.heard = standing, time.monotonic()
             print(time.strftime("%T"), self.name, standing, flush=True)
+
+    def forget_unless_of(self, first_epoch: int) -> None:
+        if self.whole != first_epoch:
+            self.set_whole(0)
+
+    def set_whole(self, first_epoch: int) -> None:
+        if self.whole != first_epoch:
+            self.save("whole", first_epoch)
+            self.whole = first_epoch
+
+    def load(self, name: str, absent: object) -> Any:
+        if not os.path.exists(f"{self.folder}/{name}"):
+            return absent
+        with open(f"{self.folder}/{name}") as file:
+            return json.load(file)
+
+    def save(self, name: str, content: object) -> None:
+        with open(f"{self.folder}/{name}.next", "w") as file:
+            json.dump(content, file)
+            file.flush()
+            os.fsync(file.fileno())
+        os.replace(f"{self.folder}/{name}.next", f"{self.folder}/{name}")
+        folder = os.open(self.folder, os.O_RDONLY)
+        os.fsync(folder)
+        os.close(folder)
 
 
 def mirror_of(standing: Standing) -> str | None:
     return standing.recruit or standing.secondary
 
 
-def encode(kind: str, volume: str, sender: str, block: Block) -> bytes:
-    texts = (text.encode() for text in (kind, volume, sender))
-    return b"".join(struct.pack(">H", len(text)) + text for text in texts) + SLOT.pack(*block)
+def first_epoch_in(reply: Any) -> int:
+    return int(reply["values"][0] or 0)
 
 
-def decode(packet: bytes) -> tuple[str, str, str, Block]:
+def encode(packet: Packet) -> bytes:
+    texts = (text.encode() for text in (packet.kind, packet.volume, packet.sender))
+    head = b"".join(struct.pack(">H", len(text)) + text for text in texts)
+    return head + struct.pack(">q", packet.first_epoch) + SLOT.pack(*packet.block)
+
+
+def decode(datagram: bytes) -> Packet:
     texts = []
     for _ in range(3):
-        end = 2 + int.from_bytes(packet[:2], "big")
-        texts.append(packet[2:end].decode())
-        packet = packet[end:]
-    block = Block(*SLOT.unpack(packet))
+        end = 2 + int.from_bytes(datagram[:2], "big")
+        texts.append(datagram[2:end].decode())
+        datagram = datagram[end:]
+    block = Block(*SLOT.unpack(datagram[8:]))
     if not 0 <= block.number < BLOCKS:
         raise ValueError("no such block")
     kind, volume, sender = texts
-    return kind, volume, sender, block
+    return Packet(kind, volume, sender, int.from_bytes(datagram[:8], "big"), block)
 
 
 def halt(failure: threading.ExceptHookArgs) -> None:

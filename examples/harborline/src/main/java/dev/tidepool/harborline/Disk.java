@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Objects;
+import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
 
 /** One copy's files. Every write is synced before it returns. Guarded by its {@link Copy}. */
@@ -47,6 +48,38 @@ final class Disk {
                 block.writeTo(ByteBuffer.allocate(SLOT_BYTES).putLong(epoch)).array());
     }
 
+    /** Whether no host's write has reached this disk. */
+    boolean isBlank() throws IOException {
+        for (int index = 0; index < Block.PER_VOLUME; index++) {
+            if (read(index).block().version() != 0) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** A checksum of every block, in the form of a block. */
+    Block digest() throws IOException {
+        var sum = new CRC32();
+        for (int index = 0; index < Block.PER_VOLUME; index++) {
+            sum.update(read(index)
+                    .block()
+                    .writeTo(ByteBuffer.allocate(Block.ENCODED_BYTES))
+                    .array());
+        }
+        return new Block(0, 0, ByteBuffer.allocate(Block.DATA_BYTES).putLong(0, sum.getValue()));
+    }
+
+    /** The first epoch of the volume of which this disk has had every block, or 0. */
+    long whole() throws IOException {
+        Path file = folder.resolve("whole");
+        return Files.exists(file) ? Long.parseLong(Files.readString(file).strip()) : 0;
+    }
+
+    void saveWhole(long firstEpoch) throws IOException {
+        replace("whole", List.of(Long.toString(firstEpoch)));
+    }
+
     Standing standing() throws IOException {
         Path file = folder.resolve("standing");
         if (Files.notExists(file)) {
@@ -63,8 +96,12 @@ final class Disk {
                 standing.record().primary(),
                 Objects.toString(standing.record().secondary(), ""),
                 Objects.toString(standing.recruit(), ""));
-        Path next = Files.write(folder.resolve("standing.next"), lines, CREATE, WRITE, TRUNCATE_EXISTING, SYNC);
-        Files.move(next, folder.resolve("standing"), StandardCopyOption.ATOMIC_MOVE);
+        replace("standing", lines);
+    }
+
+    private void replace(String name, List<String> lines) throws IOException {
+        Path next = Files.write(folder.resolve(name + ".next"), lines, CREATE, WRITE, TRUNCATE_EXISTING, SYNC);
+        Files.move(next, folder.resolve(name), StandardCopyOption.ATOMIC_MOVE);
         try (var directory = FileChannel.open(folder)) {
             directory.force(true);
         }

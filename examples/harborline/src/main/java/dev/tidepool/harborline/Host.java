@@ -12,7 +12,7 @@ import java.util.concurrent.locks.LockSupport;
 
 /**
  * A volume as its host sees it: a range of bytes. It asks one server after another until one is primary, so a failover
- * shows only as a wait. It needs no Tidepool, since a server that is not the primary acknowledges nothing.
+ * shows only as a wait. Once open it needs no Tidepool, since a server that is not the primary acknowledges nothing.
  */
 final class Host {
     static final int VOLUME_BYTES = Block.PER_VOLUME * Block.DATA_BYTES;
@@ -26,6 +26,9 @@ final class Host {
 
     /** From the clock, so that a late packet of an earlier process undoes nothing. */
     private long version = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis());
+
+    /** Each request names it, so that the copies of another volume of this name serve none. */
+    private long firstEpoch;
 
     Host(String volume, Collection<String> servers, Network network) {
         this.volume = volume;
@@ -67,11 +70,19 @@ final class Host {
     }
 
     private Block call(Kind kind, Block block) throws IOException {
+        if (firstEpoch == 0) {
+            firstEpoch = ask(Kind.OPEN, Block.blank(0)).firstEpoch();
+        }
+        return ask(kind, block).block();
+    }
+
+    private Message ask(Kind kind, Block block) throws IOException {
         long deadlineNs = System.nanoTime() + PATIENCE.toNanos();
         while (System.nanoTime() - deadlineNs < 0) {
-            Optional<Message> answer = network.call(servers.element(), new Message(kind, volume, "host", 0, block));
+            Optional<Message> answer =
+                    network.call(servers.element(), new Message(kind, volume, "host", firstEpoch, 0, block));
             if (answer.isPresent()) {
-                return answer.get().block();
+                return answer.get();
             }
             servers.add(servers.remove());
             LockSupport.parkNanos(PAUSE.toNanos());

@@ -9,15 +9,24 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 
-/** A request or its answer, in one datagram. A host's request has epoch 0. */
-public record Message(Kind kind, String volume, String sender, long epoch, Block block) {
+/**
+ * A request or its answer, in one datagram.
+ *
+ * @param firstEpoch tells the volume from others that had its name. A copy gives 0 unless it has every block
+ * @param epoch the sender's, and 0 from a host
+ */
+public record Message(Kind kind, String volume, String sender, long firstEpoch, long epoch, Block block) {
     private static final int MAX_BYTES = 2 * Block.ENCODED_BYTES;
 
     public enum Kind {
+        /** From a new host: ask Tidepool for the volume's first epoch. */
+        OPEN,
         READ,
         WRITE,
         /** From a primary: store this block. It is the heartbeat too. */
         MIRROR,
+        /** From a primary: the copying is over, and this block has the digest of all of mine. */
+        COPIED,
         DONE,
         /** A write that gets this answer may still take effect. */
         NOT_DONE
@@ -30,7 +39,8 @@ public record Message(Kind kind, String volume, String sender, long epoch, Block
         socket.receive(packet);
         var in = ByteBuffer.wrap(packet.getData(), 0, packet.getLength());
         try {
-            var message = new Message(Kind.valueOf(text(in)), text(in), text(in), in.getLong(), Block.read(in));
+            var message =
+                    new Message(Kind.valueOf(text(in)), text(in), text(in), in.getLong(), in.getLong(), Block.read(in));
             return new Received(message, packet.getSocketAddress());
         } catch (BufferUnderflowException | IllegalArgumentException e) {
             throw new IOException("a malformed packet from " + packet.getSocketAddress(), e);
@@ -43,7 +53,7 @@ public record Message(Kind kind, String volume, String sender, long epoch, Block
             byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
             out.putChar((char) bytes.length).put(bytes);
         }
-        block.writeTo(out.putLong(epoch));
+        block.writeTo(out.putLong(firstEpoch).putLong(epoch));
         socket.send(new DatagramPacket(out.array(), out.position(), to));
     }
 

@@ -20,7 +20,7 @@ public final class NbdServer {
         }
         Map<String, InetSocketAddress> servers = Network.addresses(List.of(args).subList(2, args.length));
         InetAddress loopback = InetAddress.getLoopbackAddress();
-        var host = new Host(args[1], servers.keySet(), Network.udp(loopback, servers));
+        var host = new Host(args[1], servers.keySet(), Network.udp(loopback, servers, Network.HOST_TIMEOUT_MS));
         try (var listener = new ServerSocket(Integer.parseInt(args[0]), 0, loopback)) {
             while (true) {
                 Socket socket = listener.accept();

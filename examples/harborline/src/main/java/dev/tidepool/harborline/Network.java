@@ -16,6 +16,9 @@ import java.util.regex.Pattern;
 public interface Network {
     int TIMEOUT_MS = 500;
 
+    /** A primary's answer may have waited for its own call to the mirror. */
+    int HOST_TIMEOUT_MS = 2 * TIMEOUT_MS;
+
     /** The answer if it is {@link Message.Kind#DONE}; empty if it is not, or if none came in time. */
     Optional<Message> call(String server, Message request);
 
@@ -34,13 +37,13 @@ public interface Network {
         return addresses;
     }
 
-    static Network udp(InetAddress from, Map<String, InetSocketAddress> addresses) {
+    static Network udp(InetAddress from, Map<String, InetSocketAddress> addresses, int timeoutMs) {
         return (server, request) -> {
             InetSocketAddress address = Objects.requireNonNull(addresses.get(server), server);
             // A socket for each call, so that a late answer finds nobody.
             try (var socket = new DatagramSocket(0, from)) {
                 socket.connect(address);
-                socket.setSoTimeout(TIMEOUT_MS);
+                socket.setSoTimeout(timeoutMs);
                 request.send(socket, address);
                 return Optional.of(Message.receive(socket).message())
                         .filter(answer -> answer.kind() == Message.Kind.DONE

@@ -2,6 +2,7 @@ package dev.tidepool.harborline;
 
 import dev.tidepool.client.Reply;
 import dev.tidepool.client.TidepoolClient;
+import dev.tidepool.wire.Bytes;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -23,11 +24,18 @@ final class Steward {
     private final ArrayDeque<String> candidates;
 
     /** One at a time, and never waited for, so that heartbeats go on while Tidepool is down. */
-    private @Nullable CompletableFuture<Reply> question;
+    private @Nullable Question question;
 
     private long quietUntilNs = System.nanoTime();
     private long promotingFromEpoch = -1;
-    private boolean answeredOnce;
+    private long latestEpoch;
+    private boolean held;
+
+    /** Whether the volume was seen to have its {@link FirstEpoch}. */
+    private boolean named;
+
+    /** The epoch in which it was just seen to lack one. */
+    private long unnamedInEpoch = -1;
 
     Steward(String volume, String self, Copy copy, TidepoolClient tidepool, List<String> otherServers) {
         this.volume = volume;
@@ -38,14 +46,13 @@ final class Steward {
     }
 
     void tick() throws IOException {
-        if (question != null && question.isDone()) {
-            takeIn(question.join());
+        if (question != null && question.reply.isDone()) {
+            takeIn(question);
             question = null;
         }
         Standing standing = copy.standing();
         // A hint that other work was given does not hold up a failover.
-        boolean urgent =
-                isPeerLost(standing) && standing.record().hasCopyOn(self) && promotingFromEpoch != standing.epoch();
+        boolean urgent = isPeerLost(standing) && mayPromote(standing) && promotingFromEpoch != standing.epoch();
         if (question == null && (urgent || System.nanoTime() - quietUntilNs >= 0)) {
             question = ask(standing);
         }
@@ -53,9 +60,9 @@ final class Steward {
             String mirror = standing.mirror();
             if (mirror == null) {
                 candidates.add(candidates.remove());
-                copy.recruit(standing, candidates.element());
+                copy.copyTo(standing, candidates.element());
             } else {
-                copy.sendHeartbeat(standing, mirror);
+                copy.keepMirror(standing, mirror);
             }
         }
     }
@@ -65,36 +72,74 @@ final class Steward {
         return !alone && copy.silence().compareTo(PEER_LOST_AFTER) > 0;
     }
 
-    private @Nullable CompletableFuture<Reply> ask(Standing standing) {
-        boolean peerLost = isPeerLost(standing);
-        // A promote without an answer may have dropped the peer, so it is repeated even if the peer is back.
-        if ((peerLost && standing.record().hasCopyOn(self)) || promotingFromEpoch == standing.epoch()) {
-            // This also settles an unanswered attach: of two requests from one epoch, only one can take effect.
-            promotingFromEpoch = standing.epoch();
-            return tidepool.promote(volume, self, standing.epoch());
-        }
-        if (standing.recruit() != null) {
-            return tidepool.attach(volume, self, standing.epoch(), standing.recruit());
-        }
-        if (!answeredOnce) {
-            return tidepool.hold(volume);
-        }
-        // A server that was left out keeps looking: it may have been attached by a primary that died before telling it.
-        return peerLost ? tidepool.read(volume) : null;
+    private boolean mayPromote(Standing standing) {
+        return copy.isWhole() && standing.record().hasCopyOn(self) && standing.epoch() >= latestEpoch;
     }
 
-    private void takeIn(Reply reply) throws IOException {
+    private @Nullable Question ask(Standing standing) {
+        long epoch = standing.epoch();
+        boolean peerLost = isPeerLost(standing);
+        // A promote without an answer may have dropped the peer, so it is repeated even if the peer is back.
+        if (mayPromote(standing) && (peerLost || promotingFromEpoch == epoch)) {
+            // This also settles an unanswered attach: of two requests from one epoch, only one can take effect.
+            promotingFromEpoch = epoch;
+            return new Question(tidepool.promote(volume, self, epoch), this::onChange);
+        }
+        if (!held) {
+            return new Question(tidepool.hold(volume), ok -> held = true);
+        }
+        if (unnamedInEpoch == epoch && epoch >= latestEpoch && standing.isLedBy(self)) {
+            unnamedInEpoch = -1;
+            return new Question(
+                    tidepool.put(volume, self, epoch, FirstEpoch.KEY, Bytes.utf8(Long.toString(epoch))), ok -> {});
+        }
+        // A recruit may have lost its disk while this server was down.
+        if (standing.recruit() != null && epoch >= latestEpoch && copy.isMirrorWhole()) {
+            return new Question(tidepool.attach(volume, self, epoch, standing.recruit()), this::onChange);
+        }
+        // A server that was left out keeps looking: it may have been attached by a primary that died before telling it.
+        return !named || epoch < latestEpoch || peerLost
+                ? new Question(tidepool.get(volume, FirstEpoch.KEY), this::onLook)
+                : null;
+    }
+
+    private void onChange(Reply.Ok granted) throws IOException {
+        copy.learn(granted.record());
+    }
+
+    private void onLook(Reply.Ok seen) throws IOException {
+        long firstEpoch = FirstEpoch.in(seen);
+        copy.learn(seen.record(), firstEpoch);
+        named = firstEpoch != 0;
+        unnamedInEpoch =
+                !named && copy.holds(seen.record().epoch()) ? seen.record().epoch() : -1;
+    }
+
+    private void takeIn(Question asked) throws IOException {
+        Reply reply = asked.reply.join();
         Duration pause = reply.retryAfter();
-        // Granted or refused, the record is the answer. Without one, nothing changes.
+        if (reply instanceof Reply.Ok ok) {
+            asked.onOk.take(ok);
+        }
+        // A refusal's record may be that of a new volume of the name, so it only makes this server look.
         if (reply instanceof Reply.Answered answer) {
-            copy.learn(answer.record());
+            boolean news = answer.record().epoch() > latestEpoch;
+            latestEpoch = Math.max(latestEpoch, answer.record().epoch());
             promotingFromEpoch = -1;
             // The attach is repeated until an operator adds the recruit to the cluster, or unbars it.
             boolean recruitRefused =
                     answer instanceof Reply.Refused refused && refused.why().refusesServer();
-            pause = answer.record().hasCopyOn(self) && !recruitRefused ? Duration.ZERO : PEER_LOST_AFTER;
-            answeredOnce = true;
+            boolean leftOut = !answer.record().hasCopyOn(self)
+                    || !copy.isWhole()
+                    || copy.standing().epoch() < latestEpoch;
+            pause = recruitRefused || (leftOut && !news) ? PEER_LOST_AFTER : Duration.ZERO;
         }
         quietUntilNs = System.nanoTime() + pause.toNanos();
+    }
+
+    private record Question(CompletableFuture<Reply> reply, Step onOk) {}
+
+    private interface Step {
+        void take(Reply.Ok ok) throws IOException;
     }
 }

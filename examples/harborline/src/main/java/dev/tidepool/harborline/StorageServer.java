@@ -1,6 +1,7 @@
 package dev.tidepool.harborline;
 
 import dev.tidepool.client.ClientBuilder;
+import dev.tidepool.client.Reply;
 import dev.tidepool.client.TidepoolClient;
 import java.io.IOException;
 import java.net.DatagramSocket;
@@ -41,7 +42,7 @@ public final class StorageServer {
                 addresses.keySet().stream().filter(name -> !name.equals(self)).toList();
         InetSocketAddress own = Objects.requireNonNull(addresses.get(self), self + " has no port");
         var socket = new DatagramSocket(own);
-        Network network = wrap.apply(Network.udp(own.getAddress(), addresses));
+        Network network = wrap.apply(Network.udp(own.getAddress(), addresses, Network.TIMEOUT_MS));
         Path data = Files.createDirectories(Path.of(args.get(1)));
         TidepoolClient tidepool = options.timeout(TIDEPOOL_TIMEOUT)
                 .bind(new InetSocketAddress(own.getAddress(), 0))
@@ -59,11 +60,12 @@ public final class StorageServer {
             });
         }
         for (int i = 0; i < SERVING_THREADS; i++) {
-            forever("serve-" + i, () -> serveOne(socket, copies));
+            forever("serve-" + i, () -> serveOne(socket, copies, tidepool));
         }
     }
 
-    private static void serveOne(DatagramSocket socket, Map<String, Copy> copies) throws IOException {
+    private static void serveOne(DatagramSocket socket, Map<String, Copy> copies, TidepoolClient tidepool)
+            throws IOException {
         Message.Received request;
         try {
             request = Message.receive(socket);
@@ -72,9 +74,26 @@ public final class StorageServer {
             return;
         }
         Copy copy = copies.get(request.message().volume());
-        if (copy != null) {
+        if (copy != null && request.message().kind() == Message.Kind.OPEN) {
+            open(request, socket, tidepool);
+        } else if (copy != null) {
             copy.serve(request.message()).send(socket, request.from());
         }
+    }
+
+    /** Only a read that begins now will do: this server's own copy may be of a volume that was deleted. */
+    @SuppressWarnings("FutureReturnValueIgnored") // The host asks again.
+    private static void open(Message.Received request, DatagramSocket socket, TidepoolClient tidepool) {
+        Message asked = request.message();
+        tidepool.get(asked.volume(), FirstEpoch.KEY).thenAccept(reply -> {
+            long firstEpoch = reply instanceof Reply.Ok ok ? FirstEpoch.in(ok) : 0;
+            Message.Kind kind = firstEpoch == 0 ? Message.Kind.NOT_DONE : Message.Kind.DONE;
+            try {
+                new Message(kind, asked.volume(), "", firstEpoch, 0, asked.block()).send(socket, request.from());
+            } catch (IOException e) {
+                LOG.log(System.Logger.Level.WARNING, e.toString());
+            }
+        });
     }
 
     /** A failed disk or a bug ends the process, and the peers take over. */

@@ -76,7 +76,9 @@ final class FailoverTest {
                                 .route()
                         != null);
         servers.mend();
-        hosts = new Hosts(servers.network());
+        var open = new Message(Message.Kind.OPEN, VOLUME, "host", 0, 0, Block.blank(0));
+        Message opened = awaitValue("the first epoch", () -> servers.network().call("east", open));
+        hosts = new Hosts(servers.network(), opened.firstEpoch());
     }
 
     @Test

@@ -24,6 +24,7 @@ final class Hosts implements AutoCloseable {
     private static final long PAUSE_MS = 5;
 
     private final Network network;
+    private final long firstEpoch;
     private final AtomicLongArray acknowledged = new AtomicLongArray(Block.PER_VOLUME);
     private final Collection<Ack> acks = new ConcurrentLinkedQueue<>();
     private final ExecutorService threads = Executors.newCachedThreadPool();
@@ -32,8 +33,9 @@ final class Hosts implements AutoCloseable {
 
     record Ack(String server, long epoch, long sentNs, long answeredNs) {}
 
-    Hosts(Network network) {
+    Hosts(Network network, long firstEpoch) {
         this.network = network;
+        this.firstEpoch = firstEpoch;
         for (String server : Servers.NAMES) {
             writers.add(threads.submit(() -> writeTo(server)));
         }
@@ -70,8 +72,8 @@ final class Hosts implements AutoCloseable {
         return new Block(index, version, ByteBuffer.wrap(data));
     }
 
-    static Message request(Kind kind, Block block) {
-        return new Message(kind, Servers.VOLUME, "host", 0, block);
+    private Message request(Kind kind, Block block) {
+        return new Message(kind, Servers.VOLUME, "host", firstEpoch, 0, block);
     }
 
     @Override

@@ -53,7 +53,7 @@ final class Servers implements AutoCloseable {
     }
 
     Network network() {
-        return Network.udp(InetAddress.getLoopbackAddress(), Network.addresses(ports));
+        return Network.udp(InetAddress.getLoopbackAddress(), Network.addresses(ports), Network.HOST_TIMEOUT_MS);
     }
 
     void start(String name) throws IOException {

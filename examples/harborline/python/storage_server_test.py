@@ -1,0 +1,79 @@
+"""Wiped disks and reused names, with Tidepool's answers handed in by the test."""
+
+import tempfile
+import time
+import unittest
+
+from storage_server import BLANK, BLOCKS, Agent, Packet, Server, Standing
+
+PAIR, ALONE = Standing(1, "a", "b"), Standing(2, "a")
+
+
+class Wired(Server):
+    test: "CopyTest"
+
+    def exchange(self, peer: str, request: Packet) -> Packet:
+        self.test.calls_until_wipe -= 1
+        if self.test.calls_until_wipe == 0:
+            self.test.start_empty(peer).learn_volume(ALONE, 1)
+        return self.test.servers[peer].answer(request)
+
+
+class CopyTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.servers: dict[str, Server] = {}
+        self.version = self.calls_until_wipe = 0
+        self.primary = self.start_empty("a")
+        self.start_empty("b").learn_volume(PAIR, 0)
+        self.primary.learn_volume(PAIR, 0)
+        self.assertTrue(self.acknowledges(1))
+
+    def start_empty(self, name: str) -> Server:
+        server = Wired(name, self.enterContext(tempfile.TemporaryDirectory()), Agent("unused"), "v", {})
+        server.test, self.servers[name] = self, server
+        return server
+
+    def acknowledges(self, first_epoch: int) -> bool:
+        self.version += 1
+        self.primary.heard = time.monotonic()
+        write = Packet("WRITE", "v", "host", first_epoch, BLANK._replace(number=7, version=self.version))
+        return self.primary.answer(write).kind == "DONE"
+
+    def test_a_wiped_recruit_confirms_nothing_until_it_is_copied_to_again(self) -> None:
+        self.primary.learn(ALONE)
+        self.primary.tend("b")
+        self.assertEqual(self.primary.standing.recruit, "b")
+
+        wiped = self.start_empty("b")
+        wiped.learn_volume(ALONE, 1)
+        self.assertFalse(self.acknowledges(1))
+        self.assertFalse(wiped.whole or self.primary.mirror_whole)
+
+        self.primary.tend("b")
+        self.assertTrue(wiped.whole and self.acknowledges(1))
+
+    def test_a_server_that_is_wiped_during_the_copying_is_no_recruit(self) -> None:
+        self.primary.learn(ALONE)
+        self.calls_until_wipe = BLOCKS // 2
+        self.primary.tend("b")
+        self.assertFalse(self.primary.standing.recruit or self.servers["b"].whole)
+
+    def test_a_wiped_secondary_lets_no_deposed_primary_in(self) -> None:
+        wiped = self.start_empty("b")
+        self.primary.tend("b")
+        self.assertFalse(self.acknowledges(1))
+
+        wiped.learn_volume(Standing(4, "c"), 1)
+        self.primary.tend("b")
+        self.assertFalse(self.acknowledges(1))
+
+    def test_a_deleted_volumes_pair_serves_no_host_of_the_next_volume(self) -> None:
+        self.assertFalse(self.acknowledges(3))
+        self.primary.learn_volume(Standing(4, "a"), 3)
+        self.assertFalse(self.acknowledges(3) or self.acknowledges(1))
+
+    def test_blocks_are_neither_served_nor_dropped_for_a_volume_without_a_first_epoch(self) -> None:
+        self.primary.learn_volume(Standing(3, "a"), 0)
+        self.assertFalse(self.acknowledges(3))
+        self.primary.learn_volume(Standing(3, "a"), 1)
+        self.assertTrue(self.acknowledges(1))

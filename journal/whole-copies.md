@@ -24,6 +24,11 @@ The options that were not taken were rejected by reasoning, and have no numbers.
 A server that has blocks and finds no key could take the volume for a new one, and drop them. But a recovery can lose a volume's keys too, so it waits for an operator.
 A name that is used again on the same two servers therefore needs their old copies removed.
 
+## The check
+
+`examples/harborline/check` used to miss a planted write that is acknowledged after its mirror has timed out. The host gave up at the same moment, and never heard the false answer.
+A host now waits twice as long as a primary does. With that bug planted in the Python server, `fio` finds a lost block at the second fault (one run).
+
 ## Cost
 
 A host needs Tidepool once, to open the volume. A new volume takes a `get` on each copy and one `put`. The stalls of `FailoverTest` are as before: 1.09 to 1.11 s for four faults, 1.64 s and 2.14 s for the other two.

@@ -17,9 +17,6 @@ public record HostGauges(long freeBytes, long openDescriptors) {
     /** Enough for a few callers, however low the limit is. */
     private static final int LEAST_CONNECTIONS = 8;
 
-    /** With TLS. */
-    private static final int CONNECTION_BYTES = 40_000;
-
     /** Read once, since reading it takes a descriptor. */
     private static final long MAX_DESCRIPTORS = readMaxDescriptors();
 
@@ -28,9 +25,9 @@ public record HostGauges(long freeBytes, long openDescriptors) {
     }
 
     /** How many connections may be open at once, and still leave the log its files and the heap room to work. */
-    public static int connectionsThatFit() {
+    public static int connectionsThatFit(int bytesEach) {
         long spare = Limits.spareDescriptors(countDescriptors(), MAX_DESCRIPTORS);
-        long inHeap = Limits.workingBytes(Runtime.getRuntime().maxMemory()) / 3 / CONNECTION_BYTES;
+        long inHeap = Limits.workingBytes(Runtime.getRuntime().maxMemory()) / 3 / bytesEach;
         return (int) Math.max(LEAST_CONNECTIONS, Math.min(spare, inHeap));
     }
 

@@ -39,10 +39,10 @@ public final class Exchange {
     private final HttpRequest head;
     private final boolean grpc;
     private final Caller caller;
-    private final byte[] body;
     private final Executor thread;
     private final BiConsumer<Code, FullHttpResponse> sink;
     private final Supplier<CompletionStage<?>> hangUps;
+    private byte[] body;
     private boolean answered;
 
     Exchange(
@@ -70,8 +70,14 @@ public final class Exchange {
         return grpc;
     }
 
+    /** Only until the handler returns. */
     public byte[] body() {
         return body;
+    }
+
+    /** The work may outlast its caller, and with that the lease that counts these bytes. */
+    void dropBody() {
+        body = new byte[0];
     }
 
     public @Nullable String header(String name) {

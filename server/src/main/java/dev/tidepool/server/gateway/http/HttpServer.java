@@ -26,7 +26,7 @@ public final class HttpServer implements AutoCloseable {
     /** Listens before it returns. */
     public HttpServer(SocketAddress bind, @Nullable Tls tls, Doorman doorman, Routes routes) throws IOException {
         Rehearsal.play(doorman, tls != null && tls.required() ? tls.context() : null);
-        var room = new Room();
+        Room room = bind instanceof InetSocketAddress ? Room.onTcp() : Room.onUnixSocket();
         thread = new MultiThreadIoEventLoopGroup(
                 1, new DefaultThreadFactory("gateway", true), NioIoHandler.newFactory());
         bootstrap = bootstrapFor(bind).group(thread).childHandler(new ChannelInitializer<>() {
@@ -36,7 +36,7 @@ public final class HttpServer implements AutoCloseable {
                 if (tls != null) {
                     connection.pipeline().addLast(tls.handlerFor(connection));
                 }
-                connection.pipeline().addLast(new Protocols(() -> new Intake(routes, doorman, room)));
+                connection.pipeline().addLast(new Protocols(routes, doorman, room));
             }
         });
         try {

@@ -22,6 +22,7 @@ import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +42,11 @@ final class Intake extends SimpleChannelInboundHandler<HttpObject> {
 
     private static final long ANSWER_SECONDS = 90;
 
+    /** A server must take a whole URL as a request's target too. */
+    private static final Pattern ORIGIN = Pattern.compile("^(?i)https?://[^/]*");
+
+    private static final String PROMOTE_PATH = "/v1/promote";
+
     private final Routes routes;
     private final Doorman doorman;
     private final Room room;
@@ -51,9 +57,9 @@ final class Intake extends SimpleChannelInboundHandler<HttpObject> {
         final HttpRequest head;
         final String path;
         final Room.Lease lease;
-        final ByteArrayOutputStream body = new ByteArrayOutputStream();
         final CompletableFuture<Void> hungUp = new CompletableFuture<>();
         final long startNs = System.nanoTime();
+        ByteArrayOutputStream body = new ByteArrayOutputStream();
         Caller caller = Caller.ANYONE;
         Consumer<Exchange> handler = unrouted -> {};
         Future<?> deadline;
@@ -67,7 +73,8 @@ final class Intake extends SimpleChannelInboundHandler<HttpObject> {
         Visit(HttpRequest head, Room.Lease lease, Future<?> deadline) {
             this.lease = lease;
             this.head = head;
-            this.path = new QueryStringDecoder(head.uri()).rawPath();
+            this.path =
+                    ORIGIN.matcher(new QueryStringDecoder(head.uri()).rawPath()).replaceFirst("");
             this.deadline = deadline;
         }
     }
@@ -96,7 +103,7 @@ final class Intake extends SimpleChannelInboundHandler<HttpObject> {
         }
         try {
             if (part instanceof HttpRequest) {
-                admit(current);
+                admit(current, context.channel() instanceof Http2StreamChannel);
             }
             if (part instanceof HttpContent content && current.problem == null) {
                 append(current, content.content());
@@ -130,7 +137,7 @@ final class Intake extends SimpleChannelInboundHandler<HttpObject> {
         Protocols.drop(context, cause);
     }
 
-    private void admit(Visit current) {
+    private void admit(Visit current, boolean stream) {
         Routes.Route route = routes.find(current.head.method(), current.path);
         current.handler = route.handler();
         if (route.roles().contains(Caller.Role.NONE)) {
@@ -143,6 +150,9 @@ final class Intake extends SimpleChannelInboundHandler<HttpObject> {
         current.caller = caller;
         current.lease.enter(caller);
         current.inRoom = true;
+        if (!stream && !current.path.equals(PROMOTE_PATH)) {
+            current.lease.takeUpConnection();
+        }
     }
 
     private void append(Visit current, ByteBuf bytes) {
@@ -196,9 +206,11 @@ final class Intake extends SimpleChannelInboundHandler<HttpObject> {
                     routes.metrics()
                             .record(current.path, grpc, awaited ? code : null, System.nanoTime() - current.startNs);
                 });
+        current.body = new ByteArrayOutputStream(0);
         Problem problem = current.problem;
         if (problem == null) {
             exchange.guard(() -> current.handler.accept(exchange));
+            exchange.dropBody();
             return;
         }
         FullHttpResponse refusal = exchange.responseTo(problem);

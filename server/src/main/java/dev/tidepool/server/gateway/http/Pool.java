@@ -66,7 +66,10 @@ final class Pool<K> {
 
     /** Enters a key as waiting, or returns false if the entry that is next to go may not be evicted. */
     boolean add(K key, Object owner, int weight, Runnable evict) {
-        while (used + weight > capacity && !entries.isEmpty()) {
+        if (weight > capacity) {
+            return false;
+        }
+        while (used + weight > capacity) {
             Map.Entry<K, Entry> victim = Collections.min(
                     entries.entrySet(),
                     Comparator.comparingInt(each -> each.getValue().rank()));

@@ -29,9 +29,11 @@ final class Protocols extends ByteToMessageDecoder {
     private static final int PREFACE_BYTES = 3;
 
     private final Supplier<Intake> intakes;
+    private final Room room;
 
-    Protocols(Supplier<Intake> intakes) {
-        this.intakes = intakes;
+    Protocols(Routes routes, Doorman doorman, Room room) {
+        this.intakes = () -> new Intake(routes, doorman, room);
+        this.room = room;
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // Nothing follows a close.
@@ -70,6 +72,7 @@ final class Protocols extends ByteToMessageDecoder {
                 .maxConcurrentStreams(Room.MAX_REQUESTS)
                 .initialWindowSize(Intake.MAX_BODY_BYTES);
         pipeline.addLast(
+                new Outflow(room),
                 Http2FrameCodecBuilder.forServer()
                         .initialSettings(settings)
                         // Callers that hedge cancel many calls. A cancelled call keeps its quota until its work ends.

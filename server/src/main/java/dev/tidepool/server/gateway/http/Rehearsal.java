@@ -29,7 +29,7 @@ final class Rehearsal {
 
     static void play(Doorman doorman, @Nullable SslContext tls) throws IOException {
         Routes routes = new Routes().get("/", Caller.Role.OPERATOR, exchange -> exchange.json(Code.OK, Map.of()));
-        Supplier<Protocols> server = () -> new Protocols(() -> new Intake(routes, doorman, new Room()));
+        Supplier<Protocols> server = () -> new Protocols(routes, doorman, Room.onTcp());
         feed(new EmbeddedChannel(server.get()), Unpooled.copiedBuffer(HTTP_1, StandardCharsets.UTF_8));
         feed(
                 new EmbeddedChannel(server.get()),

@@ -15,8 +15,11 @@ import java.util.Map;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Nothing follows a close.
 final class Room {
-    /** Half for those that have shown a token. With TLS, one costs about 40 KB. */
+    /** On TCP. Half are for those that have shown a token. */
     static final int MAX_CONNECTIONS = 2_048;
+
+    private static final int TLS_CONNECTION_BYTES = 40_000;
+    private static final int PLAIN_CONNECTION_BYTES = 6_000;
 
     /** With a token, from a request's first line until its answer has left. */
     static final int MAX_REQUESTS = 4_096;
@@ -30,6 +33,11 @@ final class Room {
     /** For answers that their callers have yet to read. */
     static final int MAX_UNSENT_BYTES = 32 << 20;
 
+    /** For frames that wait for a socket, on connections that have shown no token and on those that have. */
+    static final int MAX_QUEUED_BYTES = 2 << 20;
+
+    private static final int MAX_KNOWN_QUEUED_BYTES = 16 << 20;
+
     /** This much of each body and answer is free, so that large ones cannot shut out a promote. */
     private static final int FREE_BYTES = 1_024;
 
@@ -39,12 +47,27 @@ final class Room {
     private final Pool<Lease> guests = new Pool<>(MAX_GUESTS, State.WAITING);
     private final Pool<Lease> unsent = new Pool<>(MAX_UNSENT_BYTES, State.WAITING);
     private final Map<Channel, Connection> connections = new HashMap<>();
+    private final Pool<Channel> strangersQueues = new Pool<>(MAX_QUEUED_BYTES, State.WAITING);
+    private final Pool<Channel> knownQueues = new Pool<>(MAX_KNOWN_QUEUED_BYTES, State.WAITING);
     private long heldBytes;
 
-    Room() {
-        int eachKind = Math.min(MAX_CONNECTIONS, HostGauges.connectionsThatFit()) / 2;
-        strangers = new Pool<>(eachKind, State.WAITING);
-        known = new Pool<>(eachKind, State.IDLE);
+    /** How many more connections may each be taken up by a request that is no promote. */
+    private int lendable;
+
+    Room(int mostStrangers, int mostKnown) {
+        strangers = new Pool<>(mostStrangers, State.WAITING);
+        known = new Pool<>(mostKnown, State.IDLE);
+        lendable = (mostStrangers + mostKnown) * 2 / 3;
+    }
+
+    static Room onTcp() {
+        int eachKind = Math.min(MAX_CONNECTIONS, HostGauges.connectionsThatFit(TLS_CONNECTION_BYTES)) / 2;
+        return new Room(eachKind, eachKind);
+    }
+
+    /** Whoever can open a Unix socket is trusted, so its connections are of one kind. */
+    static Room onUnixSocket() {
+        return new Room(HostGauges.connectionsThatFit(PLAIN_CONNECTION_BYTES), 0);
     }
 
     void connected(Channel socket) {
@@ -57,7 +80,22 @@ final class Room {
             connections.remove(socket);
             strangers.remove(socket);
             known.remove(socket);
+            strangersQueues.remove(socket);
+            knownQueues.remove(socket);
         });
+    }
+
+    /** Notes how much waits for the socket now. {@code close} must not wait for any of it to leave. */
+    void queued(Channel socket, int bytes, Runnable close) {
+        strangersQueues.remove(socket);
+        knownQueues.remove(socket);
+        Connection connection = connections.get(socket);
+        if (bytes > 0 && connection != null) {
+            Pool<Channel> queues = connection.showedToken ? knownQueues : strangersQueues;
+            if (!queues.add(socket, addressOf(socket), bytes, close)) {
+                close.run();
+            }
+        }
     }
 
     /** Begins a request on a connection or stream, which is closed if the request is evicted. */
@@ -79,6 +117,7 @@ final class Room {
         final Channel socket;
         int open;
         int working;
+        boolean showedToken;
 
         Connection(Channel socket) {
             this.socket = socket;
@@ -101,6 +140,7 @@ final class Room {
         private int bodyBytes;
         private boolean working;
         private boolean left;
+        private boolean lent;
 
         private Lease(Channel channel, Connection connection) {
             this.channel = channel;
@@ -119,6 +159,16 @@ final class Room {
                 throw new Problem(Code.OVERLOADED, "this node has too many requests open");
             }
             owner = caller;
+            connection.showedToken = true;
+        }
+
+        /** Keeps some connections for promotes, since a newcomer is closed unheard once all are at work. */
+        void takeUpConnection() {
+            if (lendable == 0) {
+                throw new Problem(Code.OVERLOADED, "this node has too many connections at work");
+            }
+            lendable--;
+            lent = true;
         }
 
         boolean enterAsGuest() {
@@ -150,6 +200,7 @@ final class Room {
             left = true;
             connection.count(-1, 0);
             heldBytes -= charge(bodyBytes);
+            lendable += lent ? 1 : 0;
             requests.remove(this);
             guests.remove(this);
             unsent.remove(this);

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 class RoomTest {
     private static final int KNOWN = Room.MAX_CONNECTIONS / 2;
 
-    private final Room room = new Room();
+    private final Room room = Room.onTcp();
 
     @Test
     void oneTokensConnectionsGoBeforeAnothersOlderOne() {

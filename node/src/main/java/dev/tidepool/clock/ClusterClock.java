@@ -9,6 +9,7 @@ import dev.tidepool.rpc.Rpc;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +44,7 @@ public final class ClusterClock {
     private long ownOffsetAtPollUs;
     private long polledNs;
     private boolean polling;
+    private boolean lastPollTold;
 
     public ClusterClock(Rpc rpc, Supplier<List<Integer>> nodes, LongSupplier ownClockUs) {
         this(rpc, nodes, ownClockUs, NODE_POLL_NS);
@@ -85,6 +87,19 @@ public final class ClusterClock {
         }
     }
 
+    /**
+     * Gives the time from readings that are later than this call, so that no pause of this process can make it earlier
+     * than the call. Gives {@link Long#MAX_VALUE} if too few nodes answer.
+     */
+    public void askAfresh(LongConsumer then) {
+        Runnable ask = () -> afterPoll(() -> then.accept(lastPollTold ? nowUs() : Long.MAX_VALUE));
+        if (polling) {
+            waiting.add(ask);
+        } else {
+            ask.run();
+        }
+    }
+
     private void afterPoll(Runnable then) {
         waiting.add(then);
         poll();
@@ -118,11 +133,12 @@ public final class ClusterClock {
         return Math.abs(aUs - bUs) <= NEAR_US;
     }
 
-    /** A reading is taken as of its arrival, so a slow reply errs toward the past, which spoils nothing. */
+    /** A reading is taken as of its arrival, so a slow reply errs toward the past. */
     private final class Poll {
         private final List<Long> offsetsUs = new ArrayList<>();
         private final List<Integer> asked = new ArrayList<>();
         private final boolean mayChange;
+        private final long startNs = rpc.scheduler().nowNs();
         private int replies;
         private boolean ended;
 
@@ -147,7 +163,8 @@ public final class ClusterClock {
             if (ended) {
                 return;
             }
-            if (time != null) {
+            // A process that was paused reads its replies before its timeouts.
+            if (time != null && rpc.scheduler().nowNs() - startNs <= 2 * PATIENCE_NS) {
                 offsetsUs.add(time.sinceEpochUs() - monotonicUs());
                 Collections.sort(offsetsUs);
             }
@@ -170,7 +187,8 @@ public final class ClusterClock {
             ended = true;
             Long known = offsetUs;
             // The small side of a partition keeps the time that it has.
-            if (offsetsUs.size() >= Seat.MAJORITY && (known == null || 2 * offsetsUs.size() > asked.size())) {
+            boolean told = offsetsUs.size() >= Seat.MAJORITY && (known == null || 2 * offsetsUs.size() > asked.size());
+            if (told) {
                 if (!mayChange && known != null && !near(known, medianUs())) {
                     new Poll(MANY).start();
                     return;
@@ -178,6 +196,7 @@ public final class ClusterClock {
                 offsetUs = medianUs();
             }
             polling = false;
+            lastPollTold = told;
             polledNs = rpc.scheduler().nowNs();
             waiting.forEach(rpc.scheduler()::soon);
             waiting.clear();

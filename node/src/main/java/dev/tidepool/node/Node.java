@@ -152,7 +152,7 @@ public final class Node {
         new Turnstile().serve(dispatcher);
         new SearchService(replicas, roster, health, rpc).serve(dispatcher);
         new WatchService(store, replicas, scheduler, dispatcher).serve();
-        new DroppedReceipts(replicas, scheduler).serve(dispatcher);
+        new DroppedReceipts(replicas).serve(dispatcher);
         // Its cells may have been recovered without it, and must not answer beside their successors.
         replicas.abstainWhile(() -> roster.view().role(replicas.node()) == NodeRole.REMOVED);
         RosterView view = roster.view();

@@ -98,7 +98,13 @@ public final class KeyedRequests {
             Route route = means.volumes().route(name);
             return route == null ? null : route.state();
         });
-        new KeyedWrite(means.rpc(), means.clock()::nowUs, target, request, Objects.requireNonNull(request.key()), done)
+        new KeyedWrite(
+                        means.rpc(),
+                        means.clock()::askAfresh,
+                        target,
+                        request,
+                        Objects.requireNonNull(request.key()),
+                        done)
                 .start();
     }
 

@@ -11,7 +11,7 @@ import dev.tidepool.rpc.Rpc;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -20,32 +20,32 @@ public final class KeyedWrite {
     /** A key that is further ahead of the cluster's time must not reach a cell, where it would raise the horizon. */
     public static final long MAX_AHEAD_US = 2_000_000;
 
-    /** A horizon that is this far ahead came from a wrong clock, and a key this young from a right one. */
-    private static final long PLAINLY_US = 60_000_000;
-
-    private static final long NS_PER_US = 1_000;
     private static final long PATIENCE_NS = Scheduler.SECOND;
 
     private final Rpc rpc;
-    private final LongSupplier clusterTimeUs;
+    private final Consumer<LongConsumer> askTimeUs;
     private final Target target;
     private final Request request;
     private final Request.Key key;
     private final Consumer<Outcome> done;
     private final long deadlineNs;
 
+    /** The volume has taken keys from the future, so its horizon says nothing of keys that are right. */
+    private boolean spoiled;
+
     /** How to run a request on the volume, and the newest state of it that this has brought. */
     public record Target(BiConsumer<Request, Consumer<Outcome>> submit, Supplier<@Nullable CellState> state) {}
 
+    /** {@code askTimeUs} gives a time that the cluster had reached after it was called, if it can. */
     public KeyedWrite(
             Rpc rpc,
-            LongSupplier clusterTimeUs,
+            Consumer<LongConsumer> askTimeUs,
             Target target,
             Request request,
             Request.Key key,
             Consumer<Outcome> done) {
         this.rpc = rpc;
-        this.clusterTimeUs = clusterTimeUs;
+        this.askTimeUs = askTimeUs;
         this.target = target;
         this.request = request;
         this.key = key;
@@ -65,7 +65,11 @@ public final class KeyedWrite {
             if (!(outcome instanceof Outcome.Unknown unknown)) {
                 done.accept(outcome);
             } else if (unknown.reason() == Outcome.Reason.FORGOTTEN && known != null) {
-                new Inquiry(known, unknown).start();
+                if (spoiled && wouldEndEpochOf(known) && leftNs() > 0) {
+                    submit(known);
+                } else {
+                    new Inquiry(known, unknown).start();
+                }
             } else {
                 // A hint would say that this try had no effect, but it may have asked for votes before the inquiry.
                 done.accept(absentFrom == null ? unknown : new Outcome.Unknown(unknown.reason(), unknown.effort()));
@@ -73,17 +77,27 @@ public final class KeyedWrite {
         });
     }
 
-    /** Whether the member would have the key's receipt, had it been applied. */
-    private boolean rulesOut(ReceiptReport report) {
-        if (key.stamp() > report.horizon()) {
-            return true;
-        }
-        // The stamps are spoiled, so go by the time: no key is applied before it is made.
-        long nowUs = clusterTimeUs.getAsLong();
-        long ageUs = nowUs - key.stamp();
-        return report.horizon() > nowUs + PLAINLY_US
-                && ageUs < PLAINLY_US
-                && ageUs + MAX_AHEAD_US < report.completeForNs() / NS_PER_US;
+    /** An epoch ends only once, so this proves that no try took effect up to that state. */
+    private boolean wouldEndEpochOf(CellState state) {
+        Action action = request.action();
+        return (action instanceof Action.Attach || action instanceof Action.Switchover)
+                && !state.membership().isSealed()
+                && !action.applyTo(state).unchangedFrom(state);
+    }
+
+    /**
+     * A volume must be able to get a secondary while its horizon is in the future. Under any other horizon the key stays
+     * forgotten, as it may have been refused for good.
+     */
+    private void submitIfSpoiled(CellState known, Outcome forgotten) {
+        askTimeUs.accept(nowUs -> {
+            spoiled = known.receipts().horizon() - MAX_AHEAD_US > nowUs;
+            if (spoiled) {
+                submit(known);
+            } else {
+                done.accept(forgotten);
+            }
+        });
     }
 
     private long leftNs() {
@@ -124,8 +138,15 @@ public final class KeyedWrite {
             }
             heardAny |= report != null;
             ended = report != null && actOn(report);
-            if (!ended && --awaited == 0) {
-                done.accept(heardAny ? forgotten : new Outcome.Unknown(Outcome.Reason.NO_MAJORITY, forgotten.effort()));
+            if (ended || --awaited > 0) {
+                return;
+            }
+            if (!heardAny) {
+                done.accept(new Outcome.Unknown(Outcome.Reason.NO_MAJORITY, forgotten.effort()));
+            } else if (wouldEndEpochOf(known)) {
+                submitIfSpoiled(known, forgotten);
+            } else {
+                done.accept(forgotten);
             }
         }
 
@@ -145,7 +166,7 @@ public final class KeyedWrite {
                 }
                 return whole;
             }
-            boolean absent = rulesOut(report) && known.lacksOnlyReceiptsOf(state);
+            boolean absent = key.stamp() > report.horizon() && known.lacksOnlyReceiptsOf(state);
             if (absent) {
                 submit(state);
             }

@@ -18,15 +18,13 @@ import org.jspecify.annotations.Nullable;
  * @param state its newest decided state, if it has any
  * @param result null if neither that state nor the member's memory has the command's receipt
  * @param horizon no receipt that the member lacks has a higher stamp
- * @param completeForNs no receipt that it lacks was dropped more recently
  */
-record ReceiptReport(@Nullable CellState state, @Nullable Result result, long horizon, long completeForNs)
-        implements Writable {
+record ReceiptReport(@Nullable CellState state, @Nullable Result result, long horizon) implements Writable {
     static final Method<Question, ReceiptReport> METHOD = new Method<>(
                     110, "receipt", in -> new Question(in.int64(), in.int64()), ReceiptReport::read)
             .openTo(Role.SERVER);
 
-    static final ReceiptReport NO_SUCH_CELL = new ReceiptReport(null, null, 0, 0);
+    static final ReceiptReport NO_SUCH_CELL = new ReceiptReport(null, null, 0);
 
     private static final List<Verdict> VERDICTS = List.of(Verdict.values());
 
@@ -39,12 +37,13 @@ record ReceiptReport(@Nullable CellState state, @Nullable Result result, long ho
     }
 
     private static ReceiptReport read(WireReader in) {
-        return new ReceiptReport(
+        var report = new ReceiptReport(
                 in.optional(CellState::read),
                 in.optional(each ->
                         new Result(each.oneOf(VERDICTS), VolumeRecord.read(each), each.list(WireReader::bytes))),
-                in.varint(),
                 in.varint());
+        in.varint();
+        return report;
     }
 
     @Override
@@ -55,6 +54,7 @@ record ReceiptReport(@Nullable CellState state, @Nullable Result result, long ho
                 (each, found) -> each.varint(VERDICTS.indexOf(found.verdict()))
                         .value(found.record())
                         .list(found.values(), WireWriter::bytes));
-        out.varint(horizon).varint(completeForNs);
+        // Releases before 0.6.0 read here how far back the memory goes, and with 0 they never judge a key by its age.
+        out.varint(horizon).varint(0);
     }
 }

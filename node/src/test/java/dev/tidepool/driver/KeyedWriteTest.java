@@ -93,24 +93,62 @@ class KeyedWriteTest {
     }
 
     @Test
-    void aVolumeWhoseHorizonIsHoursAheadTakesKeysThatAreYoungerThanItsMembersMemory() {
-        Request.Key before = newKey(0);
-        assertOk(run(before, "old"));
+    void aGatewayWhoseTimeStoodStillDoesNotApplyAKeyAgain() {
+        cell.clock.runFor(10 * SECOND);
+        Request.Key key = newKey(0);
+        assertOk(run(key, "old"));
+        cell.clock.runFor(80 * SECOND);
+        writeMany(70, 0);
+        cell.reboot(Standing.CURRENT, 1, 2, 3, 4, 5, 6, 7);
+        cell.clock.runFor(3 * SECOND);
+
+        var late = new Request(put("old"), Priority.CLIENT, OneCell.TIMEOUT_NS);
+        assertForgotten(client.await(done -> client.submitKeyed(late, key, key::stamp, done)));
+        assertThat(value()).isEqualTo("other");
+    }
+
+    @Test
+    void aKeyFromAFastClockIsNotAppliedAgainWhenItsTimeComes() {
+        Request.Key key = newKey(3_000_000);
+        assertOk(run(key, "old"));
+        spoil();
+        assertForgotten(run(key, "old"));
+        assertThat(value()).isEqualTo("other");
+    }
+
+    @Test
+    void aVolumeWhoseHorizonIsHoursAheadStillGetsASecondaryAndOnlyOnce() {
+        spoil();
+        Request.Key key = newKey(0);
+        var attach = new Action.Attach("east", 1, "north");
+        assertOk(run(key, attach));
+        assertOk(run(key, attach));
+        assertOk(run(newKey(0), new Action.Switchover("east", 2)));
+
+        for (int i = 0; i < 70; i++) {
+            client.run(Transaction.put("north", 4, KEY, KEY));
+        }
+        cell.reboot(Standing.CURRENT, 1, 2, 3, 4, 5, 6, 7);
+        assertForgotten(run(key, attach));
+    }
+
+    @Test
+    void anAttachThatWasRefusedForGoodStaysSoOnceItIsForgotten() {
+        Request.Key key = newKey(0);
+        run(key, Transaction.REFUSAL);
+        writeMany(70, 0);
+        cell.reboot(Standing.CURRENT, 1, 2, 3, 4, 5, 6, 7);
+        assertForgotten(run(key, new Action.Attach("east", 1, "north")));
+    }
+
+    private void spoil() {
         writeMany(70, 8 * HOUR_US);
         cell.reboot(Standing.CURRENT, 1, 2, 3, 4, 5, 6, 7);
         cell.clock.runFor(3 * SECOND);
+    }
 
-        Request.Key after = newKey(0);
-        assertOk(run(after, "new"));
-        assertThat(value()).isEqualTo("new");
-        writeMany(70, 0);
-        assertOk(run(after, "new"));
-        assertForgotten(run(before, "old"));
-
-        cell.reboot(Standing.CURRENT, 1, 2, 3, 4, 5, 6, 7);
-        cell.clock.runFor(3 * SECOND);
-        assertForgotten(run(after, "new"));
-        assertThat(value()).isEqualTo("other");
+    private Outcome run(Request.Key key, Action action) {
+        return client.await(done -> submit(client, key, action, done));
     }
 
     /** Each writer counts up by compare-and-set, so a write that was applied twice would be refused. */

@@ -67,7 +67,7 @@ final class OneCell {
         var replicas = new Replicas(node, disk);
         new Acceptor(disk, replicas).serve(dispatcher);
         new Seating(disk, replicas).serve(dispatcher);
-        new DroppedReceipts(replicas, host).serve(dispatcher);
+        new DroppedReceipts(replicas).serve(dispatcher);
         disks.put(node, disk);
         hosts.put(node, host);
     }
@@ -135,7 +135,7 @@ final class OneCell {
 
         void submitKeyed(Request request, Request.Key key, LongSupplier timeUs, Consumer<Outcome> done) {
             var target = new KeyedWrite.Target((next, then) -> driver.submit(route, next, then), route::state);
-            new KeyedWrite(rpc, timeUs, target, request, key, done).start();
+            new KeyedWrite(rpc, then -> then.accept(timeUs.getAsLong()), target, request, key, done).start();
         }
 
         Outcome run(Action action) {

@@ -340,6 +340,19 @@ class BarTest {
         assertThat(record()).isEqualTo(FIRST);
     }
 
+    @Test
+    void aVetoIsNotBlamedOnAnotherPromoteWhenTheBarredOneHasRunOutOfTime() {
+        pool.change(new RosterChange().barServer("s3", true));
+        pool.network.delay(5 * MS, 5 * MS);
+        var driver = new Driver(pool.client, (lost, priority) -> {});
+        var route = new Route(pool.newest(cell));
+        var barred = new Request(new Action.Promote("s3", 1), Priority.FAILOVER, 15 * MS, new Request.Key(7, 7));
+        driver.submit(route, barred, outcome -> {});
+        Outcome sound = pool.await(done -> driver.submit(route, Request.of(new Action.Promote("s0", 1), SECOND), done));
+
+        assertThat(((Outcome.Answered) sound).result().verdict()).isEqualTo(Verdict.OK);
+    }
+
     private static Batch valueOf(Action action) {
         return new Batch(List.of(new Command(1, 1, action)));
     }

@@ -296,12 +296,13 @@ final class Backlog {
         return Batch.proposing(before, commands);
     }
 
-    void vetoProposed() {
-        List<Operation> suspects = waiting.stream()
-                .filter(operation -> operation.isProposed() && operation.mayBeVetoed())
+    /** Judges by the value, as the operation that members object to may have ended since. */
+    void blameVetoOf(Batch value) {
+        List<Command> suspects = value.commands().stream()
+                .filter(command -> command.id() != Command.ANONYMOUS && Operation.changesRecord(command.action()))
                 .toList();
-        if (oneChangeToASlot || suspects.size() == 1) {
-            suspects.stream().findFirst().ifPresent(operation -> operation.vetoed = true);
+        if (suspects.size() == 1) {
+            waiting.forEach(operation -> operation.vetoed |= operation.isProposedAs(suspects.get(0)));
         }
         oneChangeToASlot = true;
     }

@@ -80,12 +80,19 @@ final class Operation {
         return !state.isOutline() || needsOnlyRecord();
     }
 
-    /** Whether it changes the record, and so can meet a bar. */
+    /** Each of these ends an epoch, and so can meet a bar. */
+    static boolean changesRecord(Action action) {
+        return action instanceof Action.Promote
+                || action instanceof Action.Attach
+                || action instanceof Action.Switchover;
+    }
+
     boolean mayBeVetoed() {
-        return !vetoed
-                && (action instanceof Action.Promote
-                        || action instanceof Action.Attach
-                        || action instanceof Action.Switchover);
+        return !vetoed && changesRecord(action);
+    }
+
+    boolean isProposedAs(Command command) {
+        return isProposed() && id == command.id();
     }
 
     boolean isProposed() {

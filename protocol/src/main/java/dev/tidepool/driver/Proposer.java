@@ -282,7 +282,7 @@ final class Proposer {
             vetoed.add(accepting.vote().value());
         }
         if (accepting.original() && !onlyDeferred) {
-            backlog.vetoProposed();
+            backlog.blameVetoOf(accepting.vote().value());
         } else if (accepting.original() && priority == Priority.FAILOVER) {
             backlog.abandonAttaches();
         }

@@ -67,7 +67,8 @@ final class CellClient implements Traffic.Client {
             if (key == null) {
                 driver.submit(route, request, done);
             } else {
-                new KeyedWrite(rpc, () -> world.clock.nowNs() / 1_000, target(), request, key, done).start();
+                new KeyedWrite(rpc, then -> then.accept(world.clock.nowNs() / 1_000), target(), request, key, done)
+                        .start();
             }
         });
     }

@@ -130,7 +130,11 @@ final class OneCell {
         }
 
         void submit(Action action, Consumer<Outcome> done) {
-            driver.submit(route, Request.of(action, TIMEOUT_NS), done);
+            submit(Request.of(action, TIMEOUT_NS), done);
+        }
+
+        void submit(Request request, Consumer<Outcome> done) {
+            driver.submit(route, request, done);
         }
 
         void submitKeyed(Request request, Request.Key key, LongSupplier timeUs, Consumer<Outcome> done) {

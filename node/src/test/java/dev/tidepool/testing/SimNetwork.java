@@ -14,6 +14,7 @@ public final class SimNetwork {
     private final Scheduler clock;
     private final RandomGenerator random;
     private final Map<Integer, SimHost> hosts = new HashMap<>();
+    private final Map<Integer, Long> distancesNs = new HashMap<>();
     private final List<Cut> cuts = new ArrayList<>();
     private long leastDelayNs = Scheduler.MS / 10;
     private long mostDelayNs = Scheduler.MS;
@@ -41,6 +42,11 @@ public final class SimNetwork {
         leastDelayNs = leastNs;
         mostDelayNs = mostNs;
         return this;
+    }
+
+    /** Adds this to each way between one party and all others. */
+    public void distance(int party, long oneWayNs) {
+        distancesNs.put(party, oneWayNs);
     }
 
     public SimNetwork loss(double share) {
@@ -76,8 +82,9 @@ public final class SimNetwork {
             }
         }
         int copies = random.nextDouble() < loss ? 0 : random.nextDouble() < duplication ? 2 : 1;
+        long farNs = distancesNs.getOrDefault(from, 0L) + distancesNs.getOrDefault(to, 0L);
         for (int copy = 0; copy < copies; copy++) {
-            clock.after(random.nextLong(leastDelayNs, mostDelayNs + 1), () -> {
+            clock.after(farNs + random.nextLong(leastDelayNs, mostDelayNs + 1), () -> {
                 SimHost host = hosts.get(to);
                 if (host != null) {
                     arrival.accept(host);

@@ -200,7 +200,12 @@ final class Backlog {
             return true;
         }
         if (operation.forgottenBy(state)) {
-            giveUp(operation, Outcome.Reason.FORGOTTEN);
+            Result repeat = operation.grantAsRepeatIn(state);
+            if (repeat != null) {
+                answer(operation, repeat, state);
+            } else {
+                giveUp(operation, Outcome.Reason.FORGOTTEN);
+            }
             return true;
         }
         // A sealed state does not show what the lost members decided.

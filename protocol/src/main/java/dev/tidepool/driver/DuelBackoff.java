@@ -7,7 +7,8 @@ import java.util.random.RandomGenerator;
 /**
  * Picks a proposer's ballots, and how long it stands back when it is outbid. An ordinary ballot's round is the time that
  * its work has waited, so writers of one cell are served oldest first, and each can tell from the ballot that beat it how
- * far off its own turn is.
+ * far off its own turn is. An urgent ballot's round says, above its lead, how slow its proposer is, and so for how long the
+ * others must give way.
  */
 final class DuelBackoff {
     private static final long NS_PER_ROUND = Scheduler.MS;
@@ -17,8 +18,14 @@ final class DuelBackoff {
 
     private static final long PROMOTE_LEAD = 2 * ATTACH_LEAD;
 
-    /** Time for a promote to finish the slot it found open and then its own. */
+    /** Time for a near promote to finish the slot it found open and then its own. */
     private static final long GIVE_WAY_NS = 20 * Scheduler.MS;
+
+    /** A ballot may have to bring members up to date before it asks for votes, and its next round trips may be slower. */
+    private static final int GIVE_WAY_ROUND_TRIPS = 3;
+
+    /** The longest that writers wait for a promote that has died. */
+    private static final long MAX_GIVE_WAY_NS = 2 * Scheduler.SECOND;
 
     /** Bounds an urgent proposer's pause at 32 phases. */
     private static final int MAX_DOUBLINGS = 5;
@@ -43,6 +50,7 @@ final class DuelBackoff {
     private long urgentRound;
     private Ballot lastRival = Ballot.NONE;
     private int collisions;
+    private boolean givingWay;
 
     DuelBackoff(RandomGenerator random, ProtocolMode mode) {
         this.random = random;
@@ -50,15 +58,30 @@ final class DuelBackoff {
     }
 
     Ballot ordinaryBallot(long waitedNs) {
-        long bySeniority = leastRound + Math.min(waitedNs / NS_PER_ROUND, ATTACH_LEAD / 2);
-        return Ballot.draw(Math.max(bySeniority, roundToBeat) + 1, false, random);
+        urgentRound = 0; // This ballot replaces the urgent promise, so later slots need not outrank that.
+        return Ballot.draw(Math.max(leastRound + seniority(waitedNs), roundToBeat) + 1, false, random);
     }
 
-    Ballot urgentBallot(boolean promote) {
+    /** {@code slownessNs} is no less than the proposer's round trip, if it has seen one. */
+    Ballot urgentBallot(boolean promote, long slownessNs) {
         // Members carry an urgent promise into the next slot, so the next one must outrank it.
-        roundToBeat = Math.max(leastRound, roundToBeat) + (promote ? PROMOTE_LEAD : ATTACH_LEAD);
+        if (givingWay && !promote && urgentRound > 0) {
+            roundToBeat++;
+        } else {
+            long leads = Math.max(leastRound, roundToBeat) / ATTACH_LEAD;
+            roundToBeat = leads * ATTACH_LEAD + (promote ? PROMOTE_LEAD : ATTACH_LEAD) + seniority(slownessNs);
+        }
         urgentRound = roundToBeat;
         return Ballot.draw(roundToBeat, true, random);
+    }
+
+    private static long seniority(long ns) {
+        return Math.min(ns / NS_PER_ROUND, ATTACH_LEAD / 2);
+    }
+
+    private static long giveWayNs(Ballot urgent) {
+        long slownessNs = urgent.round() % ATTACH_LEAD * NS_PER_ROUND;
+        return Math.min(GIVE_WAY_NS + GIVE_WAY_ROUND_TRIPS * slownessNs, MAX_GIVE_WAY_NS);
     }
 
     /** Some members have promised this twin of the proposer's own ballot. The pause lets either find a quorum. */
@@ -67,21 +90,22 @@ final class DuelBackoff {
         return graceNs;
     }
 
-    /** The pause before trying again. */
-    long outbidBy(Ballot rival, Ballot own, boolean promote, long phaseNs, boolean proposed) {
+    /** The pause before trying again. {@code stoodNs} is for how long the rival has been known to hold the slot. */
+    long outbidBy(Ballot rival, long stoodNs, Ballot own, boolean promote, long phaseNs, boolean proposed) {
         long unitNs = Math.min(Math.max(Scheduler.MS, phaseNs), MAX_PHASE_NS);
         boolean needsDurable = own.isLight() && !Ballot.TOP_LIGHT.outranks(rival);
-        // A rival that has not moved for some tries has gone, and left only its promise.
-        boolean leftOver = rival.equals(lastRival) && (rival.isUrgent() || collisions > 2);
+        // A rival that has not moved for so long has gone, and left only its promise.
+        boolean leftOver = rival.isUrgent() ? stoodNs >= giveWayNs(rival) : rival.equals(lastRival) && collisions > 2;
+        givingWay = rival.isUrgent() && !promote && !leftOver;
         lastRival = rival;
         if (needsDurable) {
             leastRound = Ballot.FIRST_DURABLE_ROUND;
         }
+        if (givingWay) {
+            return Math.max(GIVE_WAY_NS, 4 * unitNs) + backOffNs(unitNs, proposed);
+        }
         if (own.isUrgent() || leftOver) {
             roundToBeat = Math.max(roundToBeat, rival.round());
-        }
-        if (rival.isUrgent() && !promote && !leftOver) {
-            return Math.max(GIVE_WAY_NS, 4 * unitNs) + backOffNs(unitNs, proposed);
         }
         if (own.isUrgent() || leftOver || needsDurable) {
             return backOffNs(unitNs, proposed);

@@ -3,9 +3,11 @@ package dev.tidepool.driver;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Command;
+import dev.tidepool.cell.Effect;
 import dev.tidepool.cell.Result;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.Verdict;
+import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.Priority;
 import java.util.List;
@@ -66,9 +68,28 @@ final class Operation {
         return shared || proposedFor != NEVER;
     }
 
-    /** A volume is short of a copy until it is done. */
-    boolean isUrgent() {
-        return request.priority() == Priority.FAILOVER || action instanceof Action.Attach;
+    /** A volume is short of a copy until it is done. One that is bound to be refused must not hold off one that is not. */
+    boolean isUrgent(@Nullable VolumeRecord known) {
+        if (vetoed) {
+            return false;
+        }
+        if (action instanceof Action.Promote promote) {
+            return known == null || isAheadOf(known) || (isIn(known) && known.hasCopyOn(promote.server()));
+        }
+        if (action instanceof Action.Attach attach) {
+            return known == null
+                    || isAheadOf(known)
+                    || (isIn(known) && known.primary().equals(attach.server()));
+        }
+        return request.priority() == Priority.FAILOVER;
+    }
+
+    private boolean isAheadOf(VolumeRecord record) {
+        return record.epoch() < action.lastEpoch();
+    }
+
+    private boolean isIn(VolumeRecord record) {
+        return record.epoch() == action.lastEpoch();
     }
 
     /** Whether it needs no keys, and no receipt that another driver may have caused. */
@@ -125,7 +146,26 @@ final class Operation {
     }
 
     boolean forgottenBy(CellState state) {
-        return inPlay() && id != Command.ANONYMOUS && state.receipts().mayHaveDropped(stamp) && !isTrackedTo(state);
+        // It would have ended its epoch, and with no key it has no other tries that a lost refusal should bind.
+        boolean provenAbsent = !shared
+                && changesRecord(action)
+                && isOpenIn(state)
+                && !state.membership().isSealed();
+        return inPlay()
+                && !provenAbsent
+                && id != Command.ANONYMOUS
+                && state.receipts().mayHaveDropped(stamp)
+                && !isTrackedTo(state);
+    }
+
+    /** A promote needs no receipt while the record shows what it asked for. */
+    @Nullable
+    Result grantAsRepeatIn(CellState state) {
+        if (shared || !(action instanceof Action.Promote) || !isFresh(state)) {
+            return null;
+        }
+        Effect effect = action.applyTo(state);
+        return effect.unchangedFrom(state) && effect.result().verdict() == Verdict.OK ? effect.result() : null;
     }
 
     /** Whether this state would have its receipt, however high the horizon. */
@@ -158,8 +198,10 @@ final class Operation {
 
     /** Whether its takeover may be what ended its epoch, or may still be. */
     boolean mayHaveTakenOver(@Nullable CellState state) {
-        long epoch = action.lastEpoch();
-        boolean stillOpen = state == null || (!state.deleted() && state.record().epoch() <= epoch);
-        return claimed && (stillOpen || (state != null && state.mayHaveBeenTakenOver(epoch)));
+        return claimed && (state == null || isOpenIn(state) || state.mayHaveBeenTakenOver(action.lastEpoch()));
+    }
+
+    private boolean isOpenIn(CellState state) {
+        return !state.deleted() && state.record().epoch() <= action.lastEpoch();
     }
 }

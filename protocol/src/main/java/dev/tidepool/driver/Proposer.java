@@ -77,7 +77,7 @@ final class Proposer {
     void add(Operation operation) {
         backlog.add(operation);
         boolean outranksRound =
-                operation.request.priority().compareTo(priority) < 0 || (operation.isUrgent() && !urgent);
+                operation.request.priority().compareTo(priority) < 0 || (operation.isUrgent(route.record()) && !urgent);
         if ((phase == null && admission == null) || outranksRound) {
             guard(this::nextRound);
         }
@@ -104,7 +104,7 @@ final class Proposer {
         }
         endRound();
         priority = backlog.priority();
-        urgent = backlog.any(Operation::isUrgent);
+        urgent = backlog.any(operation -> operation.isUrgent(route.record()));
         // Work that is proposed is never held, as it could then end only in doubt.
         if (priority == Priority.CLIENT && !urgent && !backlog.any(Operation::isProposed)) {
             admission = new RoundAdmission(driver.limiter(), this, route, backlog);
@@ -159,7 +159,9 @@ final class Proposer {
 
     private Ballot nextBallot() {
         custody.ballotDrawn();
-        return urgent ? duels.urgentBallot(priority == Priority.FAILOVER) : duels.ordinaryBallot(backlog.ageNs());
+        return urgent
+                ? duels.urgentBallot(priority == Priority.FAILOVER, Math.max(route.phaseNs(), backlog.ageNs()))
+                : duels.ordinaryBallot(backlog.ageNs());
     }
 
     /** An outline is taken only from a phase that asked for one. */
@@ -175,6 +177,9 @@ final class Proposer {
 
     /** Hears each reply of the running phase, once its call has kept it. */
     void onReply(AcceptorState reply) {
+        if (phase != null) {
+            route.heardAfter(phase.call().ageNs());
+        }
         CellState news = reply.state();
         if (news != null && news.slot() > route.slot()) {
             learn(news, true);
@@ -381,9 +386,11 @@ final class Proposer {
         Ballot rival = tally.highestPromise();
         if (rival.outranks(own) && !fallback.isSet()) {
             boolean proposed = backlog.any(Operation::isProposed);
+            long stoodNs = route.stoodNs(rival, rpc.scheduler().nowNs());
             long pauseNs = rival.equals(own.lifted())
                     ? duels.lifted(rival, call.graceNs())
-                    : duels.outbidBy(rival, own, priority == Priority.FAILOVER, call.ageNs(), proposed);
+                    : duels.outbidBy(
+                            rival, stoodNs, own, urgent && priority == Priority.FAILOVER, call.ageNs(), proposed);
             fallback.set(pauseNs, () -> {
                 backlog.spendAttempt();
                 nextRound();

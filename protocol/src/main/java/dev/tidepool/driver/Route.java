@@ -16,6 +16,11 @@ public final class Route {
     private @Nullable VolumeRecord record;
     private @Nullable KeptBallot kept;
 
+    // These outlast a proposer, since each try of a caller with a short timeout has a new one.
+    private long phaseNs;
+    private Ballot rival = Ballot.NONE;
+    private long rivalSinceNs;
+
     /** The right to propose one value for a slot in {@link Ballot#KEPT}. */
     record KeptBallot(long slot, long sinceNs, long wallOffsetNs) {}
 
@@ -98,6 +103,24 @@ public final class Route {
         return record;
     }
 
+    /** How long the latest reply took, from the start of its phase. */
+    long phaseNs() {
+        return phaseNs;
+    }
+
+    void heardAfter(long ns) {
+        phaseNs = ns;
+    }
+
+    /** For how long no ballot above this one has been met in the open slot. */
+    long stoodNs(Ballot met, long nowNs) {
+        if (met.outranks(rival)) {
+            rival = met;
+            rivalSinceNs = nowNs;
+        }
+        return nowNs - rivalSinceNs;
+    }
+
     long slot() {
         return state == null ? -1 : state.slot();
     }
@@ -121,6 +144,7 @@ public final class Route {
     void learn(CellState newer) {
         Invariant.check(state == null || newer.canFollow(state), "a driver's slot or epoch went back");
         state = newer;
+        rival = Ballot.NONE;
         if (record == null || record.epoch() < newer.record().epoch()) {
             record = newer.record();
         }

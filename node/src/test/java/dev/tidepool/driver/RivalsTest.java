@@ -1,0 +1,129 @@
+package dev.tidepool.driver;
+
+import static dev.tidepool.env.Scheduler.MS;
+import static dev.tidepool.env.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidepool.cell.Action;
+import dev.tidepool.cell.Transaction;
+import dev.tidepool.cell.Verdict;
+import dev.tidepool.rpc.Priority;
+import dev.tidepool.wire.Bytes;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Far callers beside near writers that never rest. All times are simulated. */
+class RivalsTest {
+    private static final Bytes KEY = Bytes.utf8("k");
+    private static final Action PUT = Transaction.put("east", 1, KEY, KEY);
+    private static final Action WRITE = new Transaction(List.of(), List.of(), List.of(new Transaction.Write(KEY, KEY)));
+    private static final int MOST_ROUND_TRIPS = 10;
+
+    private OneCell cell = new OneCell(1, ProtocolMode.DEFAULT);
+    private long lastKey;
+
+    static Stream<Arguments> callers() {
+        var all = new ArrayList<Arguments>();
+        for (Action action : List.of(
+                new Action.Promote("west", 1), new Action.Promote("east", 1), new Action.Attach("east", 1, "north"))) {
+            for (int roundTripMs : new int[] {30, 100, 400}) {
+                all.add(Arguments.of(action, false, roundTripMs));
+                if (action instanceof Action.Attach) {
+                    all.add(Arguments.of(action, true, roundTripMs));
+                }
+            }
+        }
+        return all.stream();
+    }
+
+    @ParameterizedTest
+    @MethodSource("callers")
+    void aFarCallerIsGrantedInAFewRoundTripsBesideStandingWriters(Action action, boolean keyed, int roundTripMs) {
+        for (int seed = 0; seed < 6; seed++) {
+            cell = new OneCell(seed, ProtocolMode.DEFAULT);
+            keepWriting(cell.client(), seed % 2 == 0 ? 1 : 64, PUT);
+            if (seed >= 4) {
+                keepWriting(cell.client(), 1, PUT);
+            }
+            cell.clock.runFor(50 * MS);
+            OneCell.Client far = farClient(roundTripMs);
+            Request request = Request.of(action, OneCell.TIMEOUT_NS);
+            assertGrantedWithin(
+                    MOST_ROUND_TRIPS * roundTripMs * MS,
+                    far,
+                    keyed
+                            ? done -> far.submitKeyed(request, new Request.Key(7, 1L << 40), () -> 1L << 40, done)
+                            : done -> far.submit(action, done));
+        }
+    }
+
+    @Test
+    void aDroppedServerThatKeepsPromotingDoesNotHoldOffAFailover() {
+        OneCell.Client dropped = cell.client();
+        repeat(done -> dropped.submit(
+                new Request(
+                        new Action.Promote("north", 1), Priority.FAILOVER, SECOND, new Request.Key(++lastKey, lastKey)),
+                done));
+        cell.clock.runFor(50 * MS);
+        OneCell.Client far = farClient(100);
+        assertGrantedWithin(SECOND, far, done -> far.submit(new Action.Promote("east", 1), done));
+    }
+
+    @Test
+    void writersWithShortTimeoutsGetPastThePromiseOfAPromoteThatDied() {
+        OneCell.Client far = farClient(400);
+        far.run(Transaction.READ);
+        far.submit(new Action.Promote("east", 1), outcome -> {});
+        cell.clock.runFor(300 * MS);
+        far.host.kill();
+
+        OneCell.Client writer = cell.client();
+        var outcomes = new ArrayList<Outcome>();
+        for (int i = 0; i < 25; i++) {
+            outcomes.add(writer.run(Request.of(PUT, 100 * MS)));
+        }
+        assertThat(outcomes).last().isInstanceOf(Outcome.Answered.class);
+    }
+
+    @Test
+    void aBusyClientThatOnceAttachedLetsOtherWritersHaveTheirTurn() {
+        OneCell.Client busy = cell.client();
+        keepWriting(busy, 64, WRITE);
+        busy.run(new Action.Attach("east", 1, "north"));
+        OneCell.Client other = cell.client();
+        for (int i = 0; i < 5; i++) {
+            assertGrantedWithin(SECOND, other, done -> other.submit(WRITE, done));
+        }
+    }
+
+    private OneCell.Client farClient(int roundTripMs) {
+        OneCell.Client far = cell.client();
+        cell.network.distance(far.id, roundTripMs * MS / 2);
+        return far;
+    }
+
+    private void keepWriting(OneCell.Client writer, int underWay, Action write) {
+        for (int i = 0; i < underWay; i++) {
+            repeat(done -> writer.submit(write, done));
+        }
+    }
+
+    private static void repeat(Consumer<Consumer<Outcome>> call) {
+        call.accept(outcome -> repeat(call));
+    }
+
+    private void assertGrantedWithin(long limitNs, OneCell.Client by, Consumer<Consumer<Outcome>> call) {
+        long startNs = cell.clock.nowNs();
+        assertThat(by.await(call))
+                .isInstanceOfSatisfying(
+                        Outcome.Answered.class,
+                        answered -> assertThat(answered.result().verdict()).isEqualTo(Verdict.OK));
+        assertThat(cell.clock.nowNs() - startNs).isLessThanOrEqualTo(limitNs);
+    }
+}

@@ -38,19 +38,19 @@ class RoundsTest {
 
     @ParameterizedTest
     @CsvSource({"west, 1", "east, 2"})
-    void theAttachAfterAPromoteTakesOneRoundTrip(String survivor, int toPromote) {
+    void theAttachAfterAPromoteTakesTwoRoundTrips(String survivor, int toPromote) {
         fill();
         cell.kill(1, 2);
         OneCell.Client client = cell.client();
         assertThat(roundTrips(client, new Action.Promote(survivor, 1))).isEqualTo(toPromote);
-        assertThat(roundTrips(client, new Action.Attach(survivor, 2, "north"))).isEqualTo(1);
+        assertThat(roundTrips(client, new Action.Attach(survivor, 2, "north"))).isEqualTo(2);
         assertThat(read().record()).isEqualTo(new VolumeRecord(3, survivor, "north"));
         assertThat(read().keys().get(KEY)).isEqualTo(LARGE);
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"west", "east"})
-    void twoProcessesOfOneServerDoNotBothKeepTheBallot(String survivor) {
+    void twoProcessesOfOneServerAreNotBothGrantedTheirAttach(String survivor) {
         for (int seed = 0; seed < 200; seed++) {
             var raced = new OneCell(seed, ProtocolMode.DEFAULT);
             var verdicts = new ArrayList<Verdict>();
@@ -81,14 +81,6 @@ class RoundsTest {
         roundTrips(secondary, new Action.Promote("west", 3));
         cell.kill(1, 2, 3);
         assertThat(read().record()).isEqualTo(new VolumeRecord(4, "west", null));
-    }
-
-    @Test
-    void theKeptBallotIsNotUsedAfterAJumpOfTheClock() {
-        OneCell.Client client = cell.client();
-        client.run(new Action.Promote("west", 1));
-        client.host.stepWallClock(Scheduler.SECOND);
-        assertThat(roundTrips(client, new Action.Attach("west", 2, "north"))).isEqualTo(2);
     }
 
     @Test

@@ -137,10 +137,18 @@ class AttachGuardTest {
     }
 
     @Test
-    void theAttachAfterAFailoverAsksNobodyFirst() {
+    void theAttachAfterAFailoverIsRefusedAMistypedServerThoughAnotherPartyTookASlot() {
         run(client, new Action.Promote("s0", 1));
-        assertThat(run(client, new Action.Attach("s0", 2, "s2")).record()).isEqualTo(new VolumeRecord(3, "s0", "s2"));
-        assertThat(questions()).isZero();
+        run(pool.at(pool.id(20)).node().volumes(), keyed(new Action.Promote("s1", 1)));
+        assertThat(run(client, new Action.Attach("s0", 2, "s22")).verdict()).isEqualTo(Verdict.NO_SUCH_SERVER);
+    }
+
+    @Test
+    void aKeyedAttachAfterAFailoverIsGrantedAServerThatMostMembersHaveNotHeardOf() {
+        assertThat(addServerUnheard("new")).filteredOn(members::contains).hasSizeGreaterThan(3);
+        run(client, new Action.Promote("s0", 1));
+        assertThat(run(client, keyed(new Action.Attach("s0", 2, "new"))).verdict())
+                .isEqualTo(Verdict.OK);
     }
 
     @Test
@@ -172,6 +180,10 @@ class AttachGuardTest {
                 .filter(count -> count.method().equals("roster.find-server"))
                 .mapToLong(RequestCount::received)
                 .sum();
+    }
+
+    private static Request keyed(Action action) {
+        return new Request(action, Priority.CLIENT, 10 * SECOND, new Request.Key(7, 7));
     }
 
     private static Action attach(String secondary) {

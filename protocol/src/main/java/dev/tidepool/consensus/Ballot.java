@@ -22,8 +22,8 @@ public record Ballot(long round, long random) implements Comparable<Ballot>, Wri
     public static final Ballot TAKEOVER = new Ballot(0, 2);
 
     /**
-     * The lowest ballot of a slot that follows a promote, where no takeover can be voted for. It needs no first phase,
-     * because only the one driver that made the promote's slot uses it, and only once.
+     * Clients of 0.5.0 and before use it with no first phase, for the attach that follows their own promote. No driver of
+     * this release does.
      */
     public static final Ballot KEPT = new Ballot(1, 0);
 

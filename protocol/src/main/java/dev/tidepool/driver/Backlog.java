@@ -117,14 +117,6 @@ final class Backlog {
         return waiting.get(0).request.timeoutNs() - ageNs();
     }
 
-    /** Whether the first operation is an attach that would take effect on this state. */
-    boolean startsWithAttachTo(CellState state) {
-        Operation first = waiting.get(0);
-        return first.action instanceof Action.Attach
-                && first.canUse(state)
-                && !first.action.applyTo(state).unchangedFrom(state);
-    }
-
     void beginPrepare() {
         waiting.forEach(operation -> operation.prepared = true);
     }

@@ -10,9 +10,6 @@ public final class BallotCustody {
     /** Far above the wall clock's grain. A false alarm costs one round trip. */
     private static final long CLOCK_JUMP_NS = 50 * Scheduler.MS;
 
-    /** Covers the attach that follows a failover at once. Later, repair may well have taken the slot. */
-    private static final long KEEP_NS = 10 * Scheduler.SECOND;
-
     private final Scheduler scheduler;
     private long wallOffsetNs;
 
@@ -25,28 +22,6 @@ public final class BallotCustody {
     }
 
     public boolean isUnbroken() {
-        return !clockJumpedSince(wallOffsetNs);
-    }
-
-    void keepFor(Route route, long slot) {
-        route.keep(new Route.KeptBallot(slot, scheduler.nowNs(), wallOffsetNs));
-    }
-
-    /** Uses up the route's kept ballot, and returns whether it may carry a value. */
-    boolean takeKept(Route route) {
-        Route.KeptBallot kept = route.takeKeptBallot();
-        if (kept == null || !isUsable(kept)) {
-            return false;
-        }
-        wallOffsetNs = kept.wallOffsetNs();
-        return true;
-    }
-
-    boolean isUsable(Route.KeptBallot kept) {
-        return scheduler.nowNs() - kept.sinceNs() <= KEEP_NS && !clockJumpedSince(kept.wallOffsetNs());
-    }
-
-    private boolean clockJumpedSince(long earlierOffsetNs) {
-        return Math.abs(scheduler.wallOffsetNs() - earlierOffsetNs) > CLOCK_JUMP_NS;
+        return Math.abs(scheduler.wallOffsetNs() - wallOffsetNs) <= CLOCK_JUMP_NS;
     }
 }

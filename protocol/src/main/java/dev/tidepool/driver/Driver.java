@@ -1,11 +1,8 @@
 package dev.tidepool.driver;
 
-import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Location;
-import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.env.LongMap;
 import dev.tidepool.limiter.ClientLimiter;
-import dev.tidepool.limits.Pressure;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import java.util.function.Consumer;
@@ -52,18 +49,6 @@ public final class Driver {
             proposer.redirect(route.location());
         }
         proposer.add(operation);
-    }
-
-    /** Whether this attach, if submitted now, goes out in the kept ballot, where members check its secondary. */
-    public boolean keepsBallotFor(Route route, Action.Attach attach) {
-        Route.KeptBallot kept = route.keptBallot();
-        VolumeRecord record = route.record();
-        return kept != null
-                && record != null
-                && record.epoch() == attach.epoch()
-                && proposers.get(route.cell()) == null
-                && new BallotCustody(rpc.scheduler()).isUsable(kept)
-                && !rpc.shortages().worstAmong(route.location().nodes()).atLeast(Pressure.FULL);
     }
 
     /** For the party's other client work, which shares the window with its rounds. */

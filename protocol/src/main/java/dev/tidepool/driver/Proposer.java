@@ -109,29 +109,8 @@ final class Proposer {
         if (priority == Priority.CLIENT && !urgent && !backlog.any(Operation::isProposed)) {
             admission = new RoundAdmission(driver.limiter(), this, route, backlog);
         }
-        if (admission == null ? !acceptInKeptBallot() : !admission.place.isHeld()) {
+        if (admission == null || !admission.place.isHeld()) {
             prepare();
-        }
-    }
-
-    /** The attach that follows this party's own promote needs no first phase. Returns whether it is under way. */
-    private boolean acceptInKeptBallot() {
-        CellState state = route.stateOrOutline();
-        if (state == null
-                || !backlog.startsWithAttachTo(state)
-                || pressure().atLeast(Pressure.FULL)
-                || !custody.takeKept(route)) {
-            return false;
-        }
-        driver.decisions.release(route.cell(), priority);
-        acceptUnlessResumed(state, new Vote(Ballot.KEPT, backlog.propose(state)), priority, true);
-        return true;
-    }
-
-    /** Only one driver can have made a slot's value, and with no secondary the next slot has no takeover. */
-    private void keepBallotAfterPromote(CellState before, CellState own) {
-        if (driver.mode == ProtocolMode.TAKEOVERS && DecisionBroadcaster.promotes(before, own)) {
-            custody.keepFor(route, own.slot() + 1);
         }
     }
 
@@ -211,7 +190,7 @@ final class Proposer {
         }
         Vote chosen = tally.chosen();
         if (chosen != null) {
-            CellState after = decide(state, chosen, tally.castTakeover());
+            CellState after = decide(state, chosen);
             if (!endIfIdle()) {
                 onPromise(preparing, after);
             }
@@ -329,7 +308,7 @@ final class Proposer {
         }
         var tally = new Tally(state, call::replyOf);
         if (tally.votedIn(accepting.vote().ballot())) {
-            decide(state, accepting.vote(), accepting.original());
+            decide(state, accepting.vote());
             nextRound();
         } else if (catchUpMembers(call)) {
             standBackIfOutbid(call, tally, accepting.vote().ballot());
@@ -346,15 +325,12 @@ final class Proposer {
         return true;
     }
 
-    private CellState decide(CellState before, Vote chosen, boolean own) {
+    private CellState decide(CellState before, Vote chosen) {
         Invariant.check(before.slot() == route.slot(), "a decided slot is not the next one");
         CellState after = chosen.value().applyTo(before);
         driver.decisions.announce(before, chosen.value(), after, priority);
         if (chosen.ballot().equals(Ballot.TAKEOVER)) {
             backlog.grantTakeover(before, after);
-        }
-        if (own) {
-            keepBallotAfterPromote(before, after);
         }
         learn(after, false);
         return after;

@@ -14,15 +14,11 @@ public final class Route {
     private Location location;
     private @Nullable CellState state;
     private @Nullable VolumeRecord record;
-    private @Nullable KeptBallot kept;
 
     // These outlast a proposer, since each try of a caller with a short timeout has a new one.
     private long phaseNs;
     private Ballot rival = Ballot.NONE;
     private long rivalSinceNs;
-
-    /** The right to propose one value for a slot in {@link Ballot#KEPT}. */
-    record KeptBallot(long slot, long sinceNs, long wallOffsetNs) {}
 
     /** With a record that the cell really had, its secondary's promote takes one round trip instead of two. */
     public Route(String name, Location location, @Nullable VolumeRecord record) {
@@ -42,7 +38,6 @@ public final class Route {
         moveTo(location);
     }
 
-    /** Without the kept ballot, in which two parties must never both propose. */
     public Route copy() {
         var copy = new Route(name, location, record);
         copy.state = state;
@@ -78,24 +73,6 @@ public final class Route {
     /** So that members send the whole state again. The location and the record stay. */
     void dropOutline() {
         state = state();
-    }
-
-    void keep(KeptBallot ballot) {
-        kept = ballot;
-    }
-
-    /** Only while its slot is the next. */
-    @Nullable
-    KeptBallot keptBallot() {
-        return kept != null && state != null && kept.slot() == state.slot() + 1 ? kept : null;
-    }
-
-    /** Gives the ballot out once. */
-    @Nullable
-    KeptBallot takeKeptBallot() {
-        KeptBallot taken = keptBallot();
-        kept = null;
-        return taken;
     }
 
     /** The newest record seen, which may be stale by now. */

@@ -61,11 +61,6 @@ public final class Tally {
         });
     }
 
-    /** A quorum voted for the takeover because this call asked them to, so no other call can say the same. */
-    boolean castTakeover() {
-        return quorum(reply -> reply.slot() == slot && reply.castTakeover());
-    }
-
     /** The vote that a quorum cast, which is the slot's decision. */
     public @Nullable Vote chosen() {
         for (AcceptorState reply : voters) {

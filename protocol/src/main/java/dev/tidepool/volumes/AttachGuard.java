@@ -5,7 +5,6 @@ import dev.tidepool.catalog.Shards;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.Verdict;
-import dev.tidepool.driver.Driver;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
@@ -24,8 +23,7 @@ import java.util.function.Consumer;
 
 /**
  * Refuses an attach whose secondary is known not to exist, as it would drop the real one. The cell's own members are
- * asked first, so an attach needs nobody that it did not need anyway. If they cannot say, it goes ahead. The attach
- * that follows a failover asks nobody first, as members check that one when they vote.
+ * asked first, so an attach needs nobody that it did not need anyway. If they cannot say, it goes ahead.
  */
 final class AttachGuard {
     /** A server that was found is not asked about again for this long, after which it may be barred or removed. */
@@ -37,7 +35,6 @@ final class AttachGuard {
     private final Rpc rpc;
     private final Contacts contacts;
     private final RouteCache routes;
-    private final Driver driver;
     private final Runner runner;
     private final Set<String> found = new LinkedHashSet<>();
     private long foundSinceNs;
@@ -47,8 +44,7 @@ final class AttachGuard {
         void run(String name, Request request, Consumer<Outcome> done);
     }
 
-    AttachGuard(Rpc rpc, Contacts contacts, RouteCache routes, Driver driver, Runner runner) {
-        this.driver = driver;
+    AttachGuard(Rpc rpc, Contacts contacts, RouteCache routes, Runner runner) {
         this.rpc = rpc;
         this.contacts = contacts;
         this.routes = routes;
@@ -91,20 +87,7 @@ final class AttachGuard {
             runner.run(name, request, done);
             return;
         }
-        Route route = routes.get(name);
-        // A veto may come of members that are behind, and would bind a keyed request for good.
-        if (route == null || request.key() != null || !driver.keepsBallotFor(route, attach)) {
-            lookUpFirst(Names.check("volume", name), request, attach, deadlineNs, done);
-            return;
-        }
-        runner.run(name, request, outcome -> {
-            if (outcome instanceof Outcome.Answered answered
-                    && answered.result().verdict().refusesServer()) {
-                lookUpFirst(name, request, attach, deadlineNs, done);
-            } else {
-                done.accept(outcome);
-            }
-        });
+        lookUpFirst(Names.check("volume", name), request, attach, deadlineNs, done);
     }
 
     private void lookUpFirst(

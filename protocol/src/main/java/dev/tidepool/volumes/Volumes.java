@@ -59,7 +59,7 @@ public final class Volumes {
         this.routes = new RouteCache(cachedRoutes);
         this.resolver = new RouteResolver(rpc, contacts, routes, mode);
         this.driver = resolver.driver;
-        this.attaches = new AttachGuard(rpc, contacts, routes, driver, this::run);
+        this.attaches = new AttachGuard(rpc, contacts, routes, this::run);
     }
 
     /** Keeps fewer routes, if they could take more than this. Each holds its cell's last state. Call it before any request. */

@@ -24,7 +24,6 @@ class SimulatorTest {
                 "slot: new seats",
                 "slot: a veto was overridden",
                 "an answer from an outline",
-                "an accept in the kept ballot",
                 "slot: decided again by another driver",
                 "outcome: DELETED",
                 "outcome: BARRED",

@@ -77,9 +77,6 @@ final class Scrutineer implements Consumer<Wires.Packet> {
         Batch earlier = proposed.put(
                 new Election(accept.cell(), accept.slot(), accept.vote().ballot()), value);
         Violation.unless(earlier == null || earlier.equals(value), "one ballot has two values: %s", accept);
-        if (accept.vote().ballot().equals(Ballot.KEPT)) {
-            world.reach("an accept in the kept ballot");
-        }
     }
 
     private void count(int voter, List<Step> steps, StepBatch.Answers reply) {

@@ -55,7 +55,7 @@ class RivalsTest {
             OneCell.Client far = farClient(roundTripMs);
             Request request = Request.of(action, OneCell.TIMEOUT_NS);
             assertGrantedWithin(
-                    MOST_ROUND_TRIPS * roundTripMs * MS,
+                    roundTripMs * MS * MOST_ROUND_TRIPS,
                     far,
                     keyed
                             ? done -> far.submitKeyed(request, new Request.Key(7, 1L << 40), () -> 1L << 40, done)

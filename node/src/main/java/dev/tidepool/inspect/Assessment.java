@@ -1,6 +1,7 @@
 package dev.tidepool.inspect;
 
 import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Membership;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Standing;
 import dev.tidepool.health.CellHealth;
@@ -143,8 +144,13 @@ final class Assessment {
             return Presence.ABSENT;
         }
         Map<Integer, Standing> earlier = earlierByNode.getOrDefault(seat.node(), Map.of());
-        // A seat that was shown may be newer than this node's roster. But a scenario can suppose the node to be lost.
-        boolean held = shown && !earlier.containsValue(Standing.VOID);
+        // A seat that was shown may be newer than the survey. But a scenario can suppose the node to be lost.
+        boolean held = shown
+                && earlier.entrySet().stream()
+                        .noneMatch(old -> old.getValue() == Standing.VOID && old.getKey() != Membership.NO_INCARNATION);
+        if (!held && earlier.containsKey(Membership.NO_INCARNATION)) {
+            return Presence.of(earlier.getOrDefault(seat.incarnation(), Standing.VOID));
+        }
         return Presence.of(seat, held ? seat.incarnation() : roster.incarnation(seat.node()), earlier);
     }
 

@@ -10,6 +10,8 @@ public enum Fact {
     FULL(21),
     /** The {@link dev.tidepool.witness.DiskCheck.Finding} of this start, unless the disk is trusted. */
     DISK(10),
+    /** The incarnation that it grants seats in. */
+    INCARNATION(12),
     /** How many requests it has lately refused to clients for their credential, key or token. */
     REFUSED(60),
     /** Whose was the last of those, and why. */

@@ -11,7 +11,8 @@ import java.util.List;
  * What stopping a part of the fleet would do, on top of all that is down already. The four counts of volumes do not
  * overlap.
  *
- * @param safe whether every volume keeps a copy, every cell keeps a quorum, and most nodes were heard
+ * @param safe whether every volume keeps a copy, every cell keeps a quorum, and most nodes were heard, and every
+ *     volume was counted
  * @param failOver volumes that lose one of two copies, and carry on with the other
  * @param cannotFailOver volumes that lose one of two copies, and stall because their cell has no quorum
  * @param loseAllCopies volumes that have no copy elsewhere
@@ -42,9 +43,23 @@ public record Forecast(
                 + impact.get(Count.LOSE_ALL_COPIES)
                 + impact.get(Count.LOSE_QUORUM)
                 + impact.get(Count.SHARDS_LOSE_QUORUM);
+        List<Integer> unproven = sighting.vitals().stream()
+                .filter(own -> Question.provesNothing(own, true))
+                .map(Vitals::node)
+                .toList();
         boolean seenEnough = sighting.uncounted().isEmpty()
-                && 2 * sighting.vitals().size() > roll.nodes().size();
+                && sighting.listedVolumes() != null
+                && sighting.missedVolumes() == 0
+                && 2 * (sighting.vitals().size() - unproven.size())
+                        > roll.nodes().size();
         var cannotSee = new ArrayList<>(roll.blindSpots(sighting));
+        if (!unproven.isEmpty()) {
+            cannotSee.add("These nodes prove nothing, as they are cut off, ask their witnesses or have a replica in"
+                    + " quarantine: " + Words.some(roll.names(unproven)) + ".");
+        }
+        if (sighting.missedVolumes() > 0) {
+            cannotSee.add("No member counted " + Words.count(sighting.missedVolumes(), "volume") + " of the catalog.");
+        }
         if (!seenEnough) {
             cannotSee.add("Too little can be seen to call any stop safe.");
         }

@@ -95,6 +95,7 @@ public final class InspectService {
         repair.whenSettled(FIRST_COUNT_WITHIN_NS, () -> scanner.countOldSeats(oldSeats -> {}));
 
         report(Fact.DISK, this::diskFinding);
+        report(Fact.INCARNATION, replicas.trust()::incarnation);
         report(Fact.HOLD_LEFT, this::holdLeftSeconds);
         report(Fact.TWIN, roster.own()::recentTwin);
         report(Fact.ASKED, () -> clientRounds(RequestCount::received));

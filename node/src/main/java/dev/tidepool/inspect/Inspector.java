@@ -1,7 +1,6 @@
 package dev.tidepool.inspect;
 
 import dev.tidepool.catalog.Shards;
-import dev.tidepool.consensus.Standing;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.inspect.InspectMethods.Vouch;
 import dev.tidepool.roster.RosterView;
@@ -13,7 +12,7 @@ import dev.tidepool.volumes.Volumes;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
-import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -74,46 +73,49 @@ public final class Inspector {
 
     /** Asks who is there, and then has those count their cells as if the scopes were stopped as well. */
     public void survey(List<Scope> stopping, Consumer<Sighting> done) {
-        survey(stopping, Set.of(), MOST_SURVEYS, done);
+        survey(new Question(stopping, Set.of()), MOST_SURVEYS, done);
     }
 
     /** Has the others count their cells as if these nodes were removed. */
     public void costOfRemoving(Set<Integer> lost, Consumer<RemovalCost> done) {
-        survey(List.of(), lost, MOST_SURVEYS, sighting -> done.accept(RemovalCost.of(lost, roster, sighting)));
+        survey(
+                new Question(List.of(), lost),
+                MOST_SURVEYS,
+                sighting -> done.accept(RemovalCost.of(lost, roster, sighting)));
     }
 
-    /** A survey that its asker slept through mixes two moments, and takes every node that it waited for as silent. */
-    private void survey(List<Scope> stopping, Set<Integer> lost, int triesLeft, Consumer<Sighting> done) {
+    /**
+     * A survey that its asker slept through mixes two moments, and takes every node that it waited for as silent. And a
+     * cell that moves during one may be counted by no member.
+     */
+    private void survey(Question question, int triesLeft, Consumer<Sighting> done) {
         long beganNs = rpc.scheduler().nowNs();
         var pauses = new PauseDetector(rpc.scheduler());
-        surveyOnce(stopping, lost, sighting -> {
-            if (pauses.stop() && triesLeft > 1) {
-                survey(stopping, lost, triesLeft - 1, done);
+        surveyOnce(question, sighting -> {
+            boolean missedSome = question.needsProof() && sighting.missedVolumes() > 0;
+            if ((pauses.stop() || missedSome) && triesLeft > 1) {
+                survey(question, triesLeft - 1, done);
             } else {
                 done.accept(sighting.olderBy((rpc.scheduler().nowNs() - beganNs) / Scheduler.MS));
             }
         });
     }
 
-    private void surveyOnce(List<Scope> stopping, Set<Integer> lost, Consumer<Sighting> done) {
+    private void surveyOnce(Question question, Consumer<Sighting> done) {
         List<Integer> nodes = roster.nodeIds();
         vitals(rpc, nodes, vitals -> {
-            var absent = new ArrayList<Integer>();
-            var present = new ArrayList<Integer>();
-            var earlier = new ArrayList<Scenario.Earlier>();
-            for (int node : nodes) {
-                Vitals own = vitals.get(node);
-                if (lost.contains(node)) {
-                    earlier.add(new Scenario.Earlier(node, roster.incarnation(node), Standing.VOID));
-                } else if (own == null || own.diskFault() != null) {
-                    absent.add(node);
-                } else {
-                    present.add(node);
-                    own.oldSeats()
-                            .forEach(old -> earlier.add(new Scenario.Earlier(node, old.incarnation(), old.standing())));
-                }
+            Scenario scenario = question.scenario(roster, nodes, vitals);
+            var present = new LinkedHashSet<>(nodes);
+            scenario.absent().forEach(present::remove);
+            present.removeAll(question.lost());
+            List<Integer> judges = List.copyOf(present);
+            Consumer<Consumer<Sighting>> count = then -> count(judges, scenario, List.copyOf(vitals.values()), then);
+            if (question.needsProof()) {
+                // Volumes that are created during the count must not pass for missed ones.
+                countListed(judges, before -> count.accept(sighting -> done.accept(sighting.listingAtMost(before))));
+            } else {
+                count.accept(done);
             }
-            count(present, new Scenario(absent, earlier, stopping), List.copyOf(vitals.values()), done);
         });
     }
 

@@ -17,27 +17,26 @@ import java.util.stream.IntStream;
  */
 public record RemovalCost(long volumes, long catalogShards, boolean exact) {
     static RemovalCost of(Set<Integer> lost, RosterView roster, Sighting sighting) {
-        long shards = IntStream.range(0, Shards.count(roster))
+        long unseatedShards = IntStream.range(0, Shards.count(roster))
                 .mapToObj(roster::shard)
                 .filter(location -> location != null && staying(location.nodes(), lost, roster) < Seat.MAJORITY)
                 .count();
         Impact impact = sighting.impact();
-
         // A cell with no running member is counted through the catalog, as waiting for all its silent nodes.
         long waiting = impact.get(Count.NEEDS_NODES);
         boolean waitInVain = lost.containsAll(impact.awaited);
         long cells = impact.get(Count.NEEDS_RECOVERY) + (waitInVain ? waiting : 0);
-        long counted = Math.min(Math.max(0, cells - shards), impact.get(Count.VOLUMES));
-        boolean exact =
-                sighting.uncounted().isEmpty() && (waitInVain || waiting == 0) && sighting.listedVolumes() != null;
-        return new RemovalCost(counted + (lost.size() < Seat.PER_CELL ? 0 : unseen(sighting)), shards, exact);
-    }
-
-    /** Until the nodes have noticed the deaths, only the catalog's total shows a volume with no running member. */
-    private static long unseen(Sighting sighting) {
-        return sighting.uncounted().isEmpty()
-                ? Math.max(0, sighting.volumes() - sighting.impact().get(Count.VOLUMES))
-                : 0;
+        long shards = Math.max(unseatedShards, cells - impact.get(Count.LOSE_QUORUM));
+        // Until the nodes have noticed the deaths, only the catalog's total shows a volume with no running member.
+        long missed = sighting.uncounted().isEmpty() ? sighting.missedVolumes() : 0;
+        boolean mayHoldCells = lost.size() >= Seat.PER_CELL;
+        boolean exact = sighting.uncounted().isEmpty()
+                && (waitInVain || waiting == 0)
+                && sighting.listedVolumes() != null
+                && (mayHoldCells || missed == 0)
+                // Only the nodes that would be removed may have what a rebooted disk lacks.
+                && impact.get(Count.NEEDS_PROOF) == 0;
+        return new RemovalCost(Math.max(0, cells - shards) + (mayHoldCells ? missed : 0), shards, exact);
     }
 
     public boolean isNothing() {

@@ -14,7 +14,10 @@ import java.util.List;
  * @param stopping what would be stopped on top of that
  */
 record Scenario(List<Integer> absent, List<Earlier> earlier, List<Scope> stopping) implements Writable {
-    /** An earlier incarnation of which a node still holds seats. */
+    /**
+     * An incarnation of which a node holds seats. {@link dev.tidepool.cell.Membership#NO_INCARNATION} stands for all that
+     * are not listed. Without it, the judge's roster says which one is the node's own.
+     */
     record Earlier(int node, int incarnation, Standing standing) implements Writable {
         @Override
         public void write(WireWriter out) {

@@ -28,6 +28,17 @@ public record Sighting(
         return listedVolumes == null ? impact.get(Count.VOLUMES) : listedVolumes;
     }
 
+    /** How many more volumes the catalog lists than the members counted. */
+    long missedVolumes() {
+        return Math.max(0, volumes() - impact.get(Count.VOLUMES));
+    }
+
+    Sighting listingAtMost(@Nullable Long most) {
+        return most == null || (listedVolumes != null && listedVolumes <= most)
+                ? this
+                : new Sighting(vitals, opinion, impact, uncounted, most, ageMs);
+    }
+
     Sighting olderBy(long ms) {
         return new Sighting(vitals, opinion, impact, uncounted, listedVolumes, ageMs + ms);
     }

@@ -85,7 +85,8 @@ public final class RemoveCommand extends ClusterCommand {
         }
         String loss =
                 Words.count(cost.volumes(), "volume") + " and " + Words.count(cost.catalogShards(), "catalog shard");
-        String doubt = cost.exact() ? "" : ", and perhaps more, as other nodes are silent too";
+        String doubt =
+                cost.exact() ? "" : ", and perhaps more, as other nodes are silent too, or cannot prove their seats";
         if (!acceptLoss) {
             throw new CommandFailure(
                     Exit.REFUSED,

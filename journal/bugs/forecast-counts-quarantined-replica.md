@@ -1,0 +1,11 @@
+# `what-if` and `rollout` counted a quarantined replica as a voter
+
+**Found by** reading, when [quarantine](../poison.md) was built.
+
+**How it showed.** With one replica in quarantine, the stop of three more of its cell's members was called safe.
+
+**Cause.** The forecast judged a seat by its node alone.
+
+**Fix and cost.** A node with a replica in quarantine counts as down. See [remove-counts-wiped-node](remove-counts-wiped-node.md).
+
+**Test.** `ProofTest.aQuarantinedReplicaIsNoVoter`.

@@ -62,7 +62,9 @@ class OddMachineTest {
                 .start();
         String output = new String(child.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
         child.waitFor();
-        assumeTrue(output.startsWith("ready\n"), output);
+        // A developer's machine may lack namespaces, ip or IPv6. That of CI must have them.
+        assumeTrue(output.startsWith("ready\n") || System.getenv("CI") != null, output);
+        assertThat(output).startsWith("ready\n");
         return output.substring("ready\n".length());
     }
 

@@ -12,7 +12,6 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ForkJoinPool;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -20,14 +19,11 @@ import org.jspecify.annotations.Nullable;
 public final class ClientBuilder {
     private boolean rehearse = true;
     private static final Duration LONGEST = Duration.ofDays(1);
-    private static final int MAX_CALLBACK_THREADS = 16;
-
-    /** Not the common pool, where a grant would queue behind the program's other work, on 2 cores for one thread. */
-    private static final Executor CALLBACK_POOL = new ForkJoinPool(
-            MAX_CALLBACK_THREADS, ForkJoinPool.defaultForkJoinWorkerThreadFactory, null, /* asyncMode= */ true);
 
     Duration timeout = Duration.ofSeconds(10);
-    Executor callbacks = CALLBACK_POOL;
+
+    @Nullable
+    Executor callbacks;
 
     @Nullable
     LinkFilter filter;
@@ -98,8 +94,9 @@ public final class ClientBuilder {
     }
 
     /**
-     * Where futures complete and callbacks run: by default, on a pool kept for that. {@code Runnable::run} keeps them on the
-     * loop, which saves a thread hop, but then one that blocks stalls every client of that loop.
+     * Where futures complete and callbacks run: by default, on a pool kept for that, where they may block. That pool also
+     * runs what this executor rejects, or has not begun within the timeout. {@code Runnable::run} keeps them on the loop,
+     * which saves a thread hop, but then one that blocks stalls every client of that loop.
      */
     public ClientBuilder callbacksOn(Executor callbacks) {
         this.callbacks = callbacks;

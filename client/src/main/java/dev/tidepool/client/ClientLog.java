@@ -35,6 +35,10 @@ final class ClientLog {
     }
 
     static void log(Level level, String line, @Nullable Throwable cause) {
-        WRITER.execute(() -> LOG.log(level, line, cause));
+        try {
+            WRITER.execute(() -> LOG.log(level, line, cause));
+        } catch (OutOfMemoryError noThread) {
+            // The line waits in the queue, for the thread that a later one starts.
+        }
     }
 }

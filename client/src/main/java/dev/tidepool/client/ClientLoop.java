@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -47,10 +48,10 @@ public final class ClientLoop implements AutoCloseable {
     private long nextObstacleLogNs;
     private boolean failedBefore;
 
-    private ClientLoop(AccessFile cluster, InetSocketAddress bind) throws IOException {
+    private ClientLoop(AccessFile cluster, InetSocketAddress bind, Map<String, String> lastFound) throws IOException {
         this.cluster = cluster;
         loop = EventLoop.start("tidepool-client", this::failed);
-        AddressBook addresses = AddressBook.of(cluster);
+        AddressBook addresses = AddressBook.of(cluster, lastFound);
         try {
             transport = Transport.open(loop, bind, cluster, addresses);
         } catch (IOException e) {
@@ -71,8 +72,13 @@ public final class ClientLoop implements AutoCloseable {
     }
 
     public static ClientLoop open(AccessFile cluster, InetSocketAddress bind) throws IOException {
-        var opened = new ClientLoop(cluster, bind);
-        opened.loop.execute(() -> opened.directory.start(() -> opened.ready.completeAsync(() -> null)));
+        return open(cluster, bind, Map.of());
+    }
+
+    static ClientLoop open(AccessFile cluster, InetSocketAddress bind, Map<String, String> lastFound)
+            throws IOException {
+        var opened = new ClientLoop(cluster, bind, lastFound);
+        opened.loop.execute(() -> opened.directory.start(() -> opened.ready.completeAsync(() -> null, Crew.SHARED)));
         return opened;
     }
 
@@ -146,8 +152,16 @@ public final class ClientLoop implements AutoCloseable {
         });
     }
 
-    /** One such failure is left to its caller. If they go on, their cause is logged. Use it only on the loop. */
-    void sawNoMajority() {
+    /** One lack of a majority is left to its caller. If they go on, their cause is logged. Use it only on the loop. */
+    Reply note(Reply reply) {
+        if ((reply instanceof Reply.NotApplied failed && failed.reason() == Reply.Reason.NO_MAJORITY)
+                || (reply instanceof Reply.Unknown unknown && unknown.reason() == Reply.Reason.NO_MAJORITY)) {
+            sawNoMajority();
+        }
+        return reply;
+    }
+
+    private void sawNoMajority() {
         if (failedBefore && loop.nowNs() - nextObstacleLogNs >= 0) {
             nextObstacleLogNs = loop.nowNs() + OBSTACLES_LOGGED_EVERY_NS;
             seekObstacles(found -> found.forEach(line -> ClientLog.log(System.Logger.Level.WARNING, line)));
@@ -172,7 +186,7 @@ public final class ClientLoop implements AutoCloseable {
             cluster.seeds().forEach(seed -> byName.put(seed.name(), seed));
         }
         for (NodeInfo node : directory.nodes()) {
-            if (transport.addresses().get(node.id()) != null) {
+            if (transport.addresses().has(node.id())) {
                 byName.put(node.name(), new ClusterFile.Seed(node.name(), node.address()));
             }
         }

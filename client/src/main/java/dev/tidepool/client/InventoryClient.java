@@ -39,6 +39,7 @@ public final class InventoryClient {
 
     /** One page. Unless every page is {@link VolumePage#complete}, volumes may be missing. */
     public CompletableFuture<VolumePage> list(VolumeQuery query) {
+        TidepoolClient.checkPresent(query, "the query");
         return run(
                 VolumePage.UNANSWERED,
                 VolumePage::explainedBy,
@@ -48,6 +49,7 @@ public final class InventoryClient {
 
     /** One page. Start with the empty name. */
     public CompletableFuture<ServerPage> servers(String after) {
+        TidepoolClient.checkPresent(after, "the name to start after");
         return run(ServerPage.UNANSWERED, ServerPage::explainedBy, null, (made, done) -> made.servers(after, done));
     }
 

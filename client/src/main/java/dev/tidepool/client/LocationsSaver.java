@@ -1,59 +1,97 @@
 package dev.tidepool.client;
 
 import dev.tidepool.transport.Daemons;
+import dev.tidepool.transport.EventLoop;
 import dev.tidepool.transport.PrivateFile;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
-/** Keeps the locations file up to date, on a thread of its own, as the loop must not wait for a disk. */
+/**
+ * Keeps the locations file up to date, on a thread of its own, as the loop must not wait for a disk. Any packet may move
+ * a route, so after any it compares the file's content with what it should be.
+ */
 final class LocationsSaver {
     /** Holding thousands of volumes in a row costs one write each this often. */
     private static final Duration GATHER = Duration.ofSeconds(1);
 
     private final Path file;
+    private final EventLoop loop;
     private final Supplier<byte[]> content;
+    private final LongSupplier packetsHeard;
     private final AtomicBoolean stale = new AtomicBoolean();
     private final ScheduledExecutorService timer =
             Executors.newSingleThreadScheduledExecutor(Daemons.named("tidepool-locations"));
+    private byte[] saved = {};
+    private long packetsCompared;
+    private boolean failing;
 
-    @SuppressWarnings("FutureReturnValueIgnored") // The tasks report their own failures, and end with the timer.
-    LocationsSaver(Path file, Duration refreshEvery, Supplier<byte[]> content) {
+    /** {@code content} is called on the loop. */
+    @SuppressWarnings("FutureReturnValueIgnored") // The task reports its own failures, and ends with the timer.
+    LocationsSaver(Path file, EventLoop loop, Supplier<byte[]> content, LongSupplier packetsHeard) {
         this.file = file;
+        this.loop = loop;
         this.content = content;
+        this.packetsHeard = packetsHeard;
         timer.scheduleWithFixedDelay(this::saveIfStale, GATHER.toNanos(), GATHER.toNanos(), TimeUnit.NANOSECONDS);
-        timer.scheduleWithFixedDelay(
-                this::changed, refreshEvery.toNanos(), refreshEvery.toNanos(), TimeUnit.NANOSECONDS);
     }
 
+    /** For a change that may come after the packet that caused it, or with none. */
     void changed() {
         stale.set(true);
     }
 
     synchronized void save() throws IOException {
-        stale.set(false);
-        PrivateFile.replace(file, content.get());
+        write(loop.call(content));
     }
 
+    /** Saves once more. On the loop it does not wait for that. */
     void close() {
+        if (loop.isCurrent() && !timer.isShutdown()) {
+            byte[] last = content.get();
+            timer.execute(() -> saveIfDifferent(() -> last));
+        } else if (!timer.isShutdown()) {
+            saveIfStale();
+        }
         timer.shutdown();
     }
 
-    private void saveIfStale() {
+    private synchronized void saveIfStale() {
+        long packets = packetsHeard.getAsLong();
+        if (stale.getAndSet(false) || failing || packets != packetsCompared) {
+            packetsCompared = packets;
+            saveIfDifferent(() -> loop.call(content));
+        }
+    }
+
+    private synchronized void saveIfDifferent(Supplier<byte[]> now) {
         try {
-            if (stale.get()) {
-                save();
+            byte[] bytes = now.get();
+            if (!Arrays.equals(bytes, saved)) {
+                write(bytes);
             }
+            failing = false;
+        } catch (RejectedExecutionException busyOrClosed) {
+            changed();
         } catch (IOException | RuntimeException e) {
-            if (!timer.isShutdown()) {
+            if (!failing) {
                 ClientLog.log(Level.WARNING, "Cannot save the locations in " + file + ": " + e);
             }
+            failing = true;
         }
+    }
+
+    private void write(byte[] bytes) throws IOException {
+        PrivateFile.replace(file, bytes);
+        saved = bytes;
     }
 }

@@ -18,11 +18,17 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.zip.CRC32C;
 
-/** What a storage server keeps across a restart, so that its first promote needs no discovery. Stale is harmless. */
-record SavedLocations(List<Seed> nodes, List<Route> routes) {
-    static final SavedLocations NONE = new SavedLocations(List.of(), List.of());
+/**
+ * What a storage server keeps across a restart, so that its first promote needs no discovery. Stale is harmless.
+ *
+ * @param lastFound the numeric address of each one that has a host name
+ */
+record SavedLocations(List<Seed> nodes, List<Route> routes, Map<String, String> lastFound) {
+    static final SavedLocations NONE = new SavedLocations(List.of(), List.of(), Map.of());
 
     private static final int VERSION = 1;
 
@@ -43,7 +49,7 @@ record SavedLocations(List<Seed> nodes, List<Route> routes) {
         var byName = new HashMap<String, Seed>();
         cluster.seeds().forEach(seed -> byName.put(seed.name(), seed));
         nodes.forEach(node -> byName.put(node.name(), node));
-        ClientLoop home = ClientLoop.open(cluster.withSeeds(List.copyOf(byName.values())), bind);
+        ClientLoop home = ClientLoop.open(cluster.withSeeds(List.copyOf(byName.values())), bind, lastFound);
         home.run(() -> cluster.seeds()
                 .forEach(seed -> new AddressTrial(
                                 home.rpc(),
@@ -65,6 +71,11 @@ record SavedLocations(List<Seed> nodes, List<Route> routes) {
                         (each, route) -> each.text(route.name())
                                 .value(route.location())
                                 .optional(route.record(), WireWriter::value));
+        if (!lastFound.isEmpty()) {
+            out.list(
+                    List.copyOf(lastFound.entrySet()),
+                    (each, name) -> each.text(name.getKey()).text(name.getValue()));
+        }
         return out.int32(checksum(out.toArray(), out.size())).toArray();
     }
 
@@ -79,8 +90,15 @@ record SavedLocations(List<Seed> nodes, List<Route> routes) {
             }
             return new SavedLocations(
                     in.list(each -> new Seed(each.text(), each.text())),
-                    in.list(each -> new Route(each.text(), Location.read(each), each.optional(VolumeRecord::read))));
+                    in.list(each -> new Route(each.text(), Location.read(each), each.optional(VolumeRecord::read))),
+                    in.hasMore() ? readFound(in) : Map.of());
         });
+    }
+
+    private static Map<String, String> readFound(WireReader in) {
+        var found = new TreeMap<String, String>();
+        in.list(each -> Map.entry(each.text(), each.text())).forEach(name -> found.put(name.getKey(), name.getValue()));
+        return found;
     }
 
     private static int checksum(byte[] bytes, int length) {

@@ -12,6 +12,7 @@ import dev.tidepool.topology.Names;
 import dev.tidepool.transport.CredentialFile;
 import dev.tidepool.transport.KeyWatcher;
 import dev.tidepool.transport.Party;
+import dev.tidepool.transport.Traffic;
 import dev.tidepool.volumes.Volumes;
 import dev.tidepool.volumes.WaitReporter;
 import dev.tidepool.watch.Watcher;
@@ -54,7 +55,7 @@ public final class TidepoolClient implements Operations<CompletableFuture<Reply>
         this.ownsHome = ownsHome;
         timeoutNs = options.timeout.toNanos();
         refreshNs = options.refreshEvery.toNanos();
-        callbacks = options.callbacks;
+        callbacks = options.callbacks == null ? Crew.SHARED : new Callbacks(options.callbacks, timeoutNs);
         party = home.transport().client(options.filter, options.credential);
         scheduler = new Stoppable(home.eventLoop());
         rpc = new Rpc(party, scheduler, home.rpc().random());
@@ -69,10 +70,14 @@ public final class TidepoolClient implements Operations<CompletableFuture<Reply>
         volumes.holdLazily(options.preloaded);
         pending = new Pending(home);
         home.enrol(pending);
-        inventory = new InventoryClient(() -> home.newInventory(rpc), rpc, pending, this::callBack, timeoutNs);
+        inventory = new InventoryClient(() -> home.newInventory(rpc), rpc, pending, callbacks, timeoutNs);
         saver = options.locationsFile == null
                 ? null
-                : new LocationsSaver(options.locationsFile, options.refreshEvery, this::encodeLocations);
+                : new LocationsSaver(
+                        options.locationsFile,
+                        home.eventLoop(),
+                        this::encodeLocations,
+                        () -> home.transport().traffic().get(Traffic.Count.RECEIVED));
         keys = clusterFile == null
                 ? null
                 : new KeyWatcher(
@@ -106,7 +111,7 @@ public final class TidepoolClient implements Operations<CompletableFuture<Reply>
 
     /** Runs a request with its own timeout, priority or key, and calls back once. */
     void submit(String volume, Request request, Consumer<Reply> callback) {
-        run(volume, request, reply -> callBack(() -> callback.accept(reply)));
+        run(volume, request, reply -> callbacks.execute(() -> callback.accept(reply)));
     }
 
     /** The same operations, each waiting for its reply. An interrupt does not end the wait; the timeout does. */
@@ -123,6 +128,7 @@ public final class TidepoolClient implements Operations<CompletableFuture<Reply>
 
     /** Creates a volume on storage servers that the cluster knows. It is always safe to try again. */
     public CompletableFuture<Creation> create(NewVolume volume) {
+        checkPresent(volume, "the volume");
         return creating(unanswered -> unanswered, done -> creations().create(volume, done));
     }
 
@@ -132,10 +138,12 @@ public final class TidepoolClient implements Operations<CompletableFuture<Reply>
      * @param progress hears now and then how many have ended; the calls may overtake each other
      */
     public CompletableFuture<List<Creation>> createAll(List<NewVolume> newVolumes, IntConsumer progress) {
+        checkPresent(progress, "the listener of progress");
+        checkPresent(newVolumes, "the list of volumes").forEach(volume -> checkPresent(volume, "a volume"));
         List<NewVolume> all = List.copyOf(newVolumes);
         IntConsumer everyStep = ended -> {
             if (ended % PROGRESS_STEP == 0 || ended == all.size()) {
-                callBack(() -> progress.accept(ended));
+                callbacks.execute(() -> progress.accept(ended));
             }
         };
         return creating(
@@ -153,12 +161,14 @@ public final class TidepoolClient implements Operations<CompletableFuture<Reply>
             volumes.hold(volume);
             volumes.keepFresh(refreshNs);
         });
-        return read(volume).whenComplete((reply, never) -> locationsChanged());
+        locationsChanged();
+        return read(volume);
     }
 
     /** Tells the listener of the volume's record, and then of each new epoch as it is granted. It outlasts any outage. */
     public VolumeWatch watch(String volume, VolumeWatch.Listener listener) {
-        return new VolumeWatch(listener, this::callBack).start(Names.check("volume", volume), home::run, this::watcher);
+        return new VolumeWatch(checkPresent(listener, "the listener"), callbacks)
+                .start(Names.check("volume", volume), home::run, this::watcher);
     }
 
     /** Lists of volumes and of storage servers. */
@@ -168,6 +178,7 @@ public final class TidepoolClient implements Operations<CompletableFuture<Reply>
 
     /** Says that this server no longer holds a copy of the volume. */
     public void release(String volume) {
+        Names.check("volume", volume);
         home.run(() -> volumes.release(volume));
         locationsChanged();
     }
@@ -215,6 +226,14 @@ public final class TidepoolClient implements Operations<CompletableFuture<Reply>
         return this;
     }
 
+    /** A null that reached the loop would end it. */
+    static <T> T checkPresent(@Nullable T argument, String what) {
+        if (argument == null) {
+            throw new IllegalArgumentException(what + " is null");
+        }
+        return argument;
+    }
+
     private void locationsChanged() {
         if (saver != null) {
             saver.changed();
@@ -222,16 +241,11 @@ public final class TidepoolClient implements Operations<CompletableFuture<Reply>
     }
 
     private byte[] encodeLocations() {
-        long clusterId = home.cluster().clusterId();
-        return home.eventLoop().call(() -> new SavedLocations(home.knownNodes(), volumes.export()).encode(clusterId));
-    }
-
-    private Reply noted(Reply reply) {
-        if ((reply instanceof Reply.NotApplied failed && failed.reason() == Reply.Reason.NO_MAJORITY)
-                || (reply instanceof Reply.Unknown unknown && unknown.reason() == Reply.Reason.NO_MAJORITY)) {
-            home.sawNoMajority();
-        }
-        return reply;
+        return new SavedLocations(
+                        home.knownNodes(),
+                        volumes.export(),
+                        home.transport().addresses().found())
+                .encode(home.cluster().clusterId());
     }
 
     private void run(String volume, Request request, Consumer<Reply> done) {
@@ -241,19 +255,11 @@ public final class TidepoolClient implements Operations<CompletableFuture<Reply>
         pending.admit(
                 request.priority() == Priority.FAILOVER,
                 done,
-                ticket -> volumes.submit(volume, request, outcome -> ticket.end(noted(Replies.of(outcome)))));
+                ticket -> volumes.submit(volume, request, outcome -> ticket.end(home.note(Replies.of(outcome)))));
     }
 
     private <T> CompletableFuture<T> creating(Function<Creation, T> ifUnanswered, Consumer<Consumer<T>> work) {
-        return pending.future(reply -> ifUnanswered.apply(Replies.asCreation(reply)), this::callBack, work);
-    }
-
-    private void callBack(Runnable callback) {
-        try {
-            callbacks.execute(callback);
-        } catch (RuntimeException | Error e) {
-            ClientLog.log(Level.WARNING, "A callback of the Tidepool client failed", e);
-        }
+        return pending.future(reply -> ifUnanswered.apply(Replies.asCreation(reply)), callbacks, work);
     }
 
     private Creations creations() {

@@ -4,6 +4,7 @@ import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.watch.Watcher;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -12,12 +13,15 @@ public final class VolumeWatch implements AutoCloseable {
     private final Listener listener;
     private final Executor callbacks;
     private Runnable unwatch = () -> {};
+    private final AtomicInteger untold = new AtomicInteger();
     private volatile boolean ended;
+    private volatile @Nullable VolumeRecord newest;
+    private volatile boolean gone;
     private volatile Reply.@Nullable Reason trouble;
     private Reply.@Nullable Reason toldTrouble;
     private long toldEpoch;
 
-    /** Its calls never overlap. */
+    /** Its calls never overlap. While one runs, later news is merged. */
     public interface Listener {
         /**
          * First the current record, and then later ones. Epochs only rise, and may be skipped. The news can be late, so
@@ -44,24 +48,26 @@ public final class VolumeWatch implements AutoCloseable {
         var onLoop = new Watcher.Listener() {
             @Override
             public void changed(VolumeRecord record) {
-                callbacks.execute(() -> tell(record));
+                newest = record;
+                announce();
             }
 
             @Override
             public void deleted() {
-                callbacks.execute(() -> tell(null));
+                gone = true;
+                announce();
             }
 
             @Override
             public void cannotHear(Outcome.Reason why) {
                 trouble = Replies.of(why);
-                callbacks.execute(VolumeWatch.this::tellTrouble);
+                announce();
             }
 
             @Override
             public void hearsAgain() {
                 trouble = null;
-                callbacks.execute(VolumeWatch.this::tellTrouble);
+                announce();
             }
         };
         unwatch = () -> loop.execute(() -> watcher.get().unwatch(volume, onLoop));
@@ -76,18 +82,34 @@ public final class VolumeWatch implements AutoCloseable {
         unwatch.run();
     }
 
-    /** The callbacks' threads may overtake each other, so what comes late is dropped. */
-    private synchronized void tell(@Nullable VolumeRecord record) {
-        if (!ended && record == null) {
-            ended = true;
-            listener.deleted();
-        } else if (!ended && record != null && record.epoch() > toldEpoch) {
+    /** One task at a time calls the listener, so that a slow one holds one thread, and no thread waits for it. */
+    private void announce() {
+        if (untold.getAndIncrement() == 0) {
+            callbacks.execute(this::tellAll);
+        }
+    }
+
+    private void tellAll() {
+        for (int news = untold.get(); news > 0; news = untold.addAndGet(-news)) {
+            boolean last = gone;
+            Callbacks.contain(this::tellTrouble);
+            Callbacks.contain(this::tellRecord);
+            if (last && !ended) {
+                ended = true;
+                Callbacks.contain(listener::deleted);
+            }
+        }
+    }
+
+    private void tellRecord() {
+        VolumeRecord record = newest;
+        if (!ended && record != null && record.epoch() > toldEpoch) {
             toldEpoch = record.epoch();
             listener.changed(record);
         }
     }
 
-    private synchronized void tellTrouble() {
+    private void tellTrouble() {
         Reply.Reason now = trouble;
         if (!ended && now != toldTrouble) {
             toldTrouble = now;

@@ -69,6 +69,10 @@ class SilentClusterTest {
                     .isThrownBy(() -> client.blocking().read(""));
             assertThatIllegalArgumentException()
                     .isThrownBy(() -> client.blocking().cas("v", huge, huge, huge));
+            assertThatIllegalArgumentException().isThrownBy(() -> client.create(null));
+            assertThatIllegalArgumentException().isThrownBy(() -> client.create(new NewVolume("v", null, "west")));
+            assertThatIllegalArgumentException()
+                    .isThrownBy(() -> client.inventory().servers(null));
         }
     }
 

@@ -10,6 +10,12 @@ import org.jspecify.annotations.Nullable;
  */
 public record NewVolume(
         String name, String primary, @Nullable String secondary, long leastEpoch, Heritage heritage) {
+    public NewVolume {
+        if (name == null || primary == null || heritage == null) {
+            throw new IllegalArgumentException("only the secondary of a new volume may be null");
+        }
+    }
+
     public NewVolume(String name, String primary, @Nullable String secondary, long leastEpoch) {
         this(name, primary, secondary, leastEpoch, Heritage.NONE);
     }

@@ -1,5 +1,6 @@
 package dev.tidepool.client;
 
+import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.volumes.Volumes;
@@ -9,6 +10,11 @@ import java.util.function.Consumer;
 public record ClientInternals(ClientLoop loop, Rpc rpc, Volumes volumes) {
     public static ClientInternals of(TidepoolClient client) {
         return new ClientInternals(client.home, client.rpc, client.volumes);
+    }
+
+    /** Has the cause logged, if such failures go on. */
+    public void note(Outcome outcome) {
+        loop.note(Replies.of(outcome));
     }
 
     /** Runs a request with its own timeout, priority or key, and calls back once. Any thread may call it. */

@@ -27,12 +27,17 @@ import dev.tidepool.wire.Bytes;
 import java.io.IOException;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -43,6 +48,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** The public client against real nodes. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class ClientAndNodesTest {
+    private static final int BUSY_WATCHES = 3;
     private static final Bytes KEY = Bytes.utf8("lease");
     private static final VolumeRecord WEST_ALONE = new VolumeRecord(2, "west", null);
 
@@ -118,6 +124,72 @@ class ClientAndNodesTest {
         try (var after = options.open(cluster.file)) {
             assertThat(ok(after.promote("v", "west", 1).join()).record()).isEqualTo(WEST_ALONE);
         }
+    }
+
+    @Test
+    void theLocationsAreSavedAfterAFailureAfterAChangeAndAtClose() throws IOException, InterruptedException {
+        Path file = folder.resolve("later/locations");
+        Files.createFile(folder.resolve("later"));
+        try (var server =
+                TidepoolClient.builder().rehearse(false).locationsFile(file).open(cluster.file)) {
+            ok(server.hold("v").join());
+            Thread.sleep(2_500); // A save is due, and fails.
+            Files.delete(folder.resolve("later"));
+            Files.createDirectory(folder.resolve("later"));
+            while (!textOf(file).contains("east")) {
+                Thread.sleep(50);
+            }
+
+            ok(client.blocking().delete("v"));
+            client.create(new NewVolume("v", "west", null)).join();
+            ok(server.read("v").join());
+            while (textOf(file).contains("east")) {
+                Thread.sleep(50);
+            }
+
+            client.create(new NewVolume("held-last", "west", null)).join();
+            ok(server.hold("held-last").join());
+        }
+        assertThat(textOf(file)).contains("held-last");
+    }
+
+    @Test
+    void listenersThatWaitForReadsHoldUpNoFuture() throws IOException, InterruptedException {
+        var inListener = new CountDownLatch(BUSY_WATCHES);
+        var release = new CompletableFuture<Void>();
+        var heard = new ArrayList<CompletableFuture<Void>>();
+        ExecutorService threads = Executors.newFixedThreadPool(BUSY_WATCHES + 1);
+        try (var server = TidepoolClient.builder()
+                .rehearse(false)
+                .timeout(Duration.ofHours(1))
+                .callbacksOn(threads)
+                .open(cluster.file)) {
+            for (int i = 0; i < BUSY_WATCHES; i++) {
+                var last = new CompletableFuture<Void>();
+                heard.add(last);
+                server.watch("v", record -> {
+                    inListener.countDown();
+                    release.join();
+                    ok(server.read("v").join());
+                    if (record.epoch() == 4) {
+                        last.complete(null);
+                    }
+                });
+            }
+            inListener.await();
+            for (int epoch = 1; epoch <= 3; epoch++) {
+                ok(server.promote("v", "west", epoch).join());
+            }
+            release.complete(null);
+            heard.forEach(CompletableFuture::join);
+        } finally {
+            release.complete(null);
+            threads.shutdown();
+        }
+    }
+
+    private static String textOf(Path file) throws IOException {
+        return Files.exists(file) ? Files.readString(file, StandardCharsets.ISO_8859_1) : "";
     }
 
     @Test

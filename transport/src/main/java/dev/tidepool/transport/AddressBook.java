@@ -2,8 +2,10 @@ package dev.tidepool.transport;
 
 import dev.tidepool.transport.system.Endpoint;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.NetworkInterface;
+import java.net.UnknownHostException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -12,18 +14,22 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Where each node listens. Any thread may use it, and none waits for a name server: host names are looked up in the
- * background, and again when their nodes stop answering, while the last address found stays in use.
+ * background, and again when their nodes stop answering, while the last address found stays in use. A silent
+ * node whose name has several addresses is tried at each.
  */
 public final class AddressBook implements AutoCloseable {
     private static final Pattern HOST_AND_PORT = Pattern.compile("(\\[[0-9a-fA-F:.]+]|[\\w.-]+):(\\d{1,5})");
@@ -33,11 +39,12 @@ public final class AddressBook implements AutoCloseable {
     private static final long SILENCE_NS = TimeUnit.SECONDS.toNanos(1);
     private static final long NEVER = Long.MIN_VALUE;
     private static final int MAX_LOOKUPS_AT_ONCE = 4;
+    private static final int MAX_WANTED_AT_ONCE = 64;
 
     private final Map<Integer, Entry> entries = new ConcurrentHashMap<>();
     private final Set<Integer> banned = ConcurrentHashMap.newKeySet();
 
-    /** Holds at most two look-ups for each address. It has no thread unless there are host names. */
+    /** Holds at most one look-up for each address. It has no thread unless there are host names. */
     private final ThreadPoolExecutor resolver = new ThreadPoolExecutor(
             MAX_LOOKUPS_AT_ONCE,
             MAX_LOOKUPS_AT_ONCE,
@@ -47,23 +54,38 @@ public final class AddressBook implements AutoCloseable {
             Daemons.named("tidepool-resolver"),
             new ThreadPoolExecutor.DiscardPolicy());
 
+    /** For names that a message is waiting for, which slow ones in the queue must not hold up. */
+    private final ThreadPoolExecutor wanted = new ThreadPoolExecutor(
+            0, MAX_WANTED_AT_ONCE, 1, TimeUnit.SECONDS, new SynchronousQueue<>(), Daemons.named("tidepool-resolver"));
+
+    private final Map<String, String> lastFound = new ConcurrentHashMap<>();
     private final LongSupplier clockNs;
-    private final Function<String, InetSocketAddress> nameServer;
+    private final Function<String, List<InetSocketAddress>> nameServer;
 
     public AddressBook() {
-        this(System::nanoTime, AddressBook::resolve);
+        this(System::nanoTime, AddressBook::resolveAll);
     }
 
-    AddressBook(LongSupplier clockNs, Function<String, InetSocketAddress> nameServer) {
+    AddressBook(LongSupplier clockNs, Function<String, List<InetSocketAddress>> nameServer) {
         this.clockNs = clockNs;
         this.nameServer = nameServer;
     }
 
     /** A book that starts with the cluster's seeds. */
     public static AddressBook of(AccessFile cluster) {
+        return of(cluster, Map.of());
+    }
+
+    /** The same, with what an earlier book had {@link #found}. That is used until a look-up answers. */
+    public static AddressBook of(AccessFile cluster, Map<String, String> lastFound) {
         var book = new AddressBook();
+        book.remember(lastFound);
         cluster.seeds().forEach(seed -> book.put(seed.id(), seed.address()));
         return book;
+    }
+
+    void remember(Map<String, String> found) {
+        lastFound.putAll(found);
     }
 
     /** Splits {@code host:port} without looking the host up. */
@@ -79,6 +101,17 @@ public final class AddressBook implements AutoCloseable {
     public static InetSocketAddress resolve(String address) {
         InetSocketAddress parsed = parse(address);
         return new InetSocketAddress(parsed.getHostString(), parsed.getPort());
+    }
+
+    private static List<InetSocketAddress> resolveAll(String address) {
+        InetSocketAddress parsed = parse(address);
+        try {
+            return Stream.of(InetAddress.getAllByName(parsed.getHostString()))
+                    .map(host -> new InetSocketAddress(host, parsed.getPort()))
+                    .toList();
+        } catch (UnknownHostException e) {
+            return List.of();
+        }
     }
 
     /** For a socket that only this process talks to. A machine may have either family alone. */
@@ -114,7 +147,9 @@ public final class AddressBook implements AutoCloseable {
         var entry = new Entry(address, !NUMERIC_HOST.matcher(host).matches());
         entries.put(node, entry);
         if (entry.named) {
-            keepLookingUp(node, entry, resolver);
+            String earlier = lastFound.get(address);
+            entry.address = earlier == null ? null : Endpoint.of(resolve(earlier));
+            keepLookingUp(node, entry, this::inTurn);
         } else {
             entry.lookUp();
         }
@@ -126,17 +161,34 @@ public final class AddressBook implements AutoCloseable {
         if (entry == null || banned.contains(node)) {
             return null;
         }
-        if (entry.named && entry.mayHaveMoved() && entry.awaited.compareAndSet(false, true)) {
-            resolver.execute(entry::lookUp);
+        return entry.named ? entry.use() : entry.address;
+    }
+
+    /** Whether the node has a {@code host:port}, found or not. */
+    public boolean has(int node) {
+        return entries.containsKey(node) && !banned.contains(node);
+    }
+
+    /** The numeric {@code host:port} in use for each that has a host name. */
+    public Map<String, String> found() {
+        var all = new TreeMap<String, String>();
+        for (Entry entry : entries.values()) {
+            Endpoint address = entry.address;
+            if (entry.named && address != null) {
+                all.put(entry.text, textOf(address.toSocketAddress()));
+            }
         }
-        return entry.address;
+        return all;
     }
 
     /** A node that answers is at its address, so its name need not be looked up for now. */
-    void answered(int node) {
+    void answered(int node, Endpoint source) {
         Entry entry = entries.get(node);
         if (entry != null && entry.named) {
             entry.unansweredSinceNs = NEVER;
+            if (entry.all.size() > 1 && entry.all.contains(source)) {
+                entry.address = source;
+            }
         }
     }
 
@@ -164,15 +216,27 @@ public final class AddressBook implements AutoCloseable {
     @Override
     public void close() {
         resolver.shutdownNow();
+        wanted.shutdownNow();
+    }
+
+    private void inTurn(Runnable lookUp) {
+        try {
+            resolver.execute(lookUp);
+        } catch (OutOfMemoryError noThread) {
+            resolver.getQueue().add(lookUp);
+        }
     }
 
     /** Names take turns, about one a second, or the name server's load would be the nodes squared. */
     private void keepLookingUp(int node, Entry entry, Executor when) {
+        long lastNs = entry.lookedUpNs;
         when.execute(() -> {
             if (entry.equals(entries.get(node))) {
-                entry.lookUp();
+                if (entry.claimLookUp(lastNs)) {
+                    entry.lookUp();
+                }
                 int seconds = entry.address == null ? 1 : Math.max(LOOK_AGAIN_SECONDS, entries.size());
-                keepLookingUp(node, entry, CompletableFuture.delayedExecutor(seconds, TimeUnit.SECONDS, resolver));
+                keepLookingUp(node, entry, CompletableFuture.delayedExecutor(seconds, TimeUnit.SECONDS, this::inTurn));
             }
         });
     }
@@ -180,36 +244,68 @@ public final class AddressBook implements AutoCloseable {
     private final class Entry {
         final String text;
         final boolean named;
-        final AtomicBoolean awaited = new AtomicBoolean(true);
+        private boolean awaited;
+        volatile List<Endpoint> all = List.of();
         volatile @Nullable Endpoint address;
         volatile boolean notFound;
         volatile long unansweredSinceNs = NEVER;
-        private volatile long lookedUpNs;
+        volatile long lookedUpNs = NEVER;
 
         Entry(String text, boolean named) {
             this.text = text;
             this.named = named;
         }
 
-        /** Call it for each use. */
-        boolean mayHaveMoved() {
+        @Nullable
+        Endpoint use() {
             long nowNs = clockNs.getAsLong();
             long sinceNs = unansweredSinceNs;
             if (sinceNs == NEVER) {
                 unansweredSinceNs = nowNs;
-                return false;
             }
-            return nowNs - sinceNs >= SILENCE_NS && nowNs - lookedUpNs >= TimeUnit.SECONDS.toNanos(LOOK_AGAIN_SECONDS);
+            boolean silent = sinceNs != NEVER && nowNs - sinceNs >= SILENCE_NS;
+            long lastNs = lookedUpNs;
+            boolean due = lastNs == NEVER || nowNs - lastNs >= TimeUnit.SECONDS.toNanos(LOOK_AGAIN_SECONDS);
+            if ((silent || address == null) && due && claimLookUp(lastNs)) {
+                lookUpNow();
+            }
+            // By chance, since turns could fall into step with the caller's repeats.
+            List<Endpoint> choice = all;
+            return silent && choice.size() > 1
+                    ? choice.get(ThreadLocalRandom.current().nextInt(choice.size()))
+                    : address;
+        }
+
+        /** False if one is under way, or has ended since that of {@code lastNs}. */
+        synchronized boolean claimLookUp(long lastNs) {
+            boolean needed = !awaited && lookedUpNs == lastNs;
+            awaited |= needed;
+            return needed;
+        }
+
+        private synchronized void endLookUp(long lastNs) {
+            lookedUpNs = lastNs;
+            awaited = false;
+        }
+
+        private void lookUpNow() {
+            try {
+                wanted.execute(this::lookUp);
+            } catch (RejectedExecutionException | OutOfMemoryError noThread) {
+                endLookUp(lookedUpNs);
+            }
         }
 
         void lookUp() {
-            InetSocketAddress found = nameServer.apply(text);
-            lookedUpNs = clockNs.getAsLong();
-            awaited.set(false);
-            if (!found.isUnresolved()) {
-                address = Endpoint.of(found);
+            List<Endpoint> found =
+                    nameServer.apply(text).stream().map(Endpoint::of).toList();
+            if (!found.isEmpty()) {
+                all = found;
+                Endpoint inUse = address;
+                address = inUse != null && found.contains(inUse) ? inUse : found.get(0);
             }
             notFound = address == null;
+            endLookUp(clockNs.getAsLong());
         }
     }
 }

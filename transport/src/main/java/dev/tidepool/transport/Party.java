@@ -61,6 +61,10 @@ public final class Party implements Network {
             transport.traffic().add(Count.UNADDRESSED);
             return;
         }
+        if (!transport.silences.maySend(destination)) {
+            transport.traffic().add(Count.UNSENT);
+            return;
+        }
         if (!enrolled) {
             enrolled = true;
             transport.inbox.enrol(session, this);
@@ -167,7 +171,8 @@ public final class Party implements Network {
 
     void deliver(Header header, SessionKey sealedWith, Endpoint source, byte[] message) {
         if (header.reply()) {
-            transport.addresses().answered(header.sender());
+            transport.addresses().answered(header.sender(), source);
+            transport.silences.answered(header.sender());
             replies.heard(header.sender(), message);
         } else {
             Claims claims = header.claims();

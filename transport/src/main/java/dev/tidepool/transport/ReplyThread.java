@@ -56,13 +56,19 @@ final class ReplyThread {
 
     void send(Datagrams batch) {
         full.add(batch);
-        thread.execute(sendNext);
+        try {
+            thread.execute(sendNext);
+        } catch (OutOfMemoryError noThread) {
+            sendNext();
+        }
     }
 
     private void sendNext() {
-        Datagrams batch = full.remove();
-        emit.accept(batch);
-        empty.add(batch);
+        Datagrams batch = full.poll();
+        if (batch != null) {
+            emit.accept(batch);
+            empty.add(batch);
+        }
     }
 
     /** Waits for what was handed over. */

@@ -40,7 +40,7 @@ public final class Traffic {
         SENT,
         /** Read from the socket, whatever became of them. */
         RECEIVED,
-        /** Refused by the kernel: its buffer was full, or it had no route. */
+        /** The kernel had no route, or its buffer was full, or too full for a message to a silent node. */
         UNSENT,
         /** Messages to a node whose address is unknown. */
         UNADDRESSED,

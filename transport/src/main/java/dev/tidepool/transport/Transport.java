@@ -41,6 +41,7 @@ public final class Transport {
     final Sealer sealer;
     final Inbox inbox;
     final Rejections rejections;
+    final Silences silences;
 
     private final EventLoop loop;
     private final UdpSocket socket;
@@ -63,6 +64,7 @@ public final class Transport {
         this.sealer = new Sealer(cluster.clusterId());
         take(cluster);
         this.rejections = new Rejections(loop);
+        this.silences = new Silences(loop::nowNs, socket::sendEighthsInUse);
         var detours = new Detours(loop, traffic);
         this.inbox = new Inbox(loop, sealer, traffic, detours);
         this.sender = new Sender(socket, sealer, traffic, detours);

@@ -8,8 +8,11 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -27,7 +30,7 @@ class AddressBookTest {
             awaitPortOfFirst(book, 1);
 
             for (int use = 0; use < 100; use++) {
-                book.answered(1);
+                book.answered(1, endpoint(1));
                 nowNs.addAndGet(Scheduler.SECOND);
                 var unused = book.get(1);
                 Thread.sleep(1);
@@ -48,7 +51,7 @@ class AddressBookTest {
             if (Thread.currentThread().equals(caller)) {
                 byCaller.add(address);
             }
-            return AddressBook.parse(address);
+            return List.of();
         })) {
             var all = List.of("127.0.0.1:1", "[::1]:1", "127.0.0.1.:1", "127.0.0.01:1", "127.0.0.256:1", "n1:1");
             all.forEach(address -> book.put(all.indexOf(address), address));
@@ -60,14 +63,70 @@ class AddressBookTest {
         }
     }
 
-    private InetSocketAddress portCountsLookUps(String address) {
+    @Test
+    void aNameThatIsWantedPassesSlowOnes() throws InterruptedException {
+        var never = new CompletableFuture<List<InetSocketAddress>>();
+        try (var book = new AddressBook(
+                nowNs::get,
+                address -> address.startsWith("far")
+                        ? never.join()
+                        : List.of(endpoint(1).toSocketAddress()))) {
+            for (int node = 2; node < 20; node++) {
+                book.put(node, "far" + node + ":7400");
+                assertThat(book.get(node)).isNull();
+            }
+            book.put(1, "near:7400");
+            awaitPortOfFirst(book, 1);
+            assertThat(book.found()).containsOnlyKeys("near:7400");
+        } finally {
+            never.complete(List.of());
+        }
+    }
+
+    @Test
+    void whatWasFoundBeforeIsUsedWithNoLookUp() {
+        String earlier = AddressBook.textOf(endpoint(1).toSocketAddress());
+        try (var book = new AddressBook(nowNs::get, address -> List.of())) {
+            book.remember(Map.of("n1:7400", earlier));
+            book.put(1, "n1:7400");
+            assertThat(book.get(1)).isEqualTo(endpoint(1));
+        }
+    }
+
+    @Test
+    void ofTwoAddressesTheOneThatAnswersStaysInUse() throws InterruptedException {
+        var answer = new AtomicReference<>(List.of(1, 2));
+        try (var book = new AddressBook(nowNs::get, address -> {
+            return answer.get().stream()
+                    .map(port -> endpoint(port).toSocketAddress())
+                    .toList();
+        })) {
+            book.put(1, "n1:7400");
+            awaitPortOfFirst(book, 1);
+            nowNs.addAndGet(2 * Scheduler.SECOND);
+            awaitPortOfFirst(book, 2);
+            book.answered(1, endpoint(2));
+            assertThat(book.get(1)).isEqualTo(endpoint(2));
+
+            answer.set(List.of(3, 2));
+            nowNs.addAndGet(60 * Scheduler.SECOND);
+            awaitPortOfFirst(book, 3);
+            assertThat(book.found())
+                    .containsValue(AddressBook.textOf(endpoint(2).toSocketAddress()));
+        }
+    }
+
+    private static Endpoint endpoint(int port) {
+        return Endpoint.of(new InetSocketAddress(InetAddress.getLoopbackAddress(), port));
+    }
+
+    private List<InetSocketAddress> portCountsLookUps(String address) {
         int port = address.equals("n1:7400") ? lookUpsOfFirst.incrementAndGet() : 7400;
-        return new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
+        return List.of(endpoint(port).toSocketAddress());
     }
 
     private static void awaitPortOfFirst(AddressBook book, int port) throws InterruptedException {
-        while (!Endpoint.of(new InetSocketAddress(InetAddress.getLoopbackAddress(), port))
-                .equals(book.get(1))) {
+        while (!endpoint(port).equals(book.get(1))) {
             Thread.sleep(1);
         }
     }

@@ -80,6 +80,7 @@ final class ClientBackend implements Backend {
     public void submit(String volume, Request request, Consumer<Outcome> done) {
         volumes().submit(volume, request, outcome -> {
             done.accept(outcome);
+            internals.note(outcome);
             review(volume, outcome);
         });
     }

@@ -9,6 +9,7 @@ public final class UdpSocket implements AutoCloseable {
     private static final int SOL_SOCKET = 1;
     private static final int SO_SNDBUF = 7;
     private static final int SO_RCVBUF = 8;
+    private static final int SO_MEMINFO = 55;
     private static final int IPPROTO_IPV6 = 41;
     private static final int IPV6_V6ONLY = 26;
 
@@ -56,6 +57,16 @@ public final class UdpSocket implements AutoCloseable {
 
     public int receiveBufferBytes() {
         return receiveBufferBytes;
+    }
+
+    /** How many eighths of the send buffer hold datagrams that have yet to leave. One thread at a time may ask. */
+    public int sendEighthsInUse() {
+        // The third and fourth numbers are the bytes in use, and the buffer's size.
+        long failed = Libc.GETSOCKOPT.call(
+                descriptor, SOL_SOCKET, SO_MEMINFO, arguments.address(), lengthOf(4 * Integer.BYTES));
+        return (int) failed < 0
+                ? 0
+                : (int) (8L * arguments.bytes.getInt(2 * Integer.BYTES) / arguments.bytes.getInt(3 * Integer.BYTES));
     }
 
     /** Replaces the batch with what has arrived. Unless it is then full, nothing more had. */

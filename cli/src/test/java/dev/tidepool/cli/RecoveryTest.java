@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -75,6 +76,37 @@ class RecoveryTest {
             assertThat(fresh.ok("get v399 k")).endsWith("x399");
             fresh.ok("create made-after-the-backup s1");
             assertThat(recordOf(fresh, "made-after-the-backup").epoch()).isGreaterThan(restoredOnce);
+        }
+    }
+
+    @Test
+    void everyRowOfAPlanIsAccountedFor() throws IOException {
+        try (var yard = new Yard(folder)) {
+            List<String> names = List.of("0042", "wide\u3000", "no\u00A0break");
+            names.forEach(name -> yard.ok("create", name, "s1"));
+            Path backup = folder.resolve("backup");
+            yard.ok("backup", backup);
+            names.forEach(name -> yard.ok("delete", name));
+            Path plan = folder.resolve("plan.csv");
+            yard.ok("restore", backup, "--plan", plan);
+
+            String header = "volume,primary,secondary\n";
+            Path edited = Files.writeString(folder.resolve("edited.csv"), header + "0042,s1,\n42,s1,\n");
+            Run stray = yard.run("restore", backup, "--copies", edited);
+            stray.exitsWith(Exit.BAD_INPUT);
+            assertThat(stray.err()).contains("edited.csv:3: the backup has no volume '42'");
+            yard.run("recover volumes --copies", edited).exitsWith(Exit.BAD_INPUT);
+            yard.run("restore", backup, "--copies", Files.writeString(edited, header + "0042,s7,\n"))
+                    .exitsWith(Exit.BAD_INPUT);
+
+            assertThat(yard.ok("restore", backup, "--copies", Files.writeString(edited, header + "0042,s1,\n")))
+                    .contains("1 volumes restored", "2 of the backup's volumes are not in the plan");
+            assertThat(yard.ok("restore", backup, "--copies", plan)).contains("2 volumes restored", "1 exist");
+            yard.ok("recover volumes --copies", plan);
+
+            yard.ok("bar s2");
+            yard.run("create --csv", Files.writeString(edited, header + "a,s1,\nb,s2,\n"))
+                    .exitsWith(Exit.UNKNOWN);
         }
     }
 

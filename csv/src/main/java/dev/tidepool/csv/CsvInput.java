@@ -154,9 +154,14 @@ public final class CsvInput {
         }
     }
 
-    public String text(String column) {
+    /** With any invisible spaces: for a name that must match one that exists, which may have them. */
+    public String verbatim(String column) {
         Integer position = positions.get(column);
-        String text = position == null || position >= fields.length ? "" : fields[position];
+        return position == null || position >= fields.length ? "" : fields[position];
+    }
+
+    public String text(String column) {
+        String text = verbatim(column);
         for (int at = 0; at < text.length(); at++) {
             char each = text.charAt(at);
             if (each >= '\u00A0' && INVISIBLE.indexOf(each) >= 0) {

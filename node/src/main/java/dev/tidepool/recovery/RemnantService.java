@@ -5,6 +5,7 @@ import dev.tidepool.cell.CellState;
 import dev.tidepool.consensus.Standing;
 import dev.tidepool.consensus.Vote;
 import dev.tidepool.env.FaultHandler;
+import dev.tidepool.member.Pledge;
 import dev.tidepool.member.Replica;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.roster.RosterView;
@@ -133,7 +134,9 @@ public final class RemnantService {
                     .filter(grant -> replicas.trust().standing(grant.incarnation()) != Standing.VOID)
                     .toList();
             CellState state = replica.state();
-            Vote vote = state == null ? null : replicas.pledge(state).vote();
+            Pledge pledge = state == null ? null : replicas.pledge(state);
+            // An overheard vote may be the last trace of one that the lost members confirmed.
+            Vote vote = pledge == null ? null : Vote.higher(pledge.vote(), pledge.hearsay());
             var remnant = new Remnant(replicas.node(), cell, new Replica(usable, state), vote);
             remnants.add(remnant);
             sizeBytes += remnant.encode().length;

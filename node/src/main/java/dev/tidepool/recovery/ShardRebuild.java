@@ -4,6 +4,7 @@ import dev.tidepool.cell.CatalogEntry;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Keys;
 import dev.tidepool.wire.Bytes;
+import dev.tidepool.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -13,19 +14,34 @@ import java.util.TreeMap;
 
 /** Works out a lost catalog shard's entries from its last surviving state and from the volumes' own cells. */
 public final class ShardRebuild {
+    /** More epochs than any survivor has missed, and fewer than lie between two eras, which count microseconds. */
+    private static final long ERA_GAP = 1 << 14;
+
+    /** Leaves room for the entries' generations to grow. */
+    private static final int MAX_BYTES = CellState.MAX_SYSTEM_KEY_BYTES - 4 * 1024;
+
     private final NavigableMap<Bytes, Bytes> entries = new TreeMap<>();
     private final List<Wreck> toSeal = new ArrayList<>();
+    private final List<String> contested = new ArrayList<>();
+    private final List<String> crowdedOut = new ArrayList<>();
     private final long generation;
+    private int sizeBytes;
 
     /** {@code volumes} are all cells that bear a name of this shard. */
     public ShardRebuild(Wreck shard, List<Wreck> volumes) {
         generation = shard.sealed().generation();
         toSeal.add(shard);
-        shard.image().keys().forEach(entries::put);
+        // A pending vote may have lost, and the cells themselves show whatever it would add.
+        CellState last = shard.newest();
+        Keys kept = last == null ? Keys.NONE : last.keys();
+        kept.forEach(entries::put);
+        sizeBytes = kept.sizeBytes();
         var byName = new TreeMap<String, List<Wreck>>();
         volumes.forEach(cell ->
                 byName.computeIfAbsent(cell.name(), name -> new ArrayList<>()).add(cell));
-        byName.forEach(this::enter);
+        byName.values().stream()
+                .sorted(Comparator.comparing(cells -> cells.stream().noneMatch(Wreck::wasUsed)))
+                .forEach(this::enter);
     }
 
     public Keys keys() {
@@ -37,23 +53,86 @@ public final class ShardRebuild {
         return toSeal;
     }
 
+    /** The names that stay with their cell, although a later era made another for them that shows no sign of use. */
+    public List<String> contested() {
+        return contested;
+    }
+
+    /** The names for which the shard has no room. A creation that a full shard refuses leaves such a cell. */
+    public List<String> crowdedOut() {
+        return crowdedOut;
+    }
+
     /** The new shard's generation must be above this, or the roster would go on naming the old one. */
     public long sealedGeneration() {
         return generation;
     }
 
-    private void enter(String name, List<Wreck> cells) {
+    private void enter(List<Wreck> cells) {
+        String name = cells.get(0).name();
         Bytes key = Bytes.utf8(name);
-        CatalogEntry old = CatalogEntry.decode(entries.getOrDefault(key, Bytes.EMPTY));
+        Bytes before = entries.getOrDefault(key, Bytes.EMPTY);
+        CatalogEntry old = CatalogEntry.decode(before);
         // A name passes on only when its cell ends, so a named cell that still has its majority has no rival.
-        List<Wreck> unrivalled = cells.stream()
+        List<Wreck> candidates = cells.stream()
                 .filter(cell -> old.names(cell.cell()) && !cell.isLost() && !cell.deleted())
                 .toList();
-        List<CellState> states = (unrivalled.isEmpty() ? cells : unrivalled)
-                .stream().map(cell -> Objects.requireNonNull(cell.likeliest())).toList();
-        CatalogEntry entry = choose(old, states);
-        entries.put(key, Bytes.wrap(entry.encode()));
+        if (candidates.isEmpty()) {
+            candidates = cells.stream()
+                    .filter(cell -> !looksUnclaimed(cell, old, cells))
+                    .toList();
+            if (candidates.size() < cells.size()) {
+                contested.add(name);
+            }
+        }
+        CatalogEntry entry =
+                choose(old, candidates.stream().map(ShardRebuild::decided).toList());
+        Bytes after = Bytes.wrap(entry.encode());
+        int growth = sizeOf(key, after) - (before.isEmpty() ? 0 : sizeOf(key, before));
+        if (before.isEmpty() && sizeBytes + growth > MAX_BYTES) {
+            crowdedOut.add(name);
+            toSeal.addAll(cells);
+            return;
+        }
+        sizeBytes += growth;
+        entries.put(key, after);
         cells.stream().filter(cell -> !entry.names(cell.cell())).forEach(toSeal::add);
+    }
+
+    /**
+     * A higher epoch marks a later volume only if it came from the catalog. One from the clock is also what a restore
+     * gives a cell that then loses its claim. So a cell with that alone does not displace one that had the name, and
+     * shows no sign of having ended.
+     */
+    private static boolean looksUnclaimed(Wreck rival, CatalogEntry old, List<Wreck> cells) {
+        if (old.names(rival.cell()) || rival.wasUsed()) {
+            return false;
+        }
+        long earlierEra = decided(rival).record().epoch() - ERA_GAP;
+        if (old.location() != null && cells.stream().noneMatch(cell -> old.names(cell.cell()))) {
+            return old.epoch() < earlierEra;
+        }
+        return cells.stream()
+                .filter(cell -> old.names(cell.cell()) || (cell.wasUsed() && epochOf(cell) > old.epoch()))
+                .filter(cell -> !cell.deleted() && (!isSealed(cell) || isSealed(rival)))
+                .anyMatch(cell -> epochOf(cell) < earlierEra);
+    }
+
+    private static long epochOf(Wreck cell) {
+        return decided(cell).record().epoch();
+    }
+
+    private static boolean isSealed(Wreck cell) {
+        return decided(cell).membership().isSealed();
+    }
+
+    /** A deletion that was only voted for may have lost, and must not cost a volume its name. */
+    private static CellState decided(Wreck cell) {
+        return Objects.requireNonNull(cell.newest());
+    }
+
+    private static int sizeOf(Bytes key, Bytes value) {
+        return new WireWriter().bytes(key).bytes(value).toArray().length;
     }
 
     /** Besides the cell in use, a name may have cells that were deleted, were sealed, or lost the race to create it. */
@@ -68,6 +147,8 @@ public final class ShardRebuild {
         }
         // A later volume of a name starts above the earlier ones, so a rival at or below the entry's epoch lost a race.
         CatalogEntry known = entry;
+        // The entry keeps to a low bound of the epoch, as an era's would take 7 bytes more than the shard may have had.
+        long bound = known.location() == null ? known.epoch() + 1 : known.epoch();
         return cells.stream()
                 .filter(cell -> !cell.deleted())
                 .filter(cell -> known.names(cell.cell()) || cell.record().epoch() > known.epoch())
@@ -76,8 +157,7 @@ public final class ShardRebuild {
                         .thenComparing(cell -> known.names(cell.cell()))
                         .thenComparingLong(cell -> cell.receipts().nextStamp())
                         .thenComparingLong(CellState::cell))
-                .map(cell ->
-                        new CatalogEntry(old.version() + 1, cell.record().epoch(), cell.cell(), 0, cell.location()))
+                .map(cell -> new CatalogEntry(old.version() + 1, bound, cell.cell(), 0, cell.location()))
                 .orElse(known);
     }
 }

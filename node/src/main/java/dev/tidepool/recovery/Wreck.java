@@ -78,16 +78,30 @@ public final class Wreck {
         return survivors() < Seat.MAJORITY;
     }
 
-    /** The best guess at the last contents. It takes in a pending vote, which the lost members may have confirmed. */
+    /**
+     * The best guess at the last contents. It takes in a pending vote, which the lost members may have confirmed. A
+     * pending deletion is left out: it would take the keys from a volume that comes back anyway.
+     */
     public Image image() {
-        CellState state = likeliest();
+        CellState state = deleted() ? newest : likeliest();
         return state == null ? Image.blank(name, cell()) : Image.of(state);
+    }
+
+    /** Whether the record of {@link #image} rests on a vote that may have lost. */
+    public boolean recordIsUndecided() {
+        return newest != null && !newest.record().equals(image().record());
     }
 
     /** Whether the cell had decided, or was deciding, its own deletion. */
     public boolean deleted() {
         CellState state = likeliest();
         return state != null && state.deleted();
+    }
+
+    /** Whether a client has written to it, which shows that it had its name. Repair's slots each raise the generation. */
+    boolean wasUsed() {
+        CellState state = likeliest();
+        return state != null && state.slot() > state.generation();
     }
 
     /**
@@ -143,15 +157,23 @@ public final class Wreck {
                 name,
                 image.record(),
                 ANY_TAKEOVERS,
-                deleted(),
+                newest != null && newest.deleted(),
                 image.keys(),
                 new Receipts(horizon(), List.of()));
     }
 
-    /** The later of {@link #image} and one from a backup. Another cell's image is used only for want of any. */
-    public Image imageOr(Image saved) {
+    /**
+     * Whether a backup's image of this name is to be used in place of {@link #image}. A backup holds only decided states,
+     * so it wins a tie with what may be a vote that lost. Epochs order the cells of one name in one cluster. Another cell
+     * that is not known to be later may be a deleted volume, whose keys are another owner's.
+     */
+    public boolean yieldsTo(Image saved, boolean ofThisCluster) {
         Image own = image();
-        long slot = own.slot() >= SEAL_LEAD - 1 ? own.slot() - SEAL_LEAD : own.slot();
-        return own.isBlank() || (saved.cell() == cell() && saved.slot() > slot) ? saved : own;
+        if (saved.cell() != cell()) {
+            return ofThisCluster
+                    && !own.isBlank()
+                    && saved.record().epoch() > own.record().epoch();
+        }
+        return saved.slot() >= (own.slot() >= SEAL_LEAD - 1 ? own.slot() - SEAL_LEAD : own.slot());
     }
 }

@@ -4,14 +4,23 @@ import static dev.tidepool.env.Scheduler.MS;
 import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidepool.catalog.CatalogClient;
+import dev.tidepool.catalog.CatalogReply;
+import dev.tidepool.catalog.Entries;
 import dev.tidepool.catalog.Page;
 import dev.tidepool.catalog.ShardMap;
+import dev.tidepool.catalog.Shards;
 import dev.tidepool.cell.Action;
+import dev.tidepool.cell.Amendment;
 import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Keys;
+import dev.tidepool.cell.Location;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.cell.Transaction;
+import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.creation.Creation;
 import dev.tidepool.creation.Creator;
+import dev.tidepool.creation.Heritage;
 import dev.tidepool.creation.NewVolume;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
@@ -27,9 +36,12 @@ import dev.tidepool.testing.SimHost;
 import dev.tidepool.volumes.Volumes;
 import dev.tidepool.wire.Bytes;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -142,6 +154,52 @@ class ReplacementTest {
         assertThat(pool.<Outcome>await(done -> writer.submit("v0", keyed, done)))
                 .isInstanceOf(Outcome.Answered.class);
         assertThat(value()).isEqualTo(VALUE);
+    }
+
+    @Test
+    void aVolumeOfAFullShardComesBack() {
+        var catalog = new CatalogClient(pool.client, new ShardMap(roster, null));
+        int shards = Shards.count(roster);
+        Iterator<String> names = IntStream.iterate(0, i -> i + 1)
+                .mapToObj(i -> "x".repeat(100) + i)
+                .filter(name -> Shards.keyOf(name) % shards == Shards.keyOf("v0") % shards)
+                .iterator();
+        var far = new Location(7, 1L << 60, members);
+        var moves = new ArrayList<Amendment>();
+        for (int count = 64; count > 0; ) {
+            List<Amendment> claims = Stream.generate(names::next)
+                    .limit(count)
+                    .<Amendment>map(name -> new Amendment.Claim(name, 0, 1, new Location(7, 0, members)))
+                    .toList();
+            count /= amend(catalog, claims).full() ? 2 : 1;
+            claims.forEach(claim -> moves.add(new Amendment.Move(claim.name(), far)));
+        }
+        assertThat(amend(catalog, moves.subList(0, 64)).full()).isFalse();
+
+        assertThat(replace(recoveryRpc, loseAndSeal()).status()).isEqualTo(Creation.Status.CREATED);
+        assertThat(((Outcome.Answered) run(bystander, Transaction.READ))
+                        .state()
+                        .record()
+                        .epoch())
+                .isEqualTo(ERA);
+    }
+
+    @Test
+    void aRestoredVolumeTakesNoMoreOfItsShardThanANewOne() {
+        var restored = new NewVolume("back", "s0", null, ERA, new Heritage(Keys.NONE, ERA, 0));
+        Creation creation = pool.await(done -> new Creator(recoveryRpc, roster).create(restored, done));
+        assertThat(Objects.requireNonNull(creation.route()).record()).isEqualTo(new VolumeRecord(ERA, "s0", null));
+        var catalog = new CatalogClient(pool.client, new ShardMap(roster, null));
+        assertThat(amend(catalog, List.of(new Amendment.Disown("back", 7)))
+                        .first()
+                        .epoch())
+                .isEqualTo(1);
+    }
+
+    private Entries amend(CatalogClient catalog, List<Amendment> amendments) {
+        return Objects.requireNonNull(
+                pool.<CatalogReply<Entries>>await(done -> catalog.amend(amendments, Priority.CLIENT, 10 * SECOND, done))
+                        .answer());
     }
 
     /** The members vote for the request, and the writer hears no more. */

@@ -16,6 +16,7 @@ import dev.tidepool.consensus.Accept;
 import dev.tidepool.consensus.Consensus;
 import dev.tidepool.consensus.Vote;
 import dev.tidepool.driver.Outcome;
+import dev.tidepool.member.Pledge;
 import dev.tidepool.node.Node;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.roster.NodeRole;
@@ -71,11 +72,45 @@ class SalvageTest {
         loseMajority();
         Wreck wreck = examine(salvage());
         Image newer = Image.of(Batch.TAKEOVER.applyTo(first));
-        var ofAnotherCell = new Image(first.name(), 7, newer.slot(), newer.record(), Keys.NONE);
-        assertThat(wreck.imageOr(newer)).isEqualTo(newer);
-        assertThat(wreck.imageOr(ofAnotherCell)).isEqualTo(wreck.image());
-        assertThat(new Wreck(first.name(), first.location()).imageOr(ofAnotherCell))
-                .isEqualTo(ofAnotherCell);
+        assertThat(wreck.yieldsTo(newer, true)).isTrue();
+
+        var sameAge = new Image(first.name(), 7, newer.slot(), first.record(), Keys.NONE);
+        var heir = new Image(first.name(), 7, 0, new VolumeRecord(3, "s1", null), Keys.NONE);
+        assertThat(wreck.yieldsTo(sameAge, true)).isFalse();
+        assertThat(wreck.yieldsTo(heir, true)).isTrue();
+        assertThat(wreck.yieldsTo(heir, false)).isFalse();
+
+        var blank = new Wreck(first.name(), first.location());
+        assertThat(blank.yieldsTo(Image.of(first), true)).isTrue();
+        assertThat(blank.yieldsTo(sameAge, true)).as("perhaps a deleted volume").isFalse();
+    }
+
+    @Test
+    void aBackupsDecidedStateBeatsAVoteInItsSlot() {
+        pool.change(new RosterChange().stopRepair(true));
+        pool.ask(survivor, Consensus.ACCEPT, new Accept(first.cell(), first.slot() + 1, Vote.TAKEOVER, null));
+        loseMajority();
+        var granted =
+                new Image(first.name(), first.cell(), first.slot() + 1, new VolumeRecord(2, "s0", null), Keys.NONE);
+        Salvage salvage = salvage();
+        Wreck wreck = examine(salvage);
+        assertThat(wreck.recordIsUndecided()).isTrue();
+        assertThat(wreck.yieldsTo(granted, true)).isTrue();
+        assertThat(wreck.yieldsTo(Image.of(first), true)).isFalse();
+
+        pool.await(done -> salvage.seal(List.of(wreck), () -> done.accept(true)));
+        assertThat(examine(salvage()).yieldsTo(granted, true)).isTrue();
+    }
+
+    @Test
+    void aPromoteThatOneSurvivorOverheardIsKept() {
+        pool.change(new RosterChange().stopRepair(true));
+        loseMajority();
+        pool.at(survivor)
+                .node()
+                .replicas()
+                .overhear(first, new Pledge(first.slot() + 1, Vote.TAKEOVER.ballot(), Vote.TAKEOVER));
+        assertThat(examine(salvage()).image().record()).isEqualTo(new VolumeRecord(2, "s1", null));
     }
 
     @Test

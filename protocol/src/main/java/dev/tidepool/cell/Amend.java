@@ -14,7 +14,7 @@ public record Amend(List<Amendment> amendments) implements Action {
     public static final int MAX_AMENDMENTS = 640;
 
     /** Claims and fences stop short of the limit, so that a full shard still has room for moves and burials. */
-    private static final int MAX_BYTES_AFTER_CLAIM = CellState.MAX_SYSTEM_KEY_BYTES - 16 * 1024;
+    public static final int MAX_BYTES_AFTER_CLAIM = CellState.MAX_SYSTEM_KEY_BYTES - 16 * 1024;
 
     public Amend {
         if (amendments.isEmpty() || amendments.size() > MAX_AMENDMENTS) {

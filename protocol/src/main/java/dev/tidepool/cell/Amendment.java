@@ -22,6 +22,7 @@ public sealed interface Amendment extends Writable {
             case Bury.CODE -> new Bury(name, in.int64(), in.varint(), in.varint());
             case Disown.CODE -> new Disown(name, in.int64());
             case Fence.CODE -> new Fence(name, in.varint());
+            case Replace.CODE -> new Replace(name, in.int64(), Location.read(in));
             default -> throw new MalformedException("unknown amendment " + code);
         };
     }
@@ -44,6 +45,21 @@ public sealed interface Amendment extends Writable {
         @Override
         public void write(WireWriter out) {
             out.int8(CODE).text(name).varint(seenVersion).varint(firstEpoch).value(location);
+        }
+    }
+
+    /** Hands a sealed cell's name to its successor. The entry does not grow, so a full shard takes it. It needs level 4. */
+    record Replace(String name, long sealed, Location location) implements Amendment {
+        static final int CODE = 6;
+
+        @Override
+        public CatalogEntry applyTo(CatalogEntry entry) {
+            return entry.names(sealed) ? CatalogEntry.naming(location, entry.version(), entry.epoch()) : entry;
+        }
+
+        @Override
+        public void write(WireWriter out) {
+            out.int8(CODE).text(name).int64(sealed).value(location);
         }
     }
 

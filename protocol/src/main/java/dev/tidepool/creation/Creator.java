@@ -69,8 +69,8 @@ public final class Creator {
         var placer = new Placer(roster, rpc);
         var forOne = new Seeder(rpc, Priority.CLIENT, placer::avoid);
         var forMany = new Seeder(rpc, Priority.BACKGROUND, placer::avoid);
-        single = new Workshop(rpc, catalog, placer, forOne, Priority.CLIENT, SINGLE_TIMEOUT_NS);
-        bulk = new Workshop(rpc, catalog, placer, forMany, Priority.BACKGROUND, BULK_TIMEOUT_NS);
+        single = new Workshop(rpc, roster, catalog, placer, forOne, Priority.CLIENT, SINGLE_TIMEOUT_NS);
+        bulk = new Workshop(rpc, roster, catalog, placer, forMany, Priority.BACKGROUND, BULK_TIMEOUT_NS);
     }
 
     public void create(NewVolume volume, Consumer<Creation> done) {

@@ -4,6 +4,7 @@ import dev.tidepool.catalog.CatalogReply;
 import dev.tidepool.catalog.Entries;
 import dev.tidepool.cell.Amendment;
 import dev.tidepool.cell.CatalogEntry;
+import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Receipts;
 import dev.tidepool.cell.Result;
 import dev.tidepool.cell.Seat;
@@ -12,6 +13,7 @@ import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.creation.Creation.Status;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
+import dev.tidepool.roster.Protocol;
 import dev.tidepool.topology.Site;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,8 +27,8 @@ final class ShardJob {
 
     private final Workshop shop;
     private final Consumer<Boolean> onEnd;
-    private final List<Order> made = new ArrayList<>();
-    private final List<Amendment.Claim> claims = new ArrayList<>();
+    private final List<Made> made = new ArrayList<>();
+    private final List<Amendment> claims = new ArrayList<>();
 
     /** They go before the claims, in the same write, so a name that changes cells is never free. */
     private final List<Amendment> burials = new ArrayList<>();
@@ -34,6 +36,9 @@ final class ShardJob {
     private List<Order> open;
     private int building;
     private int tries;
+
+    /** A cell that waits for its name, and the version of the name's entry before it was made. */
+    private record Made(Order order, CellState first, long seenVersion) {}
 
     /** A volume whose input is valid, and who hears how it ended. */
     static final class Order {
@@ -154,15 +159,28 @@ final class ShardJob {
             if (first == null) {
                 open.add(order);
             } else {
-                made.add(order);
-                if (replaces) {
-                    burials.add(new Amendment.Bury(name, entry.cell(), epoch - 1, horizon));
-                }
-                claims.add(new Amendment.Claim(name, entry.version(), epoch, first.location()));
+                made.add(new Made(order, first, entry.version()));
+                claims.add(replaces ? replacement(entry, first) : claim(order, entry, first));
             }
             built();
         });
         newCell.start();
+    }
+
+    /** A revived volume's epoch is 7 bytes longer than the one that it had, and its shard may lack the room. */
+    private static Amendment claim(Order order, CatalogEntry entry, CellState first) {
+        boolean revived = !order.volume.heritage().equals(Heritage.NONE);
+        long epoch = revived ? entry.nextEpoch() : first.record().epoch();
+        return new Amendment.Claim(first.name(), entry.version(), epoch, first.location());
+    }
+
+    private Amendment replacement(CatalogEntry entry, CellState first) {
+        if (shop.roster().protocol() >= Protocol.V4) {
+            return new Amendment.Replace(first.name(), entry.cell(), first.location());
+        }
+        burials.add(new Amendment.Bury(
+                first.name(), entry.cell(), entry.epoch() - 1, first.receipts().horizon()));
+        return new Amendment.Claim(first.name(), entry.version(), entry.epoch(), first.location());
     }
 
     private void built() {
@@ -177,11 +195,11 @@ final class ShardJob {
         amendments.addAll(claims);
         shop.catalog().amend(amendments, shop.priority(), shop.timeoutNs(), reply -> {
             for (int i = 0; i < made.size(); i++) {
-                Creation creation = judge(made.get(i), claims.get(i), reply, burials.size() + i);
+                Creation creation = judge(made.get(i), reply, burials.size() + i);
                 if (creation == null) {
-                    open.add(made.get(i));
+                    open.add(made.get(i).order());
                 } else {
-                    made.get(i).done.accept(creation);
+                    made.get(i).order().done.accept(creation);
                 }
             }
             made.clear();
@@ -192,24 +210,26 @@ final class ShardJob {
     }
 
     /** Null if the claim is lost for good and the name is still free. */
-    private @Nullable Creation judge(Order order, Amendment.Claim claim, CatalogReply<Entries> reply, int index) {
+    private @Nullable Creation judge(Made cell, CatalogReply<Entries> reply, int index) {
         Entries entries = reply.answer();
         if (entries == null) {
             return Creation.without(Status.UNKNOWN, "the catalog did not confirm it in time");
         }
         CatalogEntry entry = entries.list().get(index);
-        if (entry.cell() == claim.location().cell()) {
-            var route = new Route(claim.name(), claim.location(), order.record(claim.firstEpoch()));
-            return new Creation(Status.CREATED, route, "");
+        CellState first = cell.first();
+        if (entry.cell() == first.cell()) {
+            return new Creation(Status.CREATED, new Route(first.name(), first.location(), first.record()), "");
         }
-        if (entry.version() > claim.seenVersion()) {
-            shop.seeder().abandon(claim.location());
+        long replaces = cell.order().volume.heritage().replaces();
+        if (entry.version() > cell.seenVersion()) {
+            shop.seeder().abandon(first.location());
         }
-        if (entry.version() > claim.seenVersion() + 1 && entry.epoch() > claim.firstEpoch()) {
+        if (entry.version() > cell.seenVersion() + 1
+                && entry.epoch() > first.record().epoch()) {
             return Creation.without(Status.UNKNOWN, "the name was deleted and created again meanwhile");
         }
-        if (entry.location() != null) {
-            return Creation.existing(claim.name(), entry.location());
+        if (entry.location() != null && !(entries.full() && entry.names(replaces))) {
+            return Creation.existing(first.name(), entry.location());
         }
         if (!entries.full()) {
             return null;

@@ -66,10 +66,10 @@ public final class Harvester {
     }
 
     /** Finds the cells that may be lost. It spends no timeout on those whose listed majority has been removed. */
-    public Gaps findSilent(Duration timeout) {
+    public Gaps findSilent(Duration timeout, Consumer<Image> answered) {
         Sweep sweep = operator.equip(
                 (rpc, roster) -> new Sweep(rpc, roster, timeout.toNanos(), listed -> keepsMajority(listed, roster)));
-        return read(sweep, image -> {});
+        return read(sweep, answered);
     }
 
     private static boolean keepsMajority(Location listed, RosterView roster) {

@@ -2,6 +2,7 @@ package dev.tidepool.cli.admin;
 
 import dev.tidepool.catalog.Page;
 import dev.tidepool.catalog.Shards;
+import dev.tidepool.cell.Amend;
 import dev.tidepool.cell.Location;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.cli.console.CommandFailure;
@@ -17,6 +18,7 @@ import dev.tidepool.recovery.Salvage;
 import dev.tidepool.recovery.ShardRebuild;
 import dev.tidepool.recovery.Turn;
 import dev.tidepool.recovery.Wreck;
+import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.topology.Words;
 import dev.tidepool.witness.DiskCheck.Finding;
@@ -26,6 +28,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -120,8 +123,25 @@ public final class Rescue implements AutoCloseable {
         return lost;
     }
 
-    /** Refuses to begin what could not be finished. */
-    public void requireRoom() {
+    /** Refuses to begin replacements that could not be finished. */
+    public void requireRoomFor(List<Wreck> volumes) {
+        requireNodes();
+        if (operator.protocol() >= Protocol.V4) {
+            return;
+        }
+        List<Wreck> shards = unanimous(salvage::examineShards);
+        for (Wreck volume : volumes) {
+            Wreck shard = shards.get(Shards.keyOf(volume.name()) % shards.size());
+            if (shard.image().keys().sizeBytes() > Amend.MAX_BYTES_AFTER_CLAIM) {
+                throw new CommandFailure(
+                        Exit.NOT_APPLIED,
+                        "the catalog shard of " + volume.name() + " is too full for a recovery at this protocol level."
+                                + " Nothing was changed. Upgrade every node, and run `tidepool upgrade finish` first");
+            }
+        }
+    }
+
+    private void requireNodes() {
         Operator.Members members = operator.members();
         int active = members.nodes().size() - members.draining().size();
         if (active < Seat.PER_CELL) {
@@ -136,9 +156,9 @@ public final class Rescue implements AutoCloseable {
         this.<Boolean>unanimous(done -> salvage.seal(wrecks, () -> done.accept(true)));
     }
 
-    /** Gives each of the shards a new cell, with the entries that the nodes' replicas call for. */
-    public void rebuild(NavigableMap<Integer, Wreck> lost, LongConsumer progress) {
-        requireRoom();
+    /** Gives each of the shards a new cell, with the entries that the nodes' replicas call for. Returns its doubts. */
+    public List<String> rebuild(NavigableMap<Integer, Wreck> lost, LongConsumer progress) {
+        requireNodes();
         NewEra era = NewEra.begin(operator, Instant.EPOCH);
         int shards = operator.fromRoster(Shards::count);
         List<Wreck> volumes = unanimous(done -> salvage.volumesOf(List.copyOf(lost.keySet()), done));
@@ -146,8 +166,17 @@ public final class Rescue implements AutoCloseable {
                 volumes.stream().collect(Collectors.groupingBy(cell -> Shards.keyOf(cell.name()) % shards));
         Refounder refounder = operator.equip(Refounder::new);
         var change = new RosterChange();
+        var doubts = new ArrayList<String>();
         lost.forEach((shard, wreck) -> {
             var rebuild = new ShardRebuild(wreck, byShard.getOrDefault(shard, List.of()));
+            rebuild.contested()
+                    .forEach(
+                            name -> doubts.add(
+                                    "kept: " + name
+                                            + ", in place of a later cell that was never written to, such as a stopped restore leaves"));
+            rebuild.crowdedOut()
+                    .forEach(name -> doubts.add(
+                            "forgotten: " + name + ", as its shard is full; its creation was probably refused"));
             seal(rebuild.toSeal());
             requireTurn();
             // With the time at which this run began, so that a cell left by an earlier run can never overtake this one.
@@ -161,6 +190,7 @@ public final class Rescue implements AutoCloseable {
             progress.accept(lost.headMap(shard, true).size());
         });
         operator.change(change);
+        return doubts;
     }
 
     @Override

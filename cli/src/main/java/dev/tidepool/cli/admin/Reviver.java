@@ -4,13 +4,17 @@ import dev.tidepool.creation.Creation;
 import dev.tidepool.creation.Creator;
 import dev.tidepool.creation.Heritage;
 import dev.tidepool.creation.NewVolume;
+import dev.tidepool.csv.BadInputException;
 import dev.tidepool.driver.Route;
 import dev.tidepool.recovery.Image;
 import dev.tidepool.recovery.Wreck;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.topology.Names;
+import dev.tidepool.topology.Words;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -38,16 +42,46 @@ public final class Reviver {
     public record Tally(long revived, long existed, long epoch, Map<String, String> problems) {}
 
     /** Who holds a volume from now on. */
-    public record Copies(String primary, @Nullable String secondary) {}
+    public record Copies(String primary, @Nullable String secondary) {
+        public List<String> servers() {
+            return secondary == null ? List.of(primary) : List.of(primary, secondary);
+        }
+    }
 
-    public Reviver(Operator operator, NewEra era) {
+    private Reviver(Operator operator, NewEra era) {
         this.operator = operator;
         this.era = era;
         creator = operator.equip(Creator::new);
     }
 
+    /**
+     * Changes nothing unless the servers are known and the clocks are good. Then it begins the era, and takes over what
+     * the backup says of servers.
+     *
+     * @param servers all that the volumes will name
+     * @param past see {@link NewEra#begin}
+     */
+    public static Reviver begin(
+            Operator operator, BackupFile.@Nullable Heading backup, Collection<String> servers, Instant past) {
+        operator.fetchRoster();
+        List<String> unknown = operator.fromRoster(roster -> roster.missingServers(servers).stream()
+                .filter(server -> !Names.isStandIn(server) && !roster.removed(server))
+                .filter(server -> backup == null || !backup.servers().containsKey(server))
+                .map(server -> "'" + server + "'")
+                .toList());
+        if (!unknown.isEmpty()) {
+            throw new BadInputException("there is no storage server named " + Words.some(unknown)
+                    + ". Nothing was changed. Correct the plan, or run `tidepool add-servers` first");
+        }
+        var reviver = new Reviver(operator, NewEra.begin(operator, past));
+        if (backup != null) {
+            reviver.introduce(backup);
+        }
+        return reviver;
+    }
+
     /** Adds the servers, bars and revocations that the cluster has never heard of. Its own word is the later one. */
-    public void introduce(BackupFile.Heading backup) {
+    private void introduce(BackupFile.Heading backup) {
         // First and apart, as a change is not atomic, and a barred server must at no moment be merely known.
         addMissing(backup.exclusions(), RosterView::setting, RosterChange::enforce);
         addMissing(backup.servers(), RosterView::server, RosterChange::addServer);
@@ -88,7 +122,7 @@ public final class Reviver {
     /** As `bar` would have left it: with its other copy, or else with a stand-in. */
     private static NewVolume withoutBarred(NewVolume volume, RosterView roster) {
         List<String> left = volume.servers().stream()
-                .filter(server -> !roster.barred(server))
+                .filter(server -> !roster.barred(server) && !roster.removed(server))
                 .toList();
         String primary = left.isEmpty() ? Names.standInFor(volume.primary()) : left.get(0);
         return new NewVolume(

@@ -43,10 +43,12 @@ public final class DownCommand extends ClusterCommand {
             throw new BadInputException("--node takes some of " + here + ", and does not go with --erase");
         }
         var local = new LocalNodes(cluster.path(), file.clusterId(), folder);
+        local.requireOwnCluster();
+        boolean ownsFile = data == null || local.holdsOwnData();
         int stopped = local.stop(only.isEmpty() ? here : only);
         if (erase) {
             local.erase();
-            if (file.seeds().stream().allMatch(seed -> here.contains(seed.name()))) {
+            if (ownsFile && file.seeds().stream().allMatch(seed -> here.contains(seed.name()))) {
                 Files.delete(cluster.path());
                 Files.deleteIfExists(Authority.keyFile(cluster.path()));
                 Files.deleteIfExists(Authority.certificateFile(cluster.path()));

@@ -8,9 +8,11 @@ import dev.tidepool.cli.local.LocalNodes;
 import dev.tidepool.cli.local.Loopback;
 import dev.tidepool.cli.local.NodeJvm;
 import dev.tidepool.cli.local.StatusLink;
+import dev.tidepool.cli.local.UnfinishedFounding;
 import dev.tidepool.csv.BadInputException;
 import dev.tidepool.csv.Node;
 import dev.tidepool.csv.Server;
+import dev.tidepool.transport.ClusterFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -29,7 +31,7 @@ import picocli.CommandLine.Option;
         header = "Start a local cluster, or this machine's nodes, in the background.",
         description = {
             "Without a cluster file, founds a new cluster on this machine: by default 9 nodes in 3 racks, and storage servers s1 to s6.",
-            "With one, starts whichever of its nodes are not running: those that `up` ran before, or those of --topology and --machine."
+            "With one, starts whichever of its nodes are not running: those that `up` ran before, or those of --topology and --machine. It finishes a founding that it left unfinished."
         })
 public final class UpCommand extends ClusterCommand {
     private static final Duration START_TIMEOUT = Duration.ofMinutes(5);
@@ -84,21 +86,24 @@ public final class UpCommand extends ClusterCommand {
             throw new BadInputException(
                     folder + " holds the nodes of a cluster whose file is not at " + cluster.path());
         }
-        List<Node> nodes = isNew ? nodesOfNewCluster() : nodesToRun(folder);
-        List<Server> servers = founding.servers(topology == null ? defaultServers() : List.of());
         if (isNew) {
-            Topology.check(nodes, servers);
-            cluster.write(founding.newCluster(nodes), founding.tlsNames(nodes));
+            beginFounding(folder);
         }
+        var unfinished = new UnfinishedFounding(folder, cluster.read().clusterId());
+        boolean founds = unfinished.exists() && machines.isEmpty();
+        List<Node> nodes = founds ? unfinished.nodes() : nodesToRun(folder);
         var local = new LocalNodes(cluster.path(), cluster.read().clusterId(), folder);
+        local.requireOwnCluster();
         int started =
                 local.start(nodes, new NodeJvm(NodeJvm.forReplicas(replicas).heapMiB(), !noRehearsal), !noApi);
         try (Operator operator = cluster.operator()) {
             var founder = new Founding(operator);
             founder.awaitRunning(
                     nodes.stream().map(Topology::infoOf).toList(), START_TIMEOUT, running -> local.requireNoCrash());
-            if (isNew) {
+            if (founds) {
+                List<Server> servers = unfinished.servers();
                 founder.found(nodes, servers);
+                unfinished.end();
                 Topology.noteSitesWithoutNodes(
                         nodes.stream().map(Topology::infoOf).toList(), servers, console);
             }
@@ -124,6 +129,16 @@ public final class UpCommand extends ClusterCommand {
                         "data",
                         folder.toString()));
         return Exit.OK;
+    }
+
+    private void beginFounding(Path folder) throws IOException {
+        List<Node> nodes = nodesOfNewCluster();
+        List<Server> servers = founding.servers(topology == null ? defaultServers() : List.of());
+        Topology.check(nodes, servers);
+        ClusterFile file = founding.newCluster(nodes);
+        List<String> tlsNames = founding.tlsNames(nodes);
+        new UnfinishedFounding(folder, file.clusterId()).begin(nodes, servers);
+        cluster.write(file, tlsNames);
     }
 
     private List<Node> nodesOfNewCluster() throws IOException {

@@ -1,9 +1,11 @@
 package dev.tidepool.cli.local;
 
+import dev.tidepool.transport.PrivateFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** Whole-folder operations. */
@@ -25,6 +27,14 @@ public final class Folders {
         for (Path path : walk(from)) {
             Files.copy(path, to.resolve(from.relativize(path)));
         }
+    }
+
+    /** Writes a file that a power cut leaves either old or new. */
+    static void writeWhole(Path file, Consumer<Path> writer) throws IOException {
+        Path draft = Path.of(file + ".draft");
+        writer.accept(draft);
+        PrivateFile.replace(file, Files.readAllBytes(draft));
+        Files.delete(draft);
     }
 
     private static List<Path> walk(Path folder) throws IOException {

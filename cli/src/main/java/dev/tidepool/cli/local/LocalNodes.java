@@ -3,11 +3,13 @@ package dev.tidepool.cli.local;
 import dev.tidepool.cli.admin.Topology;
 import dev.tidepool.cli.console.CommandFailure;
 import dev.tidepool.cli.console.Exit;
+import dev.tidepool.csv.BadInputException;
 import dev.tidepool.csv.Node;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.server.disk.DiskStore;
+import dev.tidepool.store.FolderOwner;
+import dev.tidepool.store.LogStore;
 import dev.tidepool.topology.NodeInfo;
-import dev.tidepool.transport.PrivateFile;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -47,11 +49,36 @@ public final class LocalNodes {
         return Files.exists(list) ? Node.read(list) : List.of();
     }
 
+    /** Refuses a folder of another cluster. Node names prove nothing, as every local cluster has the same. */
+    public void requireOwnCluster() throws IOException {
+        List<Long> owners = owners();
+        if (!owners.isEmpty() && !owners.contains(clusterId)) {
+            throw new BadInputException(folder + " holds the nodes of another cluster than that of " + clusterFile
+                    + "; name its own cluster file with --cluster");
+        }
+    }
+
+    /** Whether some node's data here is of this cluster. */
+    public boolean holdsOwnData() throws IOException {
+        return owners().contains(clusterId);
+    }
+
+    private List<Long> owners() throws IOException {
+        var owners = new ArrayList<Long>();
+        for (NodeLaunch launch : launches()) {
+            Path identity = launch.data().resolve(LogStore.IDENTITY_FILE);
+            if (Files.isReadable(identity)) {
+                FolderOwner.clusterOf(Files.readAllBytes(identity)).ifPresent(owners::add);
+            }
+        }
+        return owners;
+    }
+
     /** Starts those of the nodes that are not running, and returns how many. */
     public int start(List<Node> nodes, NodeJvm jvm, boolean api) throws IOException {
         var all = new LinkedHashMap<String, Node>();
         Stream.concat(listedIn(folder).stream(), nodes.stream()).forEach(node -> all.put(node.name(), node));
-        saveList(List.copyOf(all.values()));
+        Folders.writeWhole(folder.resolve(LIST_FILE), draft -> Node.write(draft, List.copyOf(all.values())));
         for (Node node : nodes) {
             NodeLaunch launch = launchOf(node, jvm, api);
             if (processOf(launch).isEmpty()) {
@@ -103,15 +130,8 @@ public final class LocalNodes {
             launch.removeMark();
             Folders.delete(launch.folder());
         }
+        new UnfinishedFounding(folder, clusterId).end();
         Files.deleteIfExists(folder.resolve(LIST_FILE));
-    }
-
-    /** The next {@code up} reads the list, so a power cut must leave it whole. */
-    private void saveList(List<Node> nodes) throws IOException {
-        Path draft = folder.resolve(LIST_FILE + ".draft");
-        Node.write(draft, nodes);
-        PrivateFile.replace(folder.resolve(LIST_FILE), Files.readAllBytes(draft));
-        Files.delete(draft);
     }
 
     private List<NodeLaunch> launches() {

@@ -1,14 +1,13 @@
 package dev.tidepool.cli.command.recovery;
 
+import dev.tidepool.cli.admin.BackupFile;
 import dev.tidepool.cli.admin.Reviver;
 import dev.tidepool.csv.BadInputException;
-import dev.tidepool.csv.CsvOutput;
-import dev.tidepool.csv.Volumes;
 import dev.tidepool.recovery.Image;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
-import java.util.Objects;
+import java.time.Instant;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +28,8 @@ final class CopiesOptions {
     @Option(
             names = "--copies",
             paramLabel = "FILE",
-            description = "Bring back only these, with these copies. A CSV file: volume,primary,secondary.")
+            description =
+                    "Bring back only these, with these copies. A CSV file: volume,primary,secondary. A row that matches no volume is refused.")
     private @Nullable Path file;
 
     @Option(
@@ -37,7 +37,13 @@ final class CopiesOptions {
             description = "Make each last known primary the only copy. Only if none has been deposed since.")
     private boolean trust;
 
-    private @Nullable Volumes listed;
+    @Option(
+            names = "--ignore-backup-date",
+            description =
+                    "Use a backup that is dated in the future. Check the nodes' clocks first: if they are slow, epochs can be given out twice.")
+    private boolean ignoreDate;
+
+    private @Nullable Plan listed;
 
     /** Checks the options, and says whether they tell the command to act. */
     boolean decide() {
@@ -49,7 +55,7 @@ final class CopiesOptions {
             throw new BadInputException(
                     plan + " exists, and a plan never replaces a file; give it with --copies, or name another");
         }
-        listed = file == null ? null : Volumes.read(file);
+        listed = file == null ? null : new Plan(file);
         return trust || listed != null;
     }
 
@@ -58,25 +64,31 @@ final class CopiesOptions {
         if (listed == null) {
             return image.isBlank() ? null : new Reviver.Copies(image.record().primary(), null);
         }
-        int row = listed.indexOf(image.name());
-        if (row == Volumes.NONE) {
-            return null;
-        }
-        return new Reviver.Copies(listed.primary(row), listed.secondary(row).isEmpty() ? null : listed.secondary(row));
+        return listed.match(image.name());
     }
 
-    /** The secondary's column is left empty, as only a copy that is known to be level may be named in it. */
-    void writePlan(Consumer<Consumer<Image>> images) {
+    /** The volume exists, so its row in the plan is no mistake. */
+    void excuse(String volume) {
+        if (listed != null) {
+            listed.match(volume);
+        }
+    }
+
+    /** Refuses a plan with a row that neither {@link #of} nor {@link #excuse} was asked about. */
+    void requireAllRowsIn(String where) {
+        if (listed != null) {
+            listed.requireAllMatched(where);
+        }
+    }
+
+    /** A time that the nodes' clocks must have passed. */
+    Instant past(BackupFile.@Nullable Heading backup) {
+        return backup == null || ignoreDate ? Instant.EPOCH : backup.begun();
+    }
+
+    void writePlan(Consumer<BiConsumer<Image, String>> imagesAndNotes) {
         if (plan != null) {
-            try (var out =
-                    new CsvOutput(plan, List.of("volume", "primary", "secondary", "last_epoch", "last_secondary"))) {
-                images.accept(image -> out.write(
-                        image.name(),
-                        image.record().primary(),
-                        "",
-                        image.record().epoch(),
-                        Objects.requireNonNullElse(image.record().secondary(), "")));
-            }
+            Plan.write(plan, imagesAndNotes);
         }
     }
 

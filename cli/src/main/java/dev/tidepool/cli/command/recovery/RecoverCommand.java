@@ -1,30 +1,27 @@
 package dev.tidepool.cli.command.recovery;
 
-import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.cli.admin.BackupFile;
 import dev.tidepool.cli.admin.Harvester;
-import dev.tidepool.cli.admin.NewEra;
 import dev.tidepool.cli.admin.Operator;
 import dev.tidepool.cli.admin.Rescue;
 import dev.tidepool.cli.admin.Reviver;
 import dev.tidepool.cli.command.ClusterCommand;
+import dev.tidepool.cli.command.recovery.Losses.Loss;
 import dev.tidepool.cli.console.CommandFailure;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.cli.console.Progress;
 import dev.tidepool.csv.BadInputException;
-import dev.tidepool.recovery.Image;
 import dev.tidepool.recovery.Wreck;
 import dev.tidepool.topology.Words;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -55,7 +52,8 @@ public final class RecoverCommand extends ClusterCommand {
     @Option(
             names = "--backup",
             paramLabel = "FILE",
-            description = "For volumes: use this backup where it is newer than the survivors.")
+            description =
+                    "For volumes: use this backup where it is newer than the survivors, and take its servers, bars and revocations.")
     private @Nullable Path backup;
 
     @Option(names = "--accept-loss", description = "For the catalog: rebuild the lost shards from the nodes' replicas.")
@@ -76,6 +74,8 @@ public final class RecoverCommand extends ClusterCommand {
             throw new BadInputException(
                     "the catalog takes --accept-loss, and volumes take --copies, --trust-records and --backup");
         }
+        BackupFile.Heading saved =
+                backup == null ? null : BackupFile.read(backup, image -> {}).heading();
         try (Operator operator = cluster.operator();
                 var rescue = new Rescue(operator)) {
             if (named || acceptLoss) {
@@ -95,98 +95,91 @@ public final class RecoverCommand extends ClusterCommand {
                         Exit.NOT_APPLIED,
                         lostShards.size() + " catalog shards are lost; `tidepool recover catalog` comes first");
             }
-            return recoverVolumes(operator, rescue, named);
+            return recoverVolumes(operator, rescue, named, saved);
         }
     }
 
     private int recoverCatalog(Rescue rescue, NavigableMap<Integer, Wreck> lost) {
         boolean acts = acceptLoss && !lost.isEmpty();
+        List<String> doubts = List.of();
         if (acts) {
             try (Progress progress = console.progress("shards rebuilt", lost.size())) {
-                rescue.rebuild(lost, progress::reach);
+                doubts = rescue.rebuild(lost, progress::reach);
             }
         }
-        String text = lost.size() + " catalog shards have lost their majority" + (acts ? ", and are rebuilt\n" : "\n");
+        var text = new StringBuilder(
+                lost.size() + " catalog shards have lost their majority" + (acts ? ", and are rebuilt\n" : "\n"));
         if (!lost.isEmpty()) {
-            text +=
+            text.append(
                     "a volume that left no trace on any node is forgotten, and one whose deletion left none comes back\n"
-                            + (acts ? "" : "nothing was changed; to rebuild them, give --accept-loss");
+                            + (acts ? "" : "nothing was changed; to rebuild them, give --accept-loss"));
         }
-        console.result(text, Map.of("lost_shards", lost.keySet(), "rebuilt", acts));
+        doubts.forEach(doubt -> text.append(doubt + "\n"));
+        console.result(text.toString(), Map.of("lost_shards", lost.keySet(), "rebuilt", acts, "doubts", doubts));
         return acts || lost.isEmpty() ? Exit.OK : Exit.UNHEALTHY;
     }
 
-    private int recoverVolumes(Operator operator, Rescue rescue, boolean acts) {
-        Harvester.Gaps gaps = new Harvester(operator, console).findSilent(READ_TIMEOUT);
-        var lost = new TreeMap<String, Wreck>();
-        var waiting = new ArrayList<String>();
-        for (Wreck wreck : rescue.examine(gaps.unread())) {
-            if (wreck.isLost()) {
-                lost.put(wreck.name(), wreck);
-            } else {
-                waiting.add(wreck.name());
-            }
+    private int recoverVolumes(Operator operator, Rescue rescue, boolean acts, BackupFile.@Nullable Heading saved) {
+        Harvester.Gaps gaps =
+                new Harvester(operator, console).findSilent(READ_TIMEOUT, image -> copies.excuse(image.name()));
+        gaps.unread().forEach(volume -> copies.excuse(volume.name()));
+        if (gaps.unlistedShards().isEmpty()) {
+            copies.requireAllRowsIn("the catalog");
         }
-        var images = new TreeMap<String, Image>();
-        lost.forEach((name, wreck) -> images.put(name, wreck.image()));
-        if (backup != null) {
-            BackupFile.read(
-                    backup,
-                    saved -> images.computeIfPresent(
-                            saved.name(),
-                            (name, own) ->
-                                    Objects.requireNonNull(lost.get(name)).imageOr(saved)));
+        List<Wreck> silent = rescue.examine(gaps.unread());
+        List<String> waiting = silent.stream()
+                .filter(wreck -> !wreck.isLost())
+                .map(Wreck::name)
+                .toList();
+        var losses = new Losses(silent.stream().filter(Wreck::isLost).toList());
+        if (backup != null && saved != null) {
+            losses.compareWith(backup, saved, cluster.read().clusterId());
         }
-        copies.writePlan(images.values()::forEach);
-        var text = new StringBuilder(lost.size() + " volumes have lost their majority\n");
-        lost.forEach((name, wreck) -> text.append(describe(wreck, Objects.requireNonNull(images.get(name)))));
+        copies.writePlan(rows -> losses.all().forEach(loss -> rows.accept(loss.image(), loss.note())));
+        var text = new StringBuilder(losses.all().size() + " volumes have lost their majority\n");
+        losses.all().forEach(loss -> text.append(loss.describe()));
         waiting.forEach(name -> text.append(
                 "left alone: " + name + " was not read, but 4 or more members survive; see `tidepool explain`\n"));
         gaps.unlistedShards()
                 .forEach(shard -> text.append("not examined: catalog shard " + shard + " did not answer\n"));
         var result = new TreeMap<String, Object>(
-                Map.of("lost", lost.keySet(), "left_alone", waiting, "unlisted_shards", gaps.unlistedShards()));
-        long left = lost.size();
-        if (acts && left > 0) {
-            Reviver.Tally tally = replace(operator, rescue, lost, images);
+                Map.of("lost", losses.names(), "left_alone", waiting, "unlisted_shards", gaps.unlistedShards()));
+        List<Loss> chosen = losses.all().stream()
+                .filter(loss -> acts && copies.of(loss.image()) != null)
+                .toList();
+        boolean whole = waiting.isEmpty() && gaps.unlistedShards().isEmpty();
+        // A backup's bars and revocations count even if no volume is lost.
+        if (!chosen.isEmpty() || (acts && saved != null)) {
+            Reviver.Tally tally = replace(operator, rescue, chosen, saved);
             text.append(CopiesOptions.describe(tally, "recovered"));
             result.put("recovery", tally);
-            left -= tally.revived() + tally.existed();
+            whole &= tally.problems().isEmpty();
         }
-        if (left > 0) {
-            text.append(left + " stay lost until --copies names their copies"
+        int unnamed = losses.all().size() - chosen.size();
+        if (unnamed > 0) {
+            text.append(unnamed + " stay lost until --copies names their copies"
                     + (acts ? "" : ", or --trust-records is given"));
         }
         console.result(text.toString(), result);
-        return left == 0 && waiting.isEmpty() && gaps.unlistedShards().isEmpty() ? Exit.OK : Exit.UNHEALTHY;
+        return whole && unnamed == 0 ? Exit.OK : Exit.UNHEALTHY;
     }
 
     private Reviver.Tally replace(
-            Operator operator, Rescue rescue, Map<String, Wreck> lost, Map<String, Image> images) {
-        List<Image> chosen = images.values().stream()
-                .filter(image -> copies.of(image) != null)
-                .toList();
-        Function<Image, Wreck> wreckOf = image -> Objects.requireNonNull(lost.get(image.name()));
-        rescue.requireRoom();
-        var reviver = new Reviver(operator, NewEra.begin(operator, Instant.EPOCH));
-        rescue.seal(chosen.stream().map(wreckOf).toList());
+            Operator operator, Rescue rescue, List<Loss> chosen, BackupFile.@Nullable Heading saved) {
+        Function<Loss, Reviver.Copies> holders = loss -> Objects.requireNonNull(copies.of(loss.image()));
+        List<Wreck> wrecks = chosen.stream().map(Loss::wreck).toList();
+        var servers = new TreeSet<String>();
+        chosen.forEach(loss -> servers.addAll(holders.apply(loss).servers()));
+        rescue.requireRoomFor(wrecks);
+        var reviver = Reviver.begin(operator, saved, servers, copies.past(saved));
+        rescue.seal(wrecks);
         try (Progress progress = console.progress("volumes recovered", chosen.size())) {
             for (int i = 0; i < chosen.size(); i++) {
-                Image image = chosen.get(i);
-                reviver.add(image, Objects.requireNonNull(copies.of(image)), wreckOf.apply(image));
+                Loss loss = chosen.get(i);
+                reviver.add(loss.image(), holders.apply(loss), loss.wreck());
                 progress.reach(i + 1L);
             }
             return reviver.finish();
         }
-    }
-
-    private static String describe(Wreck wreck, Image image) {
-        VolumeRecord record = image.record();
-        return "lost: " + image.name() + ", " + wreck.survivors() + " survivors: "
-                + (image.isBlank()
-                        ? "no record and no keys are left"
-                        : "anything after epoch " + record.epoch() + ", primary " + record.primary()
-                                + " may be lost, and so may key writes")
-                + (wreck.deleted() ? "; it was being deleted, so delete it again\n" : "\n");
     }
 }

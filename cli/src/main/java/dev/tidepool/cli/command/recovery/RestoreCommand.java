@@ -1,7 +1,6 @@
 package dev.tidepool.cli.command.recovery;
 
 import dev.tidepool.cli.admin.BackupFile;
-import dev.tidepool.cli.admin.NewEra;
 import dev.tidepool.cli.admin.Operator;
 import dev.tidepool.cli.admin.Reviver;
 import dev.tidepool.cli.command.ClusterCommand;
@@ -11,10 +10,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Map;
+import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -32,23 +31,27 @@ public final class RestoreCommand extends ClusterCommand {
     @Parameters(paramLabel = "FILE", description = "A backup. It is checked whole before anything is done.")
     private Path file = Path.of("");
 
-    @Option(
-            names = "--ignore-backup-date",
-            description =
-                    "Restore a backup that is dated in the future. Check the nodes' clocks first: if they are slow, epochs can be given out twice.")
-    private boolean ignoreDate;
-
     @Override
     public Integer call() throws IOException {
         boolean acts = copies.decide();
-        BackupFile.Cover cover = BackupFile.read(file, image -> {});
+        var servers = new TreeSet<String>();
+        var leftOut = new AtomicLong();
+        BackupFile.Cover cover = BackupFile.read(file, image -> {
+            Reviver.Copies holders = copies.of(image);
+            if (holders == null) {
+                leftOut.incrementAndGet();
+            } else {
+                servers.addAll(holders.servers());
+            }
+        });
+        copies.requireAllRowsIn("the backup");
         Instant begun = cover.heading().begun();
         String about = "the backup is sound, and holds " + cover.summary().volumes() + " volumes\n"
                 + BackupCommand.gapsOf(cover.summary())
                 + "promotes, attaches, key writes, creations and deletions since " + begun
                 + " may be missing from it\n";
         if (!acts) {
-            copies.writePlan(images -> BackupFile.read(file, images));
+            copies.writePlan(rows -> BackupFile.read(file, image -> rows.accept(image, "")));
             console.result(
                     about + "nothing was changed; to restore, give --copies or --trust-records",
                     Map.of("begun", begun.toString(), "backup", cover.summary()));
@@ -57,8 +60,7 @@ public final class RestoreCommand extends ClusterCommand {
         try (Operator operator = cluster.operator();
                 Progress progress =
                         console.progress("volumes restored", cover.summary().volumes())) {
-            var reviver = new Reviver(operator, NewEra.begin(operator, ignoreDate ? Instant.EPOCH : begun));
-            reviver.introduce(cover.heading());
+            var reviver = Reviver.begin(operator, cover.heading(), servers, copies.past(cover.heading()));
             var seen = new AtomicLong();
             BackupFile.read(file, image -> {
                 Reviver.Copies holders = copies.of(image);
@@ -69,8 +71,20 @@ public final class RestoreCommand extends ClusterCommand {
             });
             Reviver.Tally tally = reviver.finish();
             console.result(
-                    about + CopiesOptions.describe(tally, "restored"),
-                    Map.of("begun", begun.toString(), "backup", cover.summary(), "restore", tally));
+                    about
+                            + CopiesOptions.describe(tally, "restored")
+                            + (leftOut.get() == 0
+                                    ? ""
+                                    : leftOut + " of the backup's volumes are not in the plan, and were not restored"),
+                    Map.of(
+                            "begun",
+                            begun.toString(),
+                            "backup",
+                            cover.summary(),
+                            "restore",
+                            tally,
+                            "left_out",
+                            leftOut.get()));
             return tally.problems().isEmpty() ? Exit.OK : Exit.UNKNOWN;
         }
     }

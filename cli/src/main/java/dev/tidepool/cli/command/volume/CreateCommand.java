@@ -32,7 +32,7 @@ import picocli.CommandLine.Parameters;
             "   or: tidepool create [OPTIONS] --csv FILE"
         },
         description =
-                "A volume that exists is left as it is. Alone it is refused; in a file it is only counted, so an interrupted run can be repeated.")
+                "A volume that exists is left as it is. Alone it is refused; in a file it is only counted, so an interrupted run can be repeated. A file that was created only in part exits with 4.")
 public final class CreateCommand extends ClusterCommand {
     @Parameters(index = "0", arity = "0..1", paramLabel = "VOLUME", description = "The volume's name.")
     private @Nullable String volume;
@@ -108,6 +108,9 @@ public final class CreateCommand extends ClusterCommand {
             tally = creation.run(progress::reach);
         }
         console.result(tally + ", in " + Console.secondsSince(startNs), tally);
-        return tally.isComplete() ? Exit.OK : tally.unknown() > 0 ? Exit.UNKNOWN : Exit.NOT_APPLIED;
+        if (tally.isComplete()) {
+            return Exit.OK;
+        }
+        return tally.unknown() + tally.created() > 0 ? Exit.UNKNOWN : Exit.NOT_APPLIED;
     }
 }

@@ -1,0 +1,59 @@
+package dev.tidepool.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidepool.cli.console.Exit;
+import dev.tidepool.cli.local.Loopback;
+import dev.tidepool.csv.Node;
+import dev.tidepool.transport.ClusterFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class UpAndDownTest {
+    @TempDir
+    Path folder;
+
+    @Test
+    void anotherClustersFolderIsRefusedAndItsFileKept() throws IOException {
+        try (var yard = new Yard(folder)) {
+            Path other = folder.resolve("other");
+            ClusterFile.generate(1, false, ClusterFile.read(yard.file).seeds()).write(other);
+            Path data = folder.resolve("cluster.nodes");
+
+            Run.of("down", "--erase", "--cluster", other, "--data", data).exitsWith(Exit.BAD_INPUT);
+            Run.of("up", "--cluster", other, "--data", data).exitsWith(Exit.BAD_INPUT);
+            assertThat(other).exists();
+            yard.ok("create v s1");
+        }
+    }
+
+    @Test
+    void aFoundingThatFailedIsFinishedByTheNextUp() throws IOException {
+        Path file = folder.resolve("cluster");
+        Path topology = folder.resolve("nodes.csv");
+        List<Node> nodes = IntStream.rangeClosed(1, 7)
+                .mapToObj(n -> new Node("n" + n, "z", "r" + n % 4, "m" + n, ""))
+                .toList();
+        Node.write(topology, Loopback.place(nodes));
+        Path servers = Files.writeString(folder.resolve("servers.csv"), "server,zone,rack\ns1,z,r1\n");
+        // A folder in the place of the list of nodes stops the first run just after it has written the cluster file.
+        Path obstacle = Files.createDirectories(folder.resolve("cluster.nodes/nodes.csv.draft"));
+        Run first = Run.of("up", "--max-volumes", 100, "--servers", servers, "--topology", topology, "--cluster", file);
+        assertThat(first.exitCode()).isNotEqualTo(Exit.OK);
+        assertThat(file).exists();
+        Files.delete(obstacle);
+
+        try {
+            Run.of("up", "--replicas", 1000, "--no-rehearsal", "--topology", topology, "--cluster", file)
+                    .exitsWith(Exit.OK);
+            Run.of("create", "v", "s1", "--cluster", file).exitsWith(Exit.OK);
+        } finally {
+            Run.of("down", "--erase", "--cluster", file).exitsWith(Exit.OK);
+        }
+    }
+}

@@ -1,0 +1,106 @@
+package dev.tidepool.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidepool.catalog.Shards;
+import dev.tidepool.cell.Action;
+import dev.tidepool.cell.Amend;
+import dev.tidepool.cell.Amendment;
+import dev.tidepool.cell.Batch;
+import dev.tidepool.cell.CatalogEntry;
+import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Command;
+import dev.tidepool.cell.Seat;
+import dev.tidepool.cell.Transaction;
+import dev.tidepool.cell.VolumeRecord;
+import dev.tidepool.consensus.Ballot;
+import dev.tidepool.consensus.Vote;
+import dev.tidepool.member.Replica;
+import dev.tidepool.wire.Bytes;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** Which cell gets a name, when each cell and the shard have one survivor. */
+class ShardRebuildTest {
+    private static final long ERA = 1_800_000_000_000_000L;
+    private static final Bytes KEY = Bytes.utf8("k");
+    private static final List<Seat> SEATS =
+            IntStream.rangeClosed(1, 7).mapToObj(node -> new Seat(node, 1, 0)).toList();
+
+    private final CellState live = cell(1, "v", 1);
+    private final CellState written = batch(Transaction.put("s0", 1, KEY, KEY)).applyTo(live);
+    private final CellState unclaimed = cell(2, "v", ERA);
+    private final CellState emptyShard = cell(9, Shards.cellName(0), 1);
+    private final CellState shard = batch(new Amend(List.of(new Amendment.Claim("v", 0, 1, live.location()))))
+            .applyTo(emptyShard);
+
+    @Test
+    void theCellOfAKilledRestoreDoesNotDisplaceOneThatHadTheName() {
+        var rebuild = new ShardRebuild(wreck(shard), List.of(wreck(live), wreck(unclaimed)));
+        assertThat(named(rebuild)).isEqualTo(live.cell());
+        assertThat(rebuild.contested()).containsExactly("v");
+        assertThat(named(new ShardRebuild(wreck(shard), List.of(wreck(unclaimed)))))
+                .isEqualTo(live.cell());
+        assertThat(named(new ShardRebuild(wreck(emptyShard), List.of(wreck(written), wreck(unclaimed)))))
+                .isEqualTo(live.cell());
+    }
+
+    @Test
+    void aLaterCellGetsTheNameOnAnySignThatItPassedOn() {
+        CellState used = Batch.TAKEOVER.applyTo(unclaimed);
+        List<List<Wreck>> histories = List.of(
+                List.of(wreck(live), wreck(used)),
+                List.of(wreck(live), wreck(cell(2, "v", 3))),
+                List.of(wreck(wreck(live).sealed()), wreck(unclaimed)),
+                List.of(wreck(live, batch(new Action.Delete())), wreck(unclaimed)));
+        assertThat(histories).allMatch(cells -> named(new ShardRebuild(wreck(shard), cells)) == 2);
+    }
+
+    @Test
+    void aDeletionThatWasOnlyVotedForCostsNeitherTheNameNorTheKeys() {
+        Wreck doomed = wreck(written, batch(new Action.Delete()));
+        Wreck burying = wreck(shard, batch(new Amend(List.of(new Amendment.Bury("v", live.cell(), 1, 0)))));
+
+        assertThat(named(new ShardRebuild(burying, List.of(doomed)))).isEqualTo(live.cell());
+        assertThat(doomed.image().keys().get(KEY)).isEqualTo(KEY);
+        assertThat(doomed.sealed().deleted()).isFalse();
+    }
+
+    @Test
+    void aRebuiltShardHoldsAllThatAFullOneDidAndNeverPassesItsLimit() {
+        List<Wreck> cells = IntStream.range(0, 5_000)
+                .mapToObj(i -> wreck(cell(100 + i, "v" + (100_000_000 + i), ERA)))
+                .toList();
+        assertThat(new ShardRebuild(wreck(emptyShard), cells.subList(0, 3_300)).crowdedOut())
+                .isEmpty();
+        var overfull = new ShardRebuild(wreck(emptyShard), cells);
+        assertThat(overfull.keys().sizeBytes()).isLessThan(CellState.MAX_SYSTEM_KEY_BYTES);
+        assertThat(overfull.crowdedOut()).isNotEmpty();
+    }
+
+    private static long named(ShardRebuild rebuild) {
+        CatalogEntry entry = CatalogEntry.findAll(rebuild.keys(), List.of("v")).get(0);
+        return entry.location() == null ? 0 : entry.cell();
+    }
+
+    private static CellState cell(long id, String name, long epoch) {
+        return CellState.first(id, SEATS, name, new VolumeRecord(epoch, "s0", "s1"));
+    }
+
+    private static Batch batch(Action action) {
+        return new Batch(List.of(new Command(Command.ANONYMOUS, 0, action)));
+    }
+
+    private static Wreck wreck(CellState state) {
+        return wreck(state, null);
+    }
+
+    private static Wreck wreck(CellState state, @Nullable Batch votedFor) {
+        var wreck = new Wreck(state.name(), state.location());
+        Vote vote = votedFor == null ? null : new Vote(new Ballot(5, 5), votedFor);
+        wreck.add(new Remnant(1, state.cell(), new Replica(List.of(), state), vote));
+        return wreck;
+    }
+}

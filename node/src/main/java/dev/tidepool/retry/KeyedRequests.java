@@ -1,6 +1,5 @@
 package dev.tidepool.retry;
 
-import dev.tidepool.cell.Action;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.Verdict;
@@ -13,6 +12,7 @@ import dev.tidepool.driver.Route;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
+import dev.tidepool.topology.Names;
 import dev.tidepool.volumes.Volumes;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -48,25 +48,30 @@ public final class KeyedRequests {
     /** For any write but a promote, which no horizon may stop. */
     public void write(String name, Request request, Consumer<Outcome> done) {
         long deadlineNs = nowNs() + request.timeoutNs();
-        Runnable again = () ->
-                write(name, like(request, request.action(), deadlineNs), outcome -> done.accept(unhinted(outcome)));
+        Runnable again =
+                () -> write(name, request.within(deadlineNs - nowNs()), outcome -> done.accept(unhinted(outcome)));
         submit(name, request, outcome -> {
-            if (outcome instanceof Outcome.Unknown unknown && unknown.reason() == Outcome.Reason.GONE) {
+            if (outcome.reason() != Outcome.Reason.GONE) {
+                done.accept(outcome);
+            } else if (outcome instanceof Outcome.Unknown) {
                 new NameFence(means, name, request, deadlineNs, again, done).start();
-            } else if (outcome instanceof Outcome.Answered answered
-                    && answered.result().verdict().refusesServer()) {
-                Verdict why = answered.result().verdict();
-                write(name, like(request, Transaction.REFUSAL, deadlineNs), left -> done.accept(refusedAs(why, left)));
+            } else if (NameFence.isOpenTo(means, request)) {
+                // No later volume could apply it. The fence only keeps one from giving a retry another answer.
+                new NameFence(means, name, request, deadlineNs, again, fenced -> done.accept(outcome)).start();
             } else {
                 done.accept(outcome);
             }
         });
     }
 
-    /** If the name is taken, its cell has the receipt of this key's creation, or else is given one that refuses it. */
+    /**
+     * If the name is taken, its cell has the receipt of this key's creation, or else is given one that refuses it. That
+     * comes before the input is blamed, as a server may have been barred or removed since the first try.
+     */
     public void create(NewVolume volume, Request.Key key, Consumer<Creation> done) {
         means.create(volume, key, creation -> {
-            if (creation.status() != Creation.Status.EXISTS) {
+            boolean mayExist = creation.status() == Creation.Status.BAD_INPUT && isName(volume.name());
+            if (creation.status() != Creation.Status.EXISTS && !mayExist) {
                 done.accept(creation);
                 return;
             }
@@ -75,14 +80,26 @@ public final class KeyedRequests {
         });
     }
 
-    private static Creation byReceipt(Creation exists, Outcome outcome) {
+    private static boolean isName(String name) {
+        try {
+            Names.check("volume", name);
+            return true;
+        } catch (IllegalArgumentException e) {
+            return false;
+        }
+    }
+
+    private static Creation byReceipt(Creation notMade, Outcome outcome) {
         if (outcome instanceof Outcome.Answered answered) {
             CellState state = answered.state();
             var route =
                     new Route(state.name(), state.location(), answered.result().record());
             return answered.result().verdict() == Verdict.OK
                     ? new Creation(Creation.Status.CREATED, route, "")
-                    : exists;
+                    : notMade;
+        }
+        if (notMade.status() == Creation.Status.BAD_INPUT && outcome.reason() == Outcome.Reason.GONE) {
+            return notMade;
         }
         if (outcome instanceof Outcome.Unknown unknown && unknown.reason() == Outcome.Reason.FORGOTTEN) {
             return Creation.FORGOTTEN;
@@ -90,7 +107,7 @@ public final class KeyedRequests {
         return new Creation(
                 Creation.Status.UNKNOWN,
                 null,
-                "the name was taken, and its volume did not say whether an earlier try of this request made it");
+                "this try created nothing, and too few nodes answered to tell whether an earlier try did");
     }
 
     private void submit(String name, Request request, Consumer<Outcome> done) {
@@ -106,18 +123,6 @@ public final class KeyedRequests {
                         Objects.requireNonNull(request.key()),
                         done)
                 .start();
-    }
-
-    private Request like(Request request, Action action, long deadlineNs) {
-        return new Request(action, request.priority(), Math.max(0, deadlineNs - nowNs()), request.key());
-    }
-
-    /** The receipt may be that of an earlier try, which was granted. */
-    private static Outcome refusedAs(Verdict why, Outcome outcome) {
-        if (outcome instanceof Outcome.Answered answered && answered.result().verdict() == Verdict.REFUSED) {
-            return answered.refusedAs(why);
-        }
-        return outcome;
     }
 
     /** A hint would say that this try had no effect, but it may have asked an earlier cell for votes. */

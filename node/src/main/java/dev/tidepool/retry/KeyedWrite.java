@@ -6,6 +6,7 @@ import dev.tidepool.cell.Result;
 import dev.tidepool.cell.Verdict;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
+import dev.tidepool.driver.ServerRefusal;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.Rpc;
 import java.util.List;
@@ -58,8 +59,7 @@ public final class KeyedWrite {
     }
 
     private void submit(@Nullable CellState absentFrom) {
-        var timed = new Request(
-                request.action(), request.priority(), leftNs(), new Request.Key(key.id(), key.stamp(), absentFrom));
+        Request timed = request.within(leftNs()).withKey(new Request.Key(key.id(), key.stamp(), absentFrom));
         target.submit().accept(timed, outcome -> {
             CellState known = target.state().get();
             if (!(outcome instanceof Outcome.Unknown unknown)) {
@@ -162,7 +162,8 @@ public final class KeyedWrite {
                 // What a deletion leads to is for the catalog to say.
                 boolean whole = result.verdict() != Verdict.DELETED && !(request.action() instanceof Action.Delete);
                 if (whole) {
-                    done.accept(new Outcome.Answered(result, state, forgotten.effort()));
+                    done.accept(new Outcome.Answered(
+                            ServerRefusal.read(request.action(), result, state), state, forgotten.effort()));
                 }
                 return whole;
             }

@@ -51,6 +51,11 @@ final class NameFence {
         this.done = done;
     }
 
+    /** With a fence, one storage server could fill the catalog, or keep all others from using a name. */
+    static boolean isOpenTo(KeyedRequests.Means means, Request request) {
+        return means.rpc().claims() == null && request.server() == null;
+    }
+
     void start() {
         means.volumes().catalog().lookUp(List.of(name), true, request.priority(), leftNs(), this::found);
     }
@@ -71,8 +76,7 @@ final class NameFence {
             done.accept(new Outcome.Unknown(Outcome.Reason.GONE, reply.effort()));
         } else if (entry.horizon() >= stamp) {
             done.accept(new Outcome.NotApplied(Outcome.Reason.GONE, 0, reply.effort()));
-        } else if (means.rpc().claims() != null) {
-            // With a fence, one storage server could keep all others from using a name.
+        } else if (!isOpenTo(means, request)) {
             done.accept(new Outcome.Unknown(Outcome.Reason.GONE, reply.effort()));
         } else {
             clearedCell = entry.cell();

@@ -5,10 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.catalog.Contacts;
 import dev.tidepool.cell.Action;
+import dev.tidepool.cell.Batch;
+import dev.tidepool.cell.Command;
 import dev.tidepool.cell.Result;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.Verdict;
 import dev.tidepool.cell.VolumeRecord;
+import dev.tidepool.consensus.Accept;
+import dev.tidepool.consensus.Ballot;
+import dev.tidepool.consensus.Consensus;
+import dev.tidepool.consensus.Vote;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.node.Node;
@@ -127,11 +133,10 @@ class AttachGuardTest {
     }
 
     @Test
-    void aServerIsAskedAboutOnceAndNeverByANodeThatHasIt() {
+    void aNodeThatHasTheServerAsksNobody() {
         run(client, attach("s2"));
         long asked = questions();
-        run(client, new Action.Attach("s0", 2, "s2"));
-        run(pool.at(pool.id(20)).node().volumes(), new Action.Attach("s0", 3, "s3"));
+        run(pool.at(pool.id(20)).node().volumes(), new Action.Attach("s0", 2, "s3"));
         assertThat(asked).isEqualTo(2);
         assertThat(questions()).isEqualTo(asked);
     }
@@ -160,6 +165,19 @@ class AttachGuardTest {
         run(client, new Action.Promote("s0", 2));
         assertThat(addServerUnheard("new")).filteredOn(members::contains).hasSizeGreaterThan(3);
         assertThat(run(client, new Action.Attach("s0", 3, "new")).record()).isEqualTo(new VolumeRecord(4, "s0", "new"));
+    }
+
+    @Test
+    void aRefusalSettlesAnEarlierTryThatSomeMembersVotedFor() {
+        var earlier = new Batch(List.of(new Command(1, 1, attach("s22"))));
+        var accept = new Accept(pool.routes.get(0).cell(), 1, new Vote(new Ballot(1, 2), earlier), null);
+        pool.ask(members.get(0), Consensus.ACCEPT, accept);
+        pool.network.isolate(members.subList(0, 1)::contains);
+        assertThat(run(client, attach("s22")).verdict()).isEqualTo(Verdict.NO_SUCH_SERVER);
+
+        pool.network.heal();
+        members.subList(4, 7).forEach(pool::kill);
+        assertThat(run(client, Transaction.READ).record()).isEqualTo(FIRST);
     }
 
     /** Saves it on four nodes, between which and the others nothing passes. Returns the others. */

@@ -10,7 +10,13 @@ import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.consensus.Accept;
 import dev.tidepool.consensus.Consensus;
 import dev.tidepool.consensus.Vote;
+import dev.tidepool.creation.Creation;
+import dev.tidepool.creation.Creator;
+import dev.tidepool.creation.Heritage;
+import dev.tidepool.creation.NewVolume;
 import dev.tidepool.driver.Outcome;
+import dev.tidepool.driver.Request;
+import dev.tidepool.node.Node;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterChange;
@@ -168,6 +174,31 @@ class WatchTest {
         }
         pool.within(Subscription.LEASE_NS, () -> heard.contains(new VolumeRecord(201, "s0", "s1")));
         assertThat(granted).containsSubsequence(heard);
+    }
+
+    @Test
+    void endsWithTheVolumeThoughItsNameWasUsedAgainUnheard() {
+        replaceUnheard(1);
+        pool.within(Subscription.LEASE_NS, () -> deleted);
+        assertThat(heard).containsExactly(FIRST);
+    }
+
+    @Test
+    void asksTheOldCellIfTheNewOneHasTheEpochOfARecoveredVolume() {
+        replaceUnheard(1_800_000_000_000_000L);
+        pool.within(Subscription.LEASE_NS, () -> deleted);
+        assertThat(heard).containsExactly(FIRST);
+    }
+
+    private void replaceUnheard(long leastEpoch) {
+        Node node = pool.at(pool.id(0)).node();
+        pool.network.isolate(party -> party == HOST);
+        pool.<Outcome>await(done -> node.submit("v0", Request.of(new Action.Delete(), SECOND), done));
+        var next = new NewVolume("v0", "s2", null, leastEpoch, Heritage.NONE);
+        Creation creation =
+                pool.await(done -> new Creator(node.rpc(), node.roster().view()).create(next, done));
+        assertThat(creation.status()).isEqualTo(Creation.Status.CREATED);
+        pool.network.heal();
     }
 
     @Test

@@ -26,11 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The operations that wait for one cell, in order, and the rules for what each may be told. */
 final class Backlog {
-    /** Sixteen full slots. Past it a request is refused at once, but a promote has room of its own. */
-    private static final int MAX_WAITING = 512;
-
     private static final int PROMOTE_RESERVE = 16;
-    private static final long FULL_RETRY_NS = 50 * Scheduler.MS;
 
     /** Half the receipts that a cell keeps, so that one slot never wipes out those of the one before. */
     private static final int MAX_BATCH_COMMANDS = 32;
@@ -60,8 +56,8 @@ final class Backlog {
         operation.effortAtStart = spent;
         operation.startNs = scheduler.nowNs();
         boolean urgent = operation.request.priority() == Priority.FAILOVER;
-        if (waiting.size() >= MAX_WAITING + (urgent ? PROMOTE_RESERVE : 0)) {
-            hintAlone(operation, FULL_RETRY_NS);
+        if (waiting.size() >= Driver.MAX_WAITING + (urgent ? PROMOTE_RESERVE : 0)) {
+            hintAlone(operation, Driver.FULL_RETRY_NS);
             giveUp(operation, Outcome.Reason.OVERLOADED);
             return;
         }
@@ -100,7 +96,7 @@ final class Backlog {
     long lastEpochToWrite() {
         long last = 0;
         for (Operation operation : waiting) {
-            if (!operation.action.readOnly()) {
+            if (!operation.action.readOnly() && !operation.isOutsiderTo(route.record())) {
                 last = Math.max(last, operation.inPlay() ? Action.ANY_EPOCH : operation.action.lastEpoch());
             }
         }
@@ -118,7 +114,10 @@ final class Backlog {
     }
 
     void beginPrepare() {
-        waiting.forEach(operation -> operation.prepared = true);
+        for (Operation operation : waiting) {
+            operation.prepared = true;
+            operation.sidelined = !operation.action.readOnly() && operation.isOutsiderTo(route.record());
+        }
     }
 
     /**
@@ -220,9 +219,9 @@ final class Backlog {
         return unchanged;
     }
 
-    /** Members promise nothing to a credential that the record does not name, so no slot can settle its writes. */
+    /** A server that the record does not name gets no slot, under its credential or its token. */
     private boolean settleAsOutsider(Operation operation, CellState state) {
-        if (operation.isProposed() || !operation.isFresh(state) || mayChange(state.record())) {
+        if (operation.isProposed() || !operation.isFresh(state) || mayChange(operation, state.record())) {
             return false;
         }
         Effect effect = operation.action.applyTo(state);
@@ -234,9 +233,11 @@ final class Backlog {
         return true;
     }
 
-    private boolean mayChange(VolumeRecord record) {
+    private boolean mayChange(Operation operation, VolumeRecord record) {
         Claims own = rpc.claims();
-        return own == null || own.isServer(record.primary()) || own.isServer(record.secondary());
+        return own == null
+                ? !operation.isOutsiderTo(record)
+                : own.isServer(record.primary()) || own.isServer(record.secondary());
     }
 
     /** Of an action that this state refuses: whether that binds the other tries of its key, as an epoch has one record. */
@@ -277,7 +278,7 @@ final class Backlog {
             if (commands.size() == MAX_BATCH_COMMANDS || bytes > MAX_BATCH_BYTES) {
                 break;
             }
-            if (!operation.action.readOnly()) {
+            if (!operation.action.readOnly() && !operation.isOutsiderTo(before.record())) {
                 if (!operation.canUse(before)) {
                     break;
                 }
@@ -299,7 +300,9 @@ final class Backlog {
                 .filter(command -> command.id() != Command.ANONYMOUS && Operation.changesRecord(command.action()))
                 .toList();
         if (suspects.size() == 1) {
-            waiting.forEach(operation -> operation.vetoed |= operation.isProposedAs(suspects.get(0)));
+            waiting.stream()
+                    .filter(operation -> operation.mayBeVetoed() && operation.isProposedAs(suspects.get(0)))
+                    .forEach(operation -> operation.refusal = Verdict.BARRED);
         }
         oneChangeToASlot = true;
     }

@@ -2,6 +2,7 @@ package dev.tidepool.driver;
 
 import dev.tidepool.cell.Location;
 import dev.tidepool.env.LongMap;
+import dev.tidepool.env.Scheduler;
 import dev.tidepool.limiter.ClientLimiter;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
@@ -9,6 +10,11 @@ import java.util.function.Consumer;
 
 /** Runs requests against cells. Outcomes are delivered on the loop, never from within {@link #submit}. */
 public final class Driver {
+    /** Sixteen full slots of one cell. Past it a request is refused at once, but a promote has room of its own. */
+    public static final int MAX_WAITING = 512;
+
+    public static final long FULL_RETRY_NS = 50 * Scheduler.MS;
+
     final Rpc rpc;
     final DecisionBroadcaster decisions;
     final Locator locator;

@@ -5,12 +5,10 @@ import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Command;
 import dev.tidepool.cell.Effect;
 import dev.tidepool.cell.Result;
-import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.Verdict;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.Priority;
-import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -33,8 +31,12 @@ final class Operation {
     /** Whether members were asked to vote for its takeover, which carries no id. */
     boolean claimed;
 
-    /** Whether members would not vote for it. It is then proposed as a refusal, which binds its other tries too. */
-    boolean vetoed;
+    /** Why it may not take effect, if a server that it names is the cause. It is then proposed as a refusal. */
+    @Nullable
+    Verdict refusal;
+
+    /** Whether the running first phase left it out, since its server had no copy in the known record. */
+    boolean sidelined;
 
     boolean finished;
 
@@ -55,6 +57,7 @@ final class Operation {
         this.request = request;
         this.action = request.action();
         this.done = done;
+        this.refusal = request.refusal();
         this.sizeBytes = request.checkedSizeBytes();
         Request.Key key = action.readOnly() ? null : request.key();
         this.shared = key != null;
@@ -70,7 +73,7 @@ final class Operation {
 
     /** A volume is short of a copy until it is done. One that is bound to be refused must not hold off one that is not. */
     boolean isUrgent(@Nullable VolumeRecord known) {
-        if (vetoed) {
+        if (refusal != null) {
             return false;
         }
         if (action instanceof Action.Promote promote) {
@@ -94,7 +97,9 @@ final class Operation {
 
     /** Whether it needs no keys, and no receipt that another driver may have caused. */
     boolean needsOnlyRecord() {
-        return !shared && (action instanceof Action.Promote || action instanceof Action.Attach);
+        return !shared
+                && refusal != Verdict.NO_SUCH_SERVER
+                && (action instanceof Action.Promote || action instanceof Action.Attach);
     }
 
     boolean canUse(CellState state) {
@@ -109,7 +114,13 @@ final class Operation {
     }
 
     boolean mayBeVetoed() {
-        return !vetoed && changesRecord(action);
+        return refusal == null && changesRecord(action);
+    }
+
+    /** Whether it is for a server with no copy. Such a one takes no slot, where it would push out the receipts of others. */
+    boolean isOutsiderTo(@Nullable VolumeRecord record) {
+        String server = request.server();
+        return server != null && record != null && !record.hasCopyOn(server);
     }
 
     boolean isProposedAs(Command command) {
@@ -128,7 +139,9 @@ final class Operation {
         // A value stands for one slot, so a stamp that passes the horizon there cannot let it be applied twice.
         boolean overtaken = before.receipts().mayHaveDropped(stamp) && isTrackedTo(before);
         return new Command(
-                id, overtaken ? before.receipts().nextStamp() : stamp, vetoed ? Transaction.REFUSAL : action);
+                id,
+                overtaken ? before.receipts().nextStamp() : stamp,
+                refusal == null ? action : ServerRefusal.spell(refusal));
     }
 
     @Nullable
@@ -137,12 +150,7 @@ final class Operation {
             return reseat.shownBy(state);
         }
         Result result = inPlay() ? state.receipts().find(id) : null;
-        if (!vetoed || result == null || result.verdict() != Verdict.REFUSED) {
-            return result;
-        }
-        CellState then = CellState.first(state.cell(), state.membership().seats(), state.name(), result.record());
-        boolean onlyVetoed = action.applyTo(then).result().verdict() == Verdict.OK;
-        return onlyVetoed ? new Result(Verdict.BARRED, result.record(), List.of()) : result;
+        return result == null ? null : ServerRefusal.read(action, result, state);
     }
 
     boolean forgottenBy(CellState state) {

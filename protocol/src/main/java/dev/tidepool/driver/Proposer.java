@@ -205,6 +205,8 @@ final class Proposer {
             chooseValue(state, tally, ballot);
         } else if (wantsSlot && preparing.recordOnly() && tally.promised(ballot.lifted())) {
             chooseValue(state, tally, ballot.lifted());
+        } else if (!wantsSlot && backlog.any(each -> each.sidelined && !each.isOutsiderTo(route.record()))) {
+            nextRound();
         } else if (catchUpMembers(call)) {
             if (wantsSlot) {
                 standBackIfOutbid(call, tally, ballot);

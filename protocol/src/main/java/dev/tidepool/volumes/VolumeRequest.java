@@ -14,6 +14,7 @@ import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.rpc.Priority;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -26,10 +27,23 @@ final class VolumeRequest {
     private final Scheduler scheduler;
     private final Driver driver;
     private final RouteResolver resolver;
+    private final WriteOrder order;
     private final String name;
-    private final Request request;
     private final Consumer<Outcome> done;
     private final long deadlineNs;
+
+    private Request request;
+
+    /** Whether nothing but a route and its turn is needed. */
+    private boolean checked;
+
+    private @Nullable Route offered;
+    private Scheduler.@Nullable Timer turnTimer;
+
+    /** Rises when a look-up under way is no longer needed. */
+    private int step;
+
+    private long endedCell;
 
     /** Apart from the first attempt, which every outcome counts. */
     private Effort spent = Effort.NONE;
@@ -44,25 +58,97 @@ final class VolumeRequest {
             Scheduler scheduler,
             Driver driver,
             RouteResolver resolver,
+            WriteOrder order,
             String name,
             Request request,
             Consumer<Outcome> done) {
         this.scheduler = scheduler;
         this.driver = driver;
         this.resolver = resolver;
+        this.order = order;
         this.name = name;
         this.request = request;
         this.done = done;
         this.deadlineNs = scheduler.nowNs() + request.timeoutNs();
     }
 
-    void send(Route route) {
-        var timed = new Request(request.action(), request.priority(), leftNs(), request.key());
-        driver.submit(route, timed, outcome -> heard(route, outcome));
+    /** Keeps its place among the volume's writes until {@link #start}. */
+    void takePlace() {
+        if (!request.action().readOnly()) {
+            order.join(name, this);
+        }
     }
 
-    void lookUp(boolean fresh) {
-        resolver.lookUp(name, fresh, request.priority(), leftNs(), this::found);
+    void start(Request asChecked) {
+        request = asChecked;
+        checked = true;
+        Route route = resolver.routes.get(name);
+        if (route == null) {
+            lookUp(false);
+        } else {
+            proceed(route);
+        }
+    }
+
+    private void proceed(Route route) {
+        if (request.action().readOnly() || order.waiting(name) == 0) {
+            send(route);
+        } else {
+            takePlace();
+            offered = route;
+            order.share(name, route);
+        }
+    }
+
+    void offer(Route route) {
+        if (route.cell() != endedCell) {
+            offered = route;
+        }
+    }
+
+    /** Returns whether it has gone to the driver. */
+    boolean sendIfReady(boolean behindAnother) {
+        if (!checked || offered == null) {
+            return false;
+        }
+        if (!behindAnother || request.priority() == Priority.FAILOVER) {
+            send(offered);
+            return true;
+        }
+        if (turnTimer == null) {
+            step++;
+            turnTimer = scheduler.after(leftNs(), () -> {
+                order.leave(name, this);
+                giveUp(Outcome.Reason.NO_MAJORITY, 0);
+            });
+        }
+        return false;
+    }
+
+    private void send(Route route) {
+        step++;
+        offered = null;
+        if (turnTimer != null) {
+            turnTimer.cancel();
+            turnTimer = null;
+        }
+        driver.submit(route, request.within(leftNs()), outcome -> heard(route, outcome));
+    }
+
+    private void lookUp(boolean fresh) {
+        takePlace();
+        int asked = step;
+        resolver.lookUp(name, fresh, request.priority(), leftNs(), reply -> {
+            if (step == asked) {
+                found(reply);
+            }
+        });
+    }
+
+    /** For one that was never started. */
+    void turnAway(long retryAfterNs) {
+        spent = new Effort(0, 0, 1);
+        scheduler.soon(() -> giveUp(Outcome.Reason.OVERLOADED, retryAfterNs));
     }
 
     private void heard(Route route, Outcome outcome) {
@@ -111,7 +197,8 @@ final class VolumeRequest {
     }
 
     /** The name may have a new cell by now, so the end of this one does not show that there is no such volume. */
-    private void follow(long endedCell) {
+    private void follow(long cell) {
+        endedCell = cell;
         resolver.routes.drop(name, endedCell);
         spent = spent.plus(new Effort(0, 1, 0));
         lookUp(true);
@@ -120,18 +207,19 @@ final class VolumeRequest {
     private void found(CatalogReply<Entries> reply) {
         spent = spent.plus(reply.effort());
         Entries entries = reply.answer();
+        Location location = entries == null ? null : entries.first().location();
+        if (location != null && (deleted == null || deleted.cell() != location.cell())) {
+            proceed(resolver.adopt(name, location));
+            return;
+        }
+        order.leave(name, this);
         if (entries == null) {
             boolean hinted = reply.retryAfterNs() > 0;
             giveUp(hinted ? Outcome.Reason.OVERLOADED : Outcome.Reason.NO_MAJORITY, reply.retryAfterNs());
-            return;
-        }
-        Location location = entries.first().location();
-        if (location == null) {
+        } else if (location == null) {
             noSuchVolume(entries.first());
-        } else if (deleted == null || deleted.cell() != location.cell()) {
-            send(resolver.adopt(name, location));
         } else {
-            bury(deleted, this::reportNoSuchVolume);
+            bury(Objects.requireNonNull(deleted), this::reportNoSuchVolume);
         }
     }
 

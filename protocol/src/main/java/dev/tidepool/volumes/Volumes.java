@@ -42,6 +42,7 @@ public final class Volumes {
     private final RouteCache routes;
     private final RouteResolver resolver;
     private final AttachGuard attaches;
+    private final WriteOrder order = new WriteOrder();
     private FailoverListener failovers = (waitNs, answered) -> {};
     private boolean refreshing;
 
@@ -59,7 +60,7 @@ public final class Volumes {
         this.routes = new RouteCache(cachedRoutes);
         this.resolver = new RouteResolver(rpc, contacts, routes, mode);
         this.driver = resolver.driver;
-        this.attaches = new AttachGuard(rpc, contacts, routes, this::run);
+        this.attaches = new AttachGuard(rpc, contacts, routes);
     }
 
     /** Keeps fewer routes, if they could take more than this. Each holds its cell's last state. Call it before any request. */
@@ -75,29 +76,30 @@ public final class Volumes {
     public void submit(String name, Request request, Consumer<Outcome> done) {
         if (CredentialGuard.forbids(rpc.claims(), request.action())) {
             rpc.scheduler().soon(() -> done.accept(new Outcome.NotApplied(Outcome.Reason.FORBIDDEN, 0, Effort.NONE)));
-        } else if (request.action() instanceof Action.Attach attach) {
-            attaches.submit(name, request, attach, done);
-        } else {
-            run(name, request, done);
+            return;
         }
-    }
-
-    private void run(String name, Request request, Consumer<Outcome> done) {
+        if (routes.get(name) == null) {
+            Names.check("volume", name);
+        }
+        request.checkedSizeBytes();
         var volumeRequest = new VolumeRequest(
                 rpc.scheduler(),
                 driver,
                 resolver,
+                order,
                 name,
                 request,
                 CredentialGuard.explaining(rpc, timed(request, done)));
-        Route route = routes.get(name);
-        if (route != null) {
-            volumeRequest.send(route);
-            return;
+        boolean mayWait =
+                request.priority() != Priority.FAILOVER && !request.action().readOnly();
+        if (mayWait && order.waiting(name) >= Driver.MAX_WAITING) {
+            volumeRequest.turnAway(Driver.FULL_RETRY_NS);
+        } else if (request.action() instanceof Action.Attach attach) {
+            volumeRequest.takePlace();
+            attaches.check(name, request, attach, volumeRequest::start);
+        } else {
+            volumeRequest.start(request);
         }
-        Names.check("volume", name);
-        request.checkedSizeBytes();
-        volumeRequest.lookUp(false);
     }
 
     public void onFailover(FailoverListener listener) {

@@ -1,9 +1,11 @@
 package dev.tidepool.watch;
 
+import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Location;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.consensus.Quorum;
 import dev.tidepool.driver.Outcome;
+import dev.tidepool.driver.Route;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.watch.Notices.Notice;
 import java.util.HashMap;
@@ -23,6 +25,9 @@ final class Watch {
 
     private static final long READ_AGAIN_NS = 500 * Scheduler.MS;
 
+    /** A restored or recovered volume's epoch is at least the time in microseconds since 1970. */
+    private static final long LEAST_REVIVED_EPOCH = 1_000_000;
+
     final String name;
     final Set<Watcher.Listener> listeners = new LinkedHashSet<>(2);
 
@@ -36,6 +41,9 @@ final class Watch {
     private Outcome.@Nullable Reason trouble;
     private long votedEpoch;
     private boolean ended;
+
+    /** A cell that has lost the name, and of which nobody says that it was deleted. */
+    private long recoveredCell;
 
     Watch(Watcher watcher, Scheduler scheduler, String name) {
         this.watcher = watcher;
@@ -86,6 +94,10 @@ final class Watch {
         }
         if (outcome instanceof Outcome.Answered answered) {
             Location now = answered.state().location();
+            if (location != null && now.cell() != location.cell() && location.cell() != recoveredCell) {
+                askWhatBecameOf(location, answered.state().record());
+                return;
+            }
             if (location == null || now.cell() != location.cell() || now.generation() > location.generation()) {
                 leaveMembers();
                 location = now;
@@ -97,16 +109,47 @@ final class Watch {
             }
             learn(answered.state().record());
         } else if (outcome instanceof Outcome.NotApplied failed && failed.reason() == Outcome.Reason.GONE) {
-            List<Watcher.Listener> told = List.copyOf(listeners);
-            end();
-            told.forEach(Watcher.Listener::deleted);
+            endAsDeleted();
         } else {
-            Outcome.Reason why = Objects.requireNonNull(outcome.reason());
-            trouble = why;
-            again.cancel();
-            again = scheduler.after(READ_AGAIN_NS, this::read);
-            tell(listener -> listener.cannotHear(why));
+            readLater(Objects.requireNonNull(outcome.reason()));
         }
+    }
+
+    /** The name has another cell: the volume was recovered, or it was deleted and this is another. */
+    private void askWhatBecameOf(Location old, VolumeRecord successor) {
+        if (successor.epoch() < LEAST_REVIVED_EPOCH) {
+            endAsDeleted();
+            return;
+        }
+        var route = new Route(name, old, null);
+        watcher.readCell(route, outcome -> {
+            if (ended) {
+                return;
+            }
+            CellState last = route.state();
+            Outcome.Reason why = outcome.reason();
+            if (last != null && last.deleted()) {
+                endAsDeleted();
+            } else if (why == null || why == Outcome.Reason.GONE) {
+                recoveredCell = old.cell();
+                read();
+            } else {
+                readLater(why);
+            }
+        });
+    }
+
+    private void endAsDeleted() {
+        List<Watcher.Listener> told = List.copyOf(listeners);
+        end();
+        told.forEach(Watcher.Listener::deleted);
+    }
+
+    private void readLater(Outcome.Reason why) {
+        trouble = why;
+        again.cancel();
+        again = scheduler.after(READ_AGAIN_NS, this::read);
+        tell(listener -> listener.cannotHear(why));
     }
 
     void memberFellSilent() {

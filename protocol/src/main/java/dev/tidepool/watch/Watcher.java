@@ -6,6 +6,7 @@ import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
+import dev.tidepool.driver.Route;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.topology.Names;
@@ -15,6 +16,7 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One party's watches. With none, it has no timer. */
@@ -108,6 +110,11 @@ public final class Watcher {
     void read(Watch watch) {
         toRead.add(watch);
         startReads();
+    }
+
+    /** Reads one cell, whatever its name stands for by now. */
+    void readCell(Route route, Consumer<Outcome> done) {
+        volumes.driver().submit(route, Request.of(Transaction.READ, READ_TIMEOUT_NS), done);
     }
 
     private void startReads() {

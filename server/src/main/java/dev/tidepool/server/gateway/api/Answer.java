@@ -116,6 +116,10 @@ record Answer(Code code, Reply reply) {
         return record.secondary() == null ? shown : shown.setSecondary(record.secondary());
     }
 
+    Answer showing(VolumeRecord record) {
+        return new Answer(code, reply.toBuilder().setRecord(shown(record)).build());
+    }
+
     /** For a request that changes nothing. */
     static Answer noMajority() {
         return retryable(Code.UNAVAILABLE, Outcome.Reason.NO_MAJORITY, 0);
@@ -182,11 +186,7 @@ record Answer(Code code, Reply reply) {
             case FULL -> reply(code, "full", FULL);
             case GONE -> reply(code, "no_such_volume", "there is no such volume");
             case FORGOTTEN -> reply(code, "forgotten", FORGOTTEN);
-            case FORBIDDEN ->
-                reply(
-                        code,
-                        "forbidden",
-                        "the agent's credential changes only the volumes of which its server has a copy");
+            case FORBIDDEN -> reply(code, "forbidden", "a server changes only the volumes of which it has a copy");
             case CREDENTIAL_EXPIRED -> reply(code, "credential_expired", REFUSED + Denial.EXPIRED.because());
             case CREDENTIAL_REVOKED -> reply(code, "credential_revoked", REFUSED + Denial.REVOKED.because());
             case KEY_UNKNOWN -> reply(code, "key_unknown", REFUSED + Denial.UNKNOWN_KEY.because());

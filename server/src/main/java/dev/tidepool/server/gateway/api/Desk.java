@@ -1,8 +1,6 @@
 package dev.tidepool.server.gateway.api;
 
 import dev.tidepool.cell.Action;
-import dev.tidepool.cell.Result;
-import dev.tidepool.cell.Verdict;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.clock.ClusterClock;
 import dev.tidepool.creation.Creation;
@@ -10,7 +8,9 @@ import dev.tidepool.creation.NewVolume;
 import dev.tidepool.driver.Effort;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
+import dev.tidepool.driver.Route;
 import dev.tidepool.inventory.Inventory;
+import dev.tidepool.retry.KeyedPromote;
 import dev.tidepool.retry.KeyedRequests;
 import dev.tidepool.retry.KeyedWrite;
 import dev.tidepool.rpc.Denial;
@@ -54,14 +54,25 @@ final class Desk {
 
     void submit(String volume, Request request, Consumer<Answer> done) {
         Request.Key key = request.key();
-        Consumer<Outcome> answer = outcome -> done.accept(Answer.of(outcome));
+        Consumer<Outcome> answer = outcome -> done.accept(answerFor(volume, outcome));
         if (key == null) {
             backend.submit(volume, request, answer);
-        } else if (request.action() instanceof Action.Promote promote) {
-            promote(volume, promote, request, key, answer);
+        } else if (request.action() instanceof Action.Promote) {
+            long stamp = isDue(key) ? key.stamp() : clock.isKnown() ? clock.nowUs() : 1;
+            new KeyedPromote(backend.rpc().scheduler(), (next, then) -> backend.submit(volume, next, then), request)
+                    .start(stamp, answer);
         } else {
             unlessAhead(key, done, () -> keyed.write(volume, request, answer));
         }
+    }
+
+    /** A server that may not write is still shown who holds the volume, as far as this party knows. */
+    private Answer answerFor(String volume, Outcome outcome) {
+        Route route =
+                outcome.reason() == Outcome.Reason.FORBIDDEN ? backend.volumes().route(volume) : null;
+        VolumeRecord record = route == null ? null : route.record();
+        Answer answer = Answer.of(outcome);
+        return record == null ? answer : answer.showing(record);
     }
 
     void watch(Order.Watch order, long timeoutNs, CompletionStage<?> hungUp, Consumer<Answer> done) {
@@ -101,34 +112,6 @@ final class Desk {
 
     private boolean isDue(Request.Key key) {
         return clock.isKnown() && key.stamp() <= clock.nowUs() + KeyedWrite.MAX_AHEAD_US;
-    }
-
-    /** An epoch ends only once, so a promote's stamp does not guard against a second effect, and any stamp will do. */
-    private void promote(
-            String volume, Action.Promote promote, Request request, Request.Key key, Consumer<Outcome> done) {
-        long deadlineNs = nowNs() + request.timeoutNs();
-        Request.Key due = isDue(key) ? key : new Request.Key(key.id(), clock.isKnown() ? clock.nowUs() : 1);
-        backend.submit(volume, new Request(promote, request.priority(), request.timeoutNs(), due), outcome -> {
-            if (outcome instanceof Outcome.Unknown unknown && unknown.reason() == Outcome.Reason.FORGOTTEN) {
-                Request afresh = Request.of(promote, Math.max(0, deadlineNs - nowNs()));
-                backend.submit(volume, afresh, again -> done.accept(ofAllTries(promote, again, outcome)));
-            } else {
-                done.accept(outcome);
-            }
-        });
-    }
-
-    /** A refusal of a try with no key holds for the earlier tries only while the record shows who ended the epoch. */
-    private static Outcome ofAllTries(Action.Promote promote, Outcome afresh, Outcome forgotten) {
-        if (afresh instanceof Outcome.Answered answered) {
-            Result result = answered.result();
-            VolumeRecord record = result.record();
-            boolean lost =
-                    record.epoch() == promote.epoch() + 1 && !record.primary().equals(promote.server());
-            return result.verdict() == Verdict.OK || lost ? afresh : forgotten;
-        }
-        boolean gone = afresh instanceof Outcome.NotApplied failed && failed.reason() == Outcome.Reason.GONE;
-        return gone ? forgotten : NO_MAJORITY;
     }
 
     private long nowNs() {

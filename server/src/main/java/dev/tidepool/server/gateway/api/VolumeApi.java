@@ -160,11 +160,14 @@ public final class VolumeApi {
     private static Request requestOf(Exchange exchange, Order.Act order) {
         Action action = order.action();
         Request plain = Request.of(action, timeoutOf(exchange).toNanos());
+        if (exchange.caller().role() == Caller.Role.SERVER) {
+            plain = plain.forServer(exchange.caller().name());
+        }
         String key = exchange.header(RequestKeys.HEADER);
         if (action.readOnly() || (key == null && action instanceof Action.Promote)) {
             return plain;
         }
-        return new Request(action, plain.priority(), plain.timeoutNs(), RequestKeys.of(key, exchange.caller(), order));
+        return plain.withKey(RequestKeys.of(key, exchange.caller(), order));
     }
 
     private static Duration timeoutOf(Exchange exchange) {

@@ -1,0 +1,232 @@
+package dev.tidepool.retry;
+
+import static dev.tidepool.env.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidepool.cell.Action;
+import dev.tidepool.cell.Result;
+import dev.tidepool.cell.Transaction;
+import dev.tidepool.cell.Verdict;
+import dev.tidepool.cell.VolumeRecord;
+import dev.tidepool.clock.ClusterClock;
+import dev.tidepool.creation.Creation;
+import dev.tidepool.creation.Creator;
+import dev.tidepool.creation.NewVolume;
+import dev.tidepool.driver.Outcome;
+import dev.tidepool.driver.Request;
+import dev.tidepool.node.Node;
+import dev.tidepool.repair.Pool;
+import dev.tidepool.roster.RosterChange;
+import dev.tidepool.rpc.Rpc;
+import dev.tidepool.testing.KnownBug;
+import dev.tidepool.topology.Site;
+import dev.tidepool.volumes.Volumes;
+import dev.tidepool.wire.Bytes;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What the tries of one key are told by a node. The volume v0 is on s0 and s1. */
+class KeyedRequestsTest {
+    private static final VolumeRecord FIRST = new VolumeRecord(1, "s0", "s1");
+    private static final Bytes KEY = Bytes.utf8("k");
+
+    private final Pool pool = new Pool(1, 14, 7, 1, 1);
+    private final Node node = pool.at(pool.id(0)).node();
+    private final Gateway gateway = new Gateway();
+    private final KeyedRequests keyed = new KeyedRequests(gateway);
+    private long lastId;
+
+    KeyedRequestsTest() {
+        pool.clock.runFor(5 * SECOND);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 70})
+    void aRefusalKeepsItsReasonOnceTheServerIsAddedOrUnbarred(int writesBetween) {
+        pool.change(new RosterChange().barServer("s2", true));
+        Request ofBarred = withKey(new Action.Attach("s0", 1, "s2"));
+        Request ofUnknown = withKey(new Action.Attach("s0", 1, "new"));
+        for (int tries = 0; tries < 2; tries++) {
+            assertThat(result(write("v0", ofBarred))).isEqualTo(new Result(Verdict.BARRED, FIRST, List.of()));
+            assertThat(result(write("v0", ofUnknown))).isEqualTo(new Result(Verdict.NO_SUCH_SERVER, FIRST, List.of()));
+            pool.change(new RosterChange().barServer("s2", false).addServer("new", new Site("z0", "r3")));
+            putMany(writesBetween, "s0", 1);
+        }
+    }
+
+    @Test
+    void aVetoedSwitchoverIsBarredInEveryTry() {
+        pool.change(new RosterChange().barServer("s1", true));
+        Request switchover = withKey(new Action.Switchover("s0", 1));
+        assertThat(result(write("v0", switchover)).verdict()).isEqualTo(Verdict.BARRED);
+        assertThat(result(write("v0", switchover)).verdict()).isEqualTo(Verdict.BARRED);
+    }
+
+    @Test
+    void noSuchVolumeBindsAnAttachWhoseSecondaryIsUnknownToo() {
+        Request attach = withKey(new Action.Attach("s0", 1, "new"));
+        assertNoSuchVolume(write("later", attach));
+        pool.change(new RosterChange().addServer("new", new Site("z0", "r3")));
+        create("later", "s1", null);
+        assertThat(write("later", attach).reason()).isEqualTo(Outcome.Reason.FORGOTTEN);
+    }
+
+    @Test
+    void theNextVolumeOfANameGivesNoOtherAnswerToAWriteThatFoundNone() {
+        pool.await((Consumer<Outcome> done) -> node.submit("v0", Request.of(new Action.Delete(), SECOND), done));
+        Request put = withKey(Transaction.put("s0", 1, KEY, KEY));
+        assertNoSuchVolume(write("v0", put));
+        create("v0", "s1", null);
+        assertThat(write("v0", put).reason()).isEqualTo(Outcome.Reason.FORGOTTEN);
+    }
+
+    @Test
+    void theRetryOfACreationIsGrantedThoughItsServerWasBarredSince() {
+        Request.Key key = newKey();
+        assertThat(create("made", "s2", key)).isEqualTo(Creation.Status.CREATED);
+        pool.change(new RosterChange().barServer("s2", true));
+        assertThat(create("made", "s2", key)).isEqualTo(Creation.Status.CREATED);
+        assertThat(create("made", "s2", newKey())).isEqualTo(Creation.Status.BAD_INPUT);
+        assertThat(create("other", "s2", newKey())).isEqualTo(Creation.Status.BAD_INPUT);
+        assertThat(create("", "s1", newKey())).isEqualTo(Creation.Status.BAD_INPUT);
+    }
+
+    @Test
+    void aServerWithNoCopyLeavesNoTraceInAVolumeOrInTheCatalog() {
+        long cell = pool.routes.get(0).cell();
+        Request stale = withKey(Transaction.put("s3", 1, KEY, KEY)).forServer("s3");
+        Request early = withKey(Transaction.put("s3", 2, KEY, KEY)).forServer("s3");
+        assertThat(result(write("v0", stale))).isEqualTo(new Result(Verdict.REFUSED, FIRST, List.of()));
+        assertThat(write("v0", early).reason()).isEqualTo(Outcome.Reason.FORBIDDEN);
+        pool.clock.runFor(SECOND);
+        assertThat(pool.newest(cell).slot()).isZero();
+
+        Request.Key older = newKey();
+        assertThat(write("free", early).reason()).isEqualTo(Outcome.Reason.GONE);
+        assertThat(create("free", "s1", older)).isEqualTo(Creation.Status.CREATED);
+    }
+
+    @Test
+    void aServerThatWasAttachedBehindTheNodesBackIsServedAndADeposedOneFindsItsResult() {
+        Request put = withKey(Transaction.put("s0", 1, KEY, KEY)).forServer("s0");
+        Result first = result(write("v0", put));
+        pool.answer(0, new Action.Attach("s0", 1, "s3"));
+        assertThat(result(promote(withKey(new Action.Promote("s3", 2)).forServer("s3")))
+                        .record())
+                .isEqualTo(new VolumeRecord(3, "s3", null));
+        assertThat(result(write("v0", put))).isEqualTo(first);
+    }
+
+    @Test
+    void aPromoteFromAFastClockIsNotRefusedOnceItsGrantIsForgotten() {
+        Request promote = Request.of(new Action.Promote("s1", 1), SECOND)
+                .withKey(new Request.Key(99_999, node.clock().nowUs() + 30_000_000));
+        assertThat(result(promote(promote)).verdict()).isEqualTo(Verdict.OK);
+        write("v0", withKey(new Action.Attach("s1", 2, "s2")));
+        putMany(70, "s1", 3);
+        assertThat(promote(promote).reason()).isEqualTo(Outcome.Reason.FORGOTTEN);
+        write("v0", withKey(new Action.Delete()));
+        assertThat(promote(promote)).isInstanceOf(Outcome.Unknown.class);
+    }
+
+    @Test
+    void aServerWithNoCopyGetsTheSameRecordInEachTry() {
+        Request put = withKey(Transaction.put("s3", 1, KEY, KEY)).forServer("s3");
+        Result first = result(write("v0", put));
+        pool.answer(0, new Action.Promote("s1", 1));
+        Result again = result(write("v0", put));
+        assertThat(again.verdict()).isEqualTo(first.verdict());
+        KnownBug.expect(
+                "agent-refusal-not-kept", "epoch=2", () -> assertThat(again).isEqualTo(first));
+    }
+
+    /** With the present as its stamp, as a node sends one whose key is ahead. */
+    private Outcome promote(Request request) {
+        return pool.await(
+                done -> new KeyedPromote(node.rpc().scheduler(), (next, then) -> node.submit("v0", next, then), request)
+                        .start(node.clock().nowUs(), done));
+    }
+
+    @Test
+    void aLateTryOfACreationWithNoKeyDoesNotBringADeletedVolumeBack() {
+        create("brief", "s1", null);
+        write("brief", withKey(new Action.Delete()));
+        Creation.Status late = create("brief", "s1", null);
+        KnownBug.expect(
+                "late-create-revives-volume", "CREATED", () -> assertThat(late).isNotEqualTo(Creation.Status.CREATED));
+    }
+
+    private void putMany(int count, String primary, long epoch) {
+        for (int i = 0; i < count; i++) {
+            assertThat(result(write("v0", withKey(Transaction.put(primary, epoch, KEY, KEY))))
+                            .verdict())
+                    .isEqualTo(Verdict.OK);
+        }
+    }
+
+    private Request.Key newKey() {
+        return new Request.Key(++lastId, node.clock().nowUs());
+    }
+
+    private Request withKey(Action action) {
+        Request plain = Request.of(action, 10 * SECOND);
+        return new Request(action, plain.priority(), plain.timeoutNs(), newKey());
+    }
+
+    private Outcome write(String volume, Request request) {
+        return pool.await(done -> keyed.write(volume, request, done));
+    }
+
+    private Creation.Status create(String name, String secondary, Request.@Nullable Key key) {
+        var volume = new NewVolume(name, "s0", secondary);
+        Creation creation = pool.await(done -> {
+            if (key == null) {
+                gateway.create(volume, null, done);
+            } else {
+                keyed.create(volume, key, done);
+            }
+        });
+        return creation.status();
+    }
+
+    private static Result result(Outcome outcome) {
+        assertThat(outcome).isInstanceOf(Outcome.Answered.class);
+        return ((Outcome.Answered) outcome).result();
+    }
+
+    private static void assertNoSuchVolume(Outcome outcome) {
+        assertThat(outcome).isInstanceOf(Outcome.NotApplied.class);
+        assertThat(outcome.reason()).isEqualTo(Outcome.Reason.GONE);
+    }
+
+    private final class Gateway implements KeyedRequests.Means {
+        @Override
+        public ClusterClock clock() {
+            return node.clock();
+        }
+
+        @Override
+        public Rpc rpc() {
+            return node.rpc();
+        }
+
+        @Override
+        public Volumes volumes() {
+            return node.volumes();
+        }
+
+        @Override
+        public void submit(String volume, Request request, Consumer<Outcome> done) {
+            node.submit(volume, request, done);
+        }
+
+        @Override
+        public void create(NewVolume volume, Request.@Nullable Key key, Consumer<Creation> done) {
+            new Creator(node.rpc(), node.roster().view()).create(volume, key, done);
+        }
+    }
+}

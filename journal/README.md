@@ -57,6 +57,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | [cheap-repair](cheap-repair.md) | Swaps go in batches, under one pacer | Current, but its pace in a storm is replaced by [failovers-first](failovers-first.md) |
 | [failovers-first](failovers-first.md) | Background work sits out a storm and takes slow turns; what renewal and a crowded start cost | Current |
 | [drained-too-soon](drained-too-soon.md) | A drain ends only when the catalog has its moves | Current |
+| [handover](handover.md) | Former members finish a move, and a drain counts every row until that is proved | Current |
 
 ## Storage servers
 

@@ -54,5 +54,7 @@ seats yet, and so also looked drained. It now counts one until it knows. The new
 
 ## Limits
 
+[The hand-over](handover.md) has since replaced this count, and ended these limits.
+
 - If the former members die and the newcomer restarts before the write, only the scrub mends it.
 - `status` calls such a cell lost, and `recover` rightly leaves it alone.

@@ -18,6 +18,15 @@ public final class Catalog {
     private final Publisher publisher;
     private final ShardService service;
 
+    /** What became of a move. */
+    public enum Publication {
+        /** The catalog durably has this location, or a later one. */
+        WRITTEN,
+        /** The catalog does not name the cell. Its creator may yet claim the name, for the first location. */
+        UNNAMED,
+        GIVEN_UP
+    }
+
     /** What a look-up shows of a shard's entry. */
     public interface View {
         CatalogEntry applyTo(int shard, String name, CatalogEntry entry);
@@ -43,11 +52,8 @@ public final class Catalog {
         return client;
     }
 
-    /**
-     * Records where a volume's cell has moved to. {@code done} hears true once the catalog durably has this location
-     * or a later one, or does not name the cell; false if it gave up. Shards' own moves reach the roster unasked.
-     */
-    public void publish(String volume, Location location, Consumer<Boolean> done) {
+    /** Records where a volume's cell has moved to. */
+    public void publish(String volume, Location location, Consumer<Publication> done) {
         publisher.publish(new Amendment.Move(Names.check("volume", volume), location), done);
     }
 }

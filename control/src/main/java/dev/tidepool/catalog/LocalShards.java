@@ -39,6 +39,15 @@ final class LocalShards {
                 scheduler.soon(() -> roster.publishShard(shard, state.location()));
             }
         });
+        // The roster's rows are saved late, so a restart may have lost a move that the shard's own row has.
+        scheduler.soon(() -> {
+            for (int number = 0; number < map.count(); number++) {
+                Shard shard = find(number);
+                if (shard != null && !shard.location().equals(map.locate(number))) {
+                    roster.publishShard(number, shard.location());
+                }
+            }
+        });
     }
 
     /** Null until the roster says where the shard is. */

@@ -1,7 +1,9 @@
 package dev.tidepool.catalog;
 
+import dev.tidepool.catalog.Catalog.Publication;
 import dev.tidepool.cell.Amend;
 import dev.tidepool.cell.Amendment;
+import dev.tidepool.cell.CatalogEntry;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Rpc;
@@ -41,7 +43,7 @@ final class Publisher {
     private int calls;
     private boolean paused;
 
-    private record Item(Amendment.Move move, long deadlineNs, Consumer<Boolean> done) {}
+    private record Item(Amendment.Move move, long deadlineNs, Consumer<Publication> done) {}
 
     /** The moves of one shard. It is always in a call, in {@link #due}, or awaiting a timer that puts it there. */
     private static final class Outbox {
@@ -60,9 +62,9 @@ final class Publisher {
         this.catalog = new CatalogClient(rpc, map);
     }
 
-    void publish(Amendment.Move move, Consumer<Boolean> done) {
+    void publish(Amendment.Move move, Consumer<Publication> done) {
         if (waiting == MAX_WAITING || map.count() == 0) {
-            scheduler.soon(() -> done.accept(false));
+            scheduler.soon(() -> done.accept(Publication.GIVEN_UP));
             return;
         }
         waiting++;
@@ -108,11 +110,13 @@ final class Publisher {
     private void review(Outbox outbox, int sent, @Nullable Entries entries) {
         for (int i = 0; i < sent; i++) {
             Item item = outbox.items.remove();
-            boolean written =
-                    entries != null && !item.move().isNewsTo(entries.list().get(i));
-            if (written || scheduler.nowNs() - item.deadlineNs() >= 0) {
+            CatalogEntry entry = entries == null ? null : entries.list().get(i);
+            Publication result = entry == null || item.move().isNewsTo(entry)
+                    ? Publication.GIVEN_UP
+                    : entry.names(item.move().location().cell()) ? Publication.WRITTEN : Publication.UNNAMED;
+            if (result != Publication.GIVEN_UP || scheduler.nowNs() - item.deadlineNs() >= 0) {
                 waiting--;
-                scheduler.soon(() -> item.done().accept(written));
+                scheduler.soon(() -> item.done().accept(result));
             } else {
                 outbox.items.add(item);
             }

@@ -14,8 +14,8 @@ import java.util.List;
  * One node's count of its cells, and how its repair is going. Each cell is counted by exactly one of its healthy
  * members, so the censuses of all nodes add up to the cluster's, once the nodes agree on who is up.
  *
- * @param seats the cells that this node is a member of. A draining node adds the moves that it has yet to see in the
- *     catalog, so it may be stopped at 0
+ * @param seats the cells that this node is a member of. A draining node counts every row that a cell may still
+ *     need, so it may be stopped at 0, once it is known to have heard of its drain
  * @param cellsByHealthyMembers at index n, how many cells have n {@linkplain dev.tidepool.health.CellHealth#healthyMembers
  *     healthy members}, for n from 0 to 7
  * @param counting whether the node has yet to look at every cell since a node came or went

@@ -1,7 +1,9 @@
 package dev.tidepool.repair;
 
 import dev.tidepool.catalog.Catalog;
+import dev.tidepool.catalog.Shards;
 import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Location;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.creation.Abandonment;
 import dev.tidepool.driver.Driver;
@@ -17,13 +19,14 @@ import dev.tidepool.repair.detect.Planner;
 import dev.tidepool.repair.detect.ReplicaScanner;
 import dev.tidepool.repair.detect.RowCounts;
 import dev.tidepool.repair.detect.TaskSelector;
+import dev.tidepool.repair.gc.Handover;
 import dev.tidepool.repair.gc.Leftovers;
 import dev.tidepool.repair.gc.OrphanSeatGc;
 import dev.tidepool.repair.gc.ReplicaGc;
 import dev.tidepool.repair.reconfigure.CellDriver;
-import dev.tidepool.repair.reconfigure.DrainTracker;
 import dev.tidepool.repair.reconfigure.LocationPublisher;
 import dev.tidepool.repair.reconfigure.Reconfigurer;
+import dev.tidepool.repair.reconfigure.Republisher;
 import dev.tidepool.repair.schedule.Pacer;
 import dev.tidepool.repair.schedule.RepairQueue;
 import dev.tidepool.repair.schedule.RepairScheduler;
@@ -37,7 +40,9 @@ import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.rpc.WaveGauge;
 import dev.tidepool.store.Store;
+import dev.tidepool.store.Table;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** A node's part in keeping cells whole and in place. */
 public final class Repair {
@@ -53,8 +58,11 @@ public final class Repair {
     /** After a power cut, whatever else it broke is mended first. */
     private static final long SHORTCUTS_AFTER_NS = 120 * Scheduler.SECOND;
 
+    private static final long REPUBLISH_WITHIN_NS = 120 * Scheduler.SECOND;
+
     private final RepairSettings settings;
     private final Scheduler scheduler;
+    private final Store store;
     private final Replicas replicas;
     private final RosterView roster;
     private final Health health;
@@ -65,7 +73,7 @@ public final class Repair {
     private final Links links;
     private final TaskSelector selector;
     private final ReplicaScanner scanner;
-    private final DrainTracker drain;
+    private final Handover handover;
     private final Reconfigurer reconfigurer;
     private final ReplicaGc replicaGc;
     private final OrphanSeatGc orphans;
@@ -99,6 +107,7 @@ public final class Repair {
             RepairSettings settings) {
         this.settings = settings;
         scheduler = rpc.scheduler();
+        this.store = store;
         this.replicas = replicas;
         roster = ownRoster.view();
         this.health = health;
@@ -108,15 +117,16 @@ public final class Repair {
         pacer = new Pacer(scheduler, health.load(), waves);
         links = new Links(rpc, roster, health, replicas, waves);
         var planner = new Planner(roster);
-        var driver = new CellDriver(shared, replicas);
-        var locations = new LocationPublisher(replicas.node(), catalog, scheduler, cluster, queue);
+        var driver = new CellDriver(shared, replicas, roster);
+        var locations = new LocationPublisher(replicas, ownRoster, catalog, scheduler, cluster, queue);
         selector = new TaskSelector(replicas, scheduler, cluster, planner, queue);
         scanner = new ReplicaScanner(replicas, store, scheduler, cluster, pacer, selector);
-        drain = new DrainTracker(replicas.node(), roster, locations, scanner);
         reconfigurer = new Reconfigurer(rpc, cluster, planner, queue, links, driver, locations, scanner::isSetAside);
-        replicaGc = new ReplicaGc(replicas, driver, links, reconfigurer, locations, queue, catalog.client());
+        replicaGc = new ReplicaGc(replicas, driver, links, reconfigurer, locations, queue, catalog.client(), scheduler);
         orphans = new OrphanSeatGc(replicas, rpc, ownRoster);
-        leftovers = new Leftovers(catalog.client(), driver, cluster, scanner, queue);
+        handover = new Handover(
+                replicas, roster, links, driver, locations, replicaGc, orphans, queue, pacer, scanner::isSetAside);
+        leftovers = new Leftovers(catalog.client(), driver, cluster, scanner, queue, handover);
         scrub = new Scrub(
                 store,
                 replicas,
@@ -134,6 +144,7 @@ public final class Repair {
 
         replicas.listen(scanner);
         replicas.listen(locations);
+        replicas.listen(handover);
         // A newcomer may be next in line in a cell that its swap mended only in part.
         replicas.listen((before, after) -> {
             if (sawNoNeed && cellsInNeed() > 0) {
@@ -142,7 +153,9 @@ public final class Repair {
         });
         cluster.onChange(this::nodesChanged);
         queue.onRoomAgain(task -> {
-            if (task != RepairTask.LOOK_UP && task != RepairTask.ABANDONED) {
+            if (task == RepairTask.HAND_OVER) {
+                handover.findWork();
+            } else if (task != RepairTask.LOOK_UP && task != RepairTask.ABANDONED) {
                 scanner.request(task == RepairTask.FOLLOW || task == RepairTask.REBALANCE);
             }
         });
@@ -151,10 +164,21 @@ public final class Repair {
             public void settingChanged(String name) {
                 tasks.resume();
             }
+
+            @Override
+            public void shardMoved(int shard) {
+                lookUpIfBehind(shard);
+            }
         });
         dispatcher.serve(Abandonment.METHOD, (hint, responder) -> queue.add(RepairTask.ABANDONED, hint.cell()));
         dispatcher.serve(Census.METHOD, (nothing, responder) -> responder.answer(census()));
+        IntStream.range(0, Shards.count(roster)).forEach(this::lookUpIfBehind);
         scrub.start(settings.scrubNs());
+        var republisher = new Republisher(replicas, catalog.client(), locations, pacer.inBackground());
+        // A node whose cells have left a larger part of the cluster behind takes itself for cut off, and never settles.
+        scheduler.after(
+                Republisher.AFTER_START_NS,
+                () -> whenSettled(cluster.now().cutOff() ? 0 : REPUBLISH_WITHIN_NS, republisher::start));
         scheduler.after(SHORTCUTS_AFTER_NS, () -> {
             selector.restoreShortcuts();
             scanner.request(false);
@@ -218,12 +242,33 @@ public final class Repair {
     public Census census() {
         RowCounts counts = scanner.counts();
         return new Census(
-                counts.seats() + drain.looseEnds(),
+                rowsInUse(),
                 counts.cellsByHealthyMembers(health.rejoining() ? Seat.MAJORITY : 0),
                 !scanner.upToDate() || (catchUp.behind() && !cluster.now().cutOff()),
                 queue.count(RepairTask::changesSeats) + tasks.open(),
                 reconfigurer.swapped(),
                 scrub.divergent());
+    }
+
+    /** A row counts until it is known not to: on a draining node by proof, and on any other by the first pass. */
+    private long rowsInUse() {
+        boolean counted = !scanner.counts().view.equals(ClusterView.UNKNOWN);
+        return counted && !handover.isDraining()
+                ? scanner.counts().seats()
+                : store.size(Table.REPLICAS) - handover.releasedRows();
+    }
+
+    /** The cells that this node has left, and whose new members it cannot get to take the state. */
+    public int stalledMoves() {
+        return handover.stalledMoves();
+    }
+
+    private void lookUpIfBehind(int shard) {
+        Location listed = roster.shard(shard);
+        long held = listed == null ? -1 : replicas.generation(listed.cell());
+        if (listed != null && held >= 0 && held < listed.generation()) {
+            queue.add(RepairTask.LOOK_UP, listed.cell());
+        }
     }
 
     private void nodesChanged(ClusterView before, ClusterView after) {
@@ -282,6 +327,9 @@ public final class Repair {
 
         @Override
         public boolean start(RepairTask task, long cell, Runnable done) {
+            if (task == RepairTask.HAND_OVER) {
+                return handover.start(cell, done); // It comes back to a row that is quarantined.
+            }
             return replicas.quarantine().call(cell, () -> startOn(cell, task, done), false);
         }
 
@@ -303,6 +351,7 @@ public final class Repair {
                 // The swap renews all members, so whichever comes first leaves nothing for the others to do.
                 case RESTORE_SHORTCUTS ->
                     seat != null && selector.lacksShortcuts(seat) && reconfigurer.renew(state, done);
+                case HAND_OVER -> false;
                 case FOLLOW_UP -> replicaGc.followUp(replica, state, done);
                 case RETIRE -> replicaGc.retire(state, done);
                 case LOOK_UP, ABANDONED -> seat != null && leftovers.lookUp(task, state, done);

@@ -104,6 +104,7 @@ final class Explainer {
         private int pointersLeft = MAX_POINTERS_FOLLOWED;
         private @Nullable CellState newest;
         private boolean read;
+        private boolean askedFormer;
 
         Visit(String volume, Consumer<Explanation> done) {
             this.volume = volume;
@@ -135,6 +136,9 @@ final class Explainer {
             CellState state = newest;
             if (state != null && state.generation() > location.generation() && pointersLeft-- > 0) {
                 ask(state.location());
+            } else if (state != null && state.generation() < location.generation() && !askedFormer) {
+                askedFormer = true;
+                fetchMove(state, () -> goOn(location, held));
             } else if (state != null && state.deleted()) {
                 followDeletion(volume, done);
             } else {
@@ -147,6 +151,15 @@ final class Explainer {
                     read(state, () -> goOn(location, held), () -> done.accept(seen));
                 }
             }
+        }
+
+        /** Until a move is installed, only the former members have it. */
+        private void fetchMove(CellState before, Runnable then) {
+            var route = new Route(before);
+            volumes.driver().submit(route, Request.of(Transaction.READ, Inspector.PATIENCE_NS), outcome -> {
+                learn(outcome instanceof Outcome.Answered answer ? answer.state() : route.state());
+                then.run();
+            });
         }
 
         /** Members hear of a promote late or never, and until then only their votes, in a quorum, show it. */
@@ -166,7 +179,7 @@ final class Explainer {
     private Explanation describe(
             String volume, Location location, @Nullable CellState state, Map<Integer, Holding> held, boolean read) {
         List<Member> members = location.nodes().stream()
-                .map(node -> member(node, state, held.get(node), read))
+                .map(node -> member(node, location, state, held.get(node), read))
                 .sorted(Comparator.comparing((Member member) -> String.valueOf(member.site()))
                         .thenComparing(Member::node))
                 .toList();
@@ -212,13 +225,18 @@ final class Explainer {
                 : List.of(primary, new Copy("secondary", secondary, roster.server(secondary)));
     }
 
-    private Member member(int node, @Nullable CellState state, @Nullable Holding holding, boolean read) {
+    private Member member(
+            int node, Location location, @Nullable CellState state, @Nullable Holding holding, boolean read) {
         Seat seat = state == null ? null : state.membership().seatOf(node);
         boolean removed = roster.role(node) == NodeRole.REMOVED;
         boolean quarantined = Holding.QUARANTINED.equals(holding);
+        boolean awaitsMove = state != null
+                && state.generation() < location.generation()
+                && holding != null
+                && holding.replica().hasOpenOffer();
         Presence presence = removed
                 ? Presence.LOST
-                : holding == null || quarantined
+                : holding == null || quarantined || awaitsMove
                         ? Presence.ABSENT
                         : seat == null ? Presence.LOST : holding.presence(seat);
         String detail = switch (presence) {
@@ -231,7 +249,11 @@ final class Explainer {
             case UNWITNESSED -> "has rebooted, so it counts only in a quorum of five until its seat is renewed";
             case WITHHELD -> "casts no vote: it is asking its witnesses, or its folder is a copy";
             case ABSENT ->
-                holding == null ? "does not answer" : (quarantined ? "" : "disk fault: ") + holding.diskFault();
+                holding == null
+                        ? "does not answer"
+                        : awaitsMove
+                                ? "is new in the cell, and waits for a former member to hand it over"
+                                : (quarantined ? "" : "disk fault: ") + holding.diskFault();
             case LOST -> removed ? "removed from the cluster" : "answers, but no longer has this seat";
         };
         NodeInfo info = roster.node(node);

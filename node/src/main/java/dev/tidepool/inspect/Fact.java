@@ -22,6 +22,8 @@ public enum Fact {
     TWIN(11),
     /** The seconds until repair gives up the last of the nodes that it waits for. */
     HOLD_LEFT(50),
+    /** How many cells it has left, and cannot hand to their new members. */
+    STALLED_MOVES(64),
     /** The id of a node to or from which small datagrams pass, and full ones do not. */
     NARROW_PATH(51),
     /** How many replicas are in {@link dev.tidepool.member.Quarantine}. */

@@ -217,7 +217,7 @@ public final class InspectService {
 
     private Recheck recheck(Assessment assessment) {
         var seats = new SeatSearch(rpc, roster.view(), health);
-        return new Recheck(replicas, catalog, seats, assessment);
+        return new Recheck(replicas, catalog, roster.view(), seats, assessment);
     }
 
     private Holding holding(long cell) {

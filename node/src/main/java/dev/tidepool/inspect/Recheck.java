@@ -3,6 +3,7 @@ package dev.tidepool.inspect;
 import dev.tidepool.catalog.CatalogClient;
 import dev.tidepool.catalog.Entries;
 import dev.tidepool.catalog.Page;
+import dev.tidepool.catalog.Shards;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Location;
 import dev.tidepool.env.Scheduler;
@@ -10,6 +11,7 @@ import dev.tidepool.health.Prognosis;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.recovery.SeatSearch;
 import dev.tidepool.recovery.Wreck;
+import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.BoundedWork;
 import dev.tidepool.rpc.Priority;
 import java.util.EnumMap;
@@ -31,11 +33,13 @@ final class Recheck {
 
     private final Replicas replicas;
     private final CatalogClient catalog;
+    private final RosterView roster;
     private final SeatSearch seats;
     private final Assessment assessment;
     private final Map<Prognosis, Integer> confirmed = new EnumMap<>(Prognosis.class);
 
-    Recheck(Replicas replicas, CatalogClient catalog, SeatSearch seats, Assessment assessment) {
+    Recheck(Replicas replicas, CatalogClient catalog, RosterView roster, SeatSearch seats, Assessment assessment) {
+        this.roster = roster;
         this.replicas = replicas;
         this.catalog = catalog;
         this.seats = seats;
@@ -89,8 +93,14 @@ final class Recheck {
                 assessment.count(latest, found.seated());
             }
             done.run();
-        } else if (truth != Prognosis.NEEDS_RECOVERY || own.isSystem() || isBelieved(seeming)) {
+        } else if (truth != Prognosis.NEEDS_RECOVERY || isBelieved(seeming)) {
             confirm(seeming, own);
+            done.run();
+        } else if (own.isSystem()) {
+            Location listed = roster.shard(Shards.numberOf(own));
+            if (listed == null || listed.generation() <= own.generation() || !isLeftOver(own, listed)) {
+                confirm(seeming, own);
+            }
             done.run();
         } else {
             catalog.lookUp(List.of(own.name()), true, Priority.BACKGROUND, Scheduler.SECOND, reply -> {

@@ -58,9 +58,7 @@ final class RowFilter {
         seats.skip(seatsAt);
         // A former member may be the only one that answers and knows who took its seat.
         coverage.visitCell(seats.list(Seat::read), row, everyVote && grants > 0);
-        if (grants == 0) {
-            return;
-        }
+        // Its record counts too: until a move is installed, the newcomers have only an earlier one.
         int primaryAt = afterNumber(row, nameEnd);
         at = afterNumber(row, primaryAt) + number(row, primaryAt);
         boolean hasSecondary = row[at] != 0;

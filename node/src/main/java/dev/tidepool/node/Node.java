@@ -139,6 +139,7 @@ public final class Node {
         inspection.report(Fact.LAST_TURNED_AWAY, access.refusals()::otherExample);
         inspection.report(Fact.SHORTAGE, limits()::shortage);
         inspection.report(Fact.FULL, () -> limits().refusesGrowth() ? 1 : null);
+        inspection.report(Fact.STALLED_MOVES, () -> repair.stalledMoves() == 0 ? null : repair.stalledMoves());
         inspection.report(Fact.QUARANTINED_EXAMPLE, replicas.quarantine()::example);
         inspection.report(
                 Fact.QUARANTINED,
@@ -157,6 +158,7 @@ public final class Node {
         replicas.abstainWhile(() -> roster.view().role(replicas.node()) == NodeRole.REMOVED);
         RosterView view = roster.view();
         replicas.bars().follow(view::shutOut, server -> roster.ready() && view.server(server) == null);
+        seating.refuseNewCellsWhile(() -> view.role(replicas.node()) == NodeRole.DRAINING);
         replicas.bars().deferUntil(roster::hasAllSaved);
         replicas.bars().onVeto(SlotFinisher.afterVetoes(replicas, driver(), rpc));
         dispatcher.serve(

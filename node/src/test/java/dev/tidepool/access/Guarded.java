@@ -42,7 +42,11 @@ final class Guarded {
     private int lastParty = -1_000;
 
     Guarded(long seed) {
-        pool = new Pool(seed, 10, 4, 1, 2);
+        this(new Pool(seed, 10, 4, 1, 2));
+    }
+
+    Guarded(Pool pool) {
+        this.pool = pool;
         cell = pool.routes.get(0).cell();
         first = pool.newest(cell);
         members = first.membership().nodes();

@@ -56,7 +56,7 @@ final class CatalogFigures {
     private static void publish(World world, List<Creation> creations, int moves, int generation) {
         long slots = sum(SHARDS, shard -> shardState(world, shard).slot());
         long startNs = world.clock.nowNs();
-        var results = new ArrayList<Boolean>();
+        var results = new ArrayList<Catalog.Publication>();
         for (int i = 0; i < moves; i++) {
             Route route = Objects.requireNonNull(creations.get(i).route());
             var later = new Location(route.cell(), generation, route.location().nodes());

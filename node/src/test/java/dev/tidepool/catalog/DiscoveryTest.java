@@ -1,7 +1,9 @@
 package dev.tidepool.catalog;
 
 import static org.junit.jupiter.api.Assertions.*;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
+import dev.tidepool.catalog.Catalog.Publication;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Location;
@@ -38,7 +40,7 @@ class DiscoveryTest {
 
     private void publish(String name, Location location) {
         Catalog catalog = world.member(world.ids.get(0)).catalog();
-        assertTrue(world.<Boolean>await(done -> catalog.publish(name, location, done)));
+        assertNotEquals(Publication.GIVEN_UP, world.<Publication>await(done -> catalog.publish(name, location, done)));
     }
 
     @Test
@@ -223,8 +225,10 @@ class DiscoveryTest {
         Route route = large.created("v");
         var later = new Location(route.cell(), 1, route.location().nodes());
         long startNs = large.clock.nowNs();
-        assertTrue(large.<Boolean>await(
-                done -> large.member(large.ids.get(0)).catalog().publish("v", later, done)));
+        assertEquals(
+                Publication.WRITTEN,
+                large.<Publication>await(
+                        done -> large.member(large.ids.get(0)).catalog().publish("v", later, done)));
         assertEquals(4, (large.clock.nowNs() - startNs) / Scheduler.SECOND);
     }
 
@@ -233,14 +237,14 @@ class DiscoveryTest {
         List<Creation> creations = world.createAll(World.some(480));
         var shard = new Route(Shards.cellName(0), world.shard(0), null);
         long slot = world.drive(shard, Transaction.READ).slot();
-        var results = new ArrayList<Boolean>();
+        var results = new ArrayList<Publication>();
         for (int i = 0; i < creations.size(); i++) {
             Route route = Objects.requireNonNull(creations.get(i).route());
             var later = new Location(route.cell(), 1, route.location().nodes());
             world.member(world.ids.get(i % 24)).catalog().publish(route.name(), later, results::add);
         }
         world.clock.runFor(2 * Scheduler.SECOND);
-        assertEquals(Collections.nCopies(480, true), results);
+        assertEquals(Collections.nCopies(480, Publication.WRITTEN), results);
         assertEquals(slot + 1, world.drive(shard, Transaction.READ).slot());
         assertEquals(1, Objects.requireNonNull(world.entry("vol-7").location()).generation());
     }

@@ -47,6 +47,7 @@ class NameIndexTest {
     /** A second cell under one name would grant each epoch a second time. */
     @Test
     void neverFindsACellThatLostOrNeverMadeItsClaim() {
+        pool.change(new RosterChange().stopRepair(true)); // Or the scrub may give the node its seat in v1 back.
         installUnclaimed(11, "v1");
         installUnclaimed(12, "unclaimed");
         node.replicas().drop(pool.routes.get(1).cell());

@@ -53,6 +53,19 @@ class RetiringTest {
         assertThat(listedOnlyIn(zone, pool)).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void newcomersTellTheCatalogThoughAllWhoKnewOfTheMovesHaveRestarted(int seed) {
+        Pool pool = pool(seed);
+        List<Integer> zone = drainZone(pool);
+        pool.within(60 * SECOND, () -> allCellsHaveLeft(zone, pool));
+        pool.infos.forEach(node -> pool.kill(node.id()));
+        pool.infos.stream().filter(node -> !zone.contains(node.id())).forEach(node -> pool.start(node.id()));
+        pool.clock.runFor(70 * SECOND);
+
+        assertThat(listedOnlyIn(zone, pool)).isEmpty();
+    }
+
     private static boolean allCellsHaveLeft(List<Integer> nodes, Pool pool) {
         return IntStream.range(0, VOLUMES).allMatch(volume -> Collections.disjoint(pool.members(volume), nodes));
     }

@@ -24,7 +24,7 @@ public record Offer(List<Long> newCells, List<CellState> existing) implements Wr
         out.list(newCells, WireWriter::int64).list(existing);
     }
 
-    /** The seats, synced, in the order asked: new cells first. Empty where the cell is past that generation, or the node is full. */
+    /** The seats, synced, in the order asked: new cells first. Empty where the cell is past that generation, or the node is full or draining. */
     public record Granted(List<Optional<Seat>> seats) implements Writable {
         public static Granted read(WireReader in) {
             return new Granted(in.list(each -> Optional.ofNullable(each.optional(Seat::read))));

@@ -75,6 +75,9 @@ final class NewCell implements Courier.Recipient<Optional<Seat>> {
     @SuppressWarnings("NullableOptional") // Null is a silent node, and empty is a refusal.
     public void heard(int node, @Nullable Optional<Seat> seat) {
         granted[nodes.indexOf(node)] = seat == null ? null : seat.orElse(null);
+        if (seat != null && seat.isEmpty() && placer.isFit(node)) {
+            placer.avoid(node); // It has room, so it may have begun to drain since the roster was fetched.
+        }
         if (--awaited > 0) {
             return;
         }

@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Placement by a copy of the roster, avoiding for a while the nodes that have not answered, are full or are outdated. */
+/** Placement by a copy of the roster, avoiding for a while the nodes that have not answered, refuse seats, are full or are outdated. */
 final class Placer {
     /** Each time that a dead node is tried again, the cells that wait for it lose a few seconds. */
     private static final long AVOID_NS = 30 * Scheduler.SECOND;

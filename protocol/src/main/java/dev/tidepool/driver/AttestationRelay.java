@@ -1,11 +1,13 @@
 package dev.tidepool.driver;
 
+import dev.tidepool.cell.CellState;
 import dev.tidepool.consensus.Attestation;
 import dev.tidepool.consensus.Consensus;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.Nothing;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -25,6 +27,8 @@ final class AttestationRelay implements Rpc.Listener<Attestation> {
     /** Members that agree say the same. */
     private final Set<Attestation> words = new LinkedHashSet<>();
 
+    private final Set<Integer> asked = new HashSet<>();
+
     private long nextFetchNs;
 
     AttestationRelay(Rpc rpc, Route route, Priority priority, IntConsumer askAgain) {
@@ -41,7 +45,8 @@ final class AttestationRelay implements Rpc.Listener<Attestation> {
             nextFetchNs = nowNs + LEAST_GAP_NS;
             doubters.clear();
             words.clear();
-            exchange.send(route.location().nodes(), new Attestation.Request(route.cell()));
+            asked.clear();
+            ask(route.location().nodes());
         }
         if (doubters.add(node)) {
             words.forEach(word -> relay(word, node));
@@ -52,6 +57,18 @@ final class AttestationRelay implements Rpc.Listener<Attestation> {
     public void answered(int node, Attestation word) {
         if (words.add(word)) {
             doubters.forEach(doubter -> relay(word, doubter));
+            // A newcomer that has yet to learn of its move attests the state before it, whose members can attest the
+            // move.
+            ask(CellState.read(word.content().reader()).membership().nodes());
+        }
+    }
+
+    private void ask(List<Integer> nodes) {
+        List<Integer> others =
+                nodes.stream().filter(node -> !asked.contains(node)).toList();
+        if (!others.isEmpty()) {
+            asked.addAll(others);
+            exchange.send(others, new Attestation.Request(route.cell()));
         }
     }
 

@@ -51,7 +51,10 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
     private final Proposer proposer;
     private final Question<Q> question;
     private final Rpc.Exchange<Q, AcceptorState> exchange;
-    private final AskedMember[] members = new AskedMember[Seat.PER_CELL];
+
+    /** The location's nodes, and after them any that {@link #addFormerMembers} has added. */
+    private AskedMember[] members = new AskedMember[Seat.PER_CELL];
+
     private final ReplyLife replyLife = new ReplyLife();
     private final long startNs;
     private Scheduler.Timer timer = () -> {};
@@ -181,13 +184,12 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
 
     /** Takes the route's new location, and asks the members that it has brought in. */
     void followRoute() {
-        AskedMember[] moved = route.location().nodes().stream()
+        members = route.location().nodes().stream()
                 .map(node -> {
                     AskedMember known = member(node);
                     return known == null ? new AskedMember(node) : known;
                 })
                 .toArray(AskedMember[]::new);
-        System.arraycopy(moved, 0, members, 0, members.length);
         askSpared();
     }
 
@@ -227,7 +229,22 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
         }
         proposer.onReply(reply);
         if (!closed && heardMajority()) {
+            addFormerMembers();
             askSpared();
+        }
+    }
+
+    /** Until a move is installed, the newcomers have only the state before it. Those that it names have the rest. */
+    private void addFormerMembers() {
+        CellState state = route.stateOrOutline();
+        if (state == null || state.generation() >= route.location().generation()) {
+            return;
+        }
+        for (int node : state.membership().nodes()) {
+            if (member(node) == null) {
+                members = Arrays.copyOf(members, members.length + 1);
+                members[members.length - 1] = new AskedMember(node);
+            }
         }
     }
 

@@ -86,7 +86,7 @@ public final class ReplicaRow implements Writable {
         return slot;
     }
 
-    long generation() {
+    public long generation() {
         WireReader in = readerAt(stateAt + Long.BYTES);
         in.varint(); // The slot.
         return in.varint();
@@ -116,7 +116,7 @@ public final class ReplicaRow implements Writable {
     }
 
     /** As {@link CellState#isSystem}. */
-    boolean isSystem() {
+    public boolean isSystem() {
         return system;
     }
 

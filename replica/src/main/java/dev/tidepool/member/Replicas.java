@@ -53,6 +53,9 @@ public final class Replicas {
     public interface Listener {
         void learned(Replica before, Replica after);
 
+        /** The row has a new seat, which no decided state names yet. */
+        default void granted(long cell) {}
+
         default void dropped(long cell, Replica before) {}
     }
 
@@ -159,6 +162,15 @@ public final class Replicas {
         // In this order, since a seat that outlived its vote would be an empty vote.
         write(Table.REPLICAS, cell, null);
         write(Table.PLEDGES, cell, null);
+    }
+
+    /** False if the row would be too large. */
+    boolean grant(long cell, Replica replica, Replica.Grant grant) {
+        boolean fits = put(cell, replica, replica.with(grant));
+        if (fits) {
+            listeners.forEach(listener -> listener.granted(cell));
+        }
+        return fits;
     }
 
     /** The replica after hearing of a decided state, or null if the node holds nothing of the cell. */

@@ -14,6 +14,7 @@ import dev.tidepool.store.Trust;
 import java.util.ArrayList;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Grants seats, and syncs the states that fill them. */
@@ -23,6 +24,7 @@ public final class Seating {
     private final Quarantine quarantine;
     private final Trust trust;
     private final Serials serials;
+    private BooleanSupplier draining = () -> false;
 
     public Seating(Store store, Replicas replicas) {
         this.store = store;
@@ -30,6 +32,11 @@ public final class Seating {
         quarantine = replicas.quarantine();
         trust = replicas.trust();
         serials = new Serials(store);
+    }
+
+    /** While the condition holds, the node only renews its seats, whatever roster its callers go by. */
+    public void refuseNewCellsWhile(BooleanSupplier condition) {
+        draining = condition;
     }
 
     public void serve(Dispatcher dispatcher) {
@@ -57,7 +64,8 @@ public final class Seating {
 
     private Optional<Seat> offerNew(long cell, int serial) {
         Replica replica = held(cell);
-        boolean hasRoom = !replica.equals(Replica.NOTHING) || replicas.limits().admitsCell(false);
+        boolean hasRoom =
+                !replica.equals(Replica.NOTHING) || (replicas.limits().admitsCell(false) && !draining.getAsBoolean());
         return hasRoom ? grant(cell, replica, 0, serial) : Optional.empty();
     }
 
@@ -67,7 +75,8 @@ public final class Seating {
 
     private Optional<Seat> offerExisting(CellState state, boolean hasNoSlack, int serial) {
         Replica replica = held(state.cell());
-        return hasRoomFor(replica, state, hasNoSlack)
+        boolean welcome = !draining.getAsBoolean() || state.membership().seatOf(replicas.node()) != null;
+        return welcome && hasRoomFor(replica, state, hasNoSlack)
                 ? grant(state.cell(), replicas.learn(replica, state), state.generation() + 1, serial)
                 : Optional.empty();
     }
@@ -94,7 +103,7 @@ public final class Seating {
                 return Optional.of(new Seat(replicas.node(), grant.incarnation(), grant.serial()));
             }
         }
-        return replicas.put(cell, replica, replica.with(new Replica.Grant(trust.incarnation(), serial, generation)))
+        return replicas.grant(cell, replica, new Replica.Grant(trust.incarnation(), serial, generation))
                 ? Optional.of(new Seat(replicas.node(), trust.incarnation(), serial))
                 : Optional.empty();
     }

@@ -110,8 +110,12 @@ final class Checks {
     Failure whyOperationsFail(Set<String> tested, Set<String> preferred, Set<String> doubted) {
         Map<String, NodeStatus> nodes = nodes();
         for (String node : tested) {
+            NodeStatus own = nodes.get(node);
+            if (own != null && own.draining()) {
+                continue; // It takes no seat in a new cell, and so none in the canary's.
+            }
             var others = new ArrayList<>(nodes.values());
-            others.removeIf(other -> other.node().equals(node));
+            others.removeIf(other -> other.node().equals(node) || other.draining());
             if (others.size() < Seat.PER_CELL - 1) {
                 return new Failure("the cluster has too few nodes for a cell", Set.of());
             }

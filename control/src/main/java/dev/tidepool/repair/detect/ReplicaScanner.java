@@ -16,7 +16,6 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -52,7 +51,6 @@ public final class ReplicaScanner implements Replicas.Listener {
     private final TaskSelector selector;
     private final int self;
     private final Set<Long> leftovers = new HashSet<>();
-    private Consumer<CellState> onPointer = state -> {};
     private long timesSetAside;
     private RowCounts counts;
     private @Nullable Pass pass;
@@ -77,11 +75,6 @@ public final class ReplicaScanner implements Replicas.Listener {
         this.selector = selector;
         counts = new RowCounts(self, ClusterView.UNKNOWN);
         request(false);
-    }
-
-    /** The listener hears the state of each forwarding pointer that a pass meets. */
-    public void onPointer(Consumer<CellState> listener) {
-        onPointer = listener;
     }
 
     /** As of the last whole pass, with every change to a row since. */
@@ -235,7 +228,7 @@ public final class ReplicaScanner implements Replicas.Listener {
             ReplicaRow row = ReplicaRow.of(bytes, self);
             Seat seat = row == null || row.deleted() ? null : row.seat();
             if (row == null || seat == null) {
-                visitOdd(cell, Replica.decode(bytes));
+                selector.foundOdd(cell, Replica.decode(bytes));
                 return;
             }
             var needs = new RepairNeed(cell, row.seats(), cluster.now());
@@ -249,13 +242,6 @@ public final class ReplicaScanner implements Replicas.Listener {
             }
             if (!selector.takesOn(cell, needs, seat) && lookForMoves && needs.turnOf(self) == 0) {
                 selector.considerMoving(row.state());
-            }
-        }
-
-        private void visitOdd(long cell, Replica replica) {
-            selector.foundOdd(cell, replica);
-            if (replica.state() != null && !isDeleted(replica)) {
-                onPointer.accept(replica.state());
             }
         }
 

@@ -78,6 +78,7 @@ public final class TaskSelector {
         Seat seat = replica.seat(self);
         if (state != null && seat == null) {
             queue.add(replica.hasOpenOffer() ? RepairTask.FOLLOW_UP : RepairTask.RETIRE, cell);
+            queue.add(RepairTask.HAND_OVER, cell);
         } else if (state != null && seat != null) {
             takesOn(cell, new RepairNeed(state, cluster.now()), seat);
         }

@@ -28,13 +28,16 @@ public final class Leftovers {
     private final ClusterViewTracker cluster;
     private final ReplicaScanner scanner;
     private final RepairQueue queue;
+    private final Handover handover;
 
     public Leftovers(
             CatalogClient catalog,
             CellDriver driver,
             ClusterViewTracker cluster,
             ReplicaScanner scanner,
-            RepairQueue queue) {
+            RepairQueue queue,
+            Handover handover) {
+        this.handover = handover;
         this.catalog = catalog;
         this.driver = driver;
         this.cluster = cluster;
@@ -44,12 +47,40 @@ public final class Leftovers {
 
     /** Returns false if there is nothing to ask. Otherwise runs {@code done} once, later. */
     public boolean lookUp(RepairTask task, CellState state, Runnable done) {
-        boolean mended = task == RepairTask.LOOK_UP && new RepairNeed(state, cluster.now()).healthy() == Seat.PER_CELL;
-        if (state.isSystem() || scanner.isSetAside(state.cell()) || mended) {
+        if (scanner.isSetAside(state.cell())) {
+            return false;
+        }
+        if (state.isSystem()) {
+            return followRoster(state, done);
+        }
+        var needs = new RepairNeed(state, cluster.now());
+        if (task == RepairTask.LOOK_UP && needs.healthy() == Seat.PER_CELL && needs.task() == null) {
             return false;
         }
         ask(task, state, false, done);
         return true;
+    }
+
+    private boolean followRoster(CellState shard, Runnable done) {
+        Location listed = driver.listed(shard);
+        if (listed == null || listed.generation() <= shard.generation()) {
+            return false;
+        }
+        driver.read(new Route(shard.name(), listed, null), newest -> {
+            if (newest == null) {
+                queue.add(RepairTask.LOOK_UP, shard.cell());
+            } else if (newest.cell() != shard.cell()) {
+                setAside(shard.cell());
+            }
+            done.run();
+        });
+        return true;
+    }
+
+    private void setAside(long cell) {
+        scanner.setAside(cell);
+        queue.add(RepairTask.RETIRE, cell);
+        handover.consider(cell);
     }
 
     /** One member's word shows that a cell is in use. Only a majority's may take it out of the alerts. */
@@ -69,10 +100,14 @@ public final class Leftovers {
                     ask(task, state, true, done);
                     return;
                 }
-                scanner.setAside(cell);
-                queue.add(RepairTask.RETIRE, cell);
+                setAside(cell);
             } else if (listed.generation() > state.generation()) {
-                driver.read(new Route(state.name(), listed, null), newest -> done.run());
+                driver.read(new Route(state.name(), listed, null), newest -> {
+                    if (newest == null) {
+                        queue.add(RepairTask.LOOK_UP, cell);
+                    }
+                    done.run();
+                });
                 return;
             }
             done.run();

@@ -20,7 +20,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** Frees abandoned seats, forwarding pointers, and cells that the catalog does not name. */
 public final class ReplicaGc {
@@ -33,6 +32,15 @@ public final class ReplicaGc {
     private final Reconfigurer reconfigurer;
     private final RepairQueue queue;
     private final CatalogClient catalog;
+    private final Scheduler scheduler;
+
+    /** What the catalog makes of a cell. */
+    enum Use {
+        NAMED,
+        /** It will never be named again. */
+        NONE,
+        UNKNOWN
+    }
 
     public ReplicaGc(
             Replicas replicas,
@@ -41,7 +49,9 @@ public final class ReplicaGc {
             Reconfigurer reconfigurer,
             LocationPublisher locations,
             RepairQueue queue,
-            CatalogClient catalog) {
+            CatalogClient catalog,
+            Scheduler scheduler) {
+        this.scheduler = scheduler;
         this.replicas = replicas;
         this.driver = driver;
         this.links = links;
@@ -60,10 +70,11 @@ public final class ReplicaGc {
         if (!replica.hasOpenOffer()) {
             return false;
         }
-        driver.read(new Route(state), newest -> {
+        driver.read(state, newest -> {
             Replica now = replicas.get(state.cell());
             if (newest == null) {
-                done.run(); // Retiring asks again.
+                queue.add(RepairTask.FOLLOW_UP, state.cell());
+                done.run();
             } else if (now != null && now.hasOpenOffer() && now.seat(replicas.node()) == null) {
                 reconfigurer.fence(newest, done);
             } else {
@@ -76,16 +87,9 @@ public final class ReplicaGc {
 
     /** Drops a cell that the catalog will never name again, or a pointer that nobody needs. */
     public boolean retire(CellState state, Runnable done) {
-        if (state.isSystem()) {
-            return retirePointer(state.cell(), done);
-        }
-        catalog.settle(state, Priority.BACKGROUND, CATALOG_NS, fate -> {
-            switch (fate) {
-                case DISOWNED -> replicas.drop(state.cell());
-                case RIVALLED -> {
-                    retireIfRivalAnswers(state, done);
-                    return;
-                }
+        settle(state, use -> {
+            switch (use) {
+                case NONE -> replicas.drop(state.cell());
                 case UNKNOWN -> queue.add(RepairTask.RETIRE, state.cell());
                 case NAMED -> {
                     if (retirePointer(state.cell(), done)) {
@@ -98,28 +102,46 @@ public final class ReplicaGc {
         return true;
     }
 
-    /**
-     * A recovery seals a cell before it builds the replacement, and may claim the name any time later. So only a rival
-     * that still answers shows that this cell is nobody's replacement. A sealed cell, too, stays until its own answers.
-     */
-    private void retireIfRivalAnswers(CellState state, Runnable done) {
-        Consumer<@Nullable CellState> judge = rival -> {
-            if (rival == null) {
-                queue.add(RepairTask.RETIRE, state.cell());
+    /** It defeats a creator that has yet to claim the cell. {@code done} runs later. */
+    void settle(CellState state, Consumer<Use> done) {
+        if (state.isSystem()) {
+            Location listed = driver.listed(state);
+            if (listed != null && listed.cell() != state.cell() && listed.generation() > state.generation()) {
+                askRival(state, listed, done);
             } else {
-                replicas.drop(state.cell());
+                scheduler.soon(() -> done.accept(Use.NAMED));
             }
-            done.run();
-        };
+            return;
+        }
+        catalog.settle(state, Priority.BACKGROUND, CATALOG_NS, fate -> {
+            switch (fate) {
+                case DISOWNED -> done.accept(Use.NONE);
+                case RIVALLED -> findRival(state, done);
+                case UNKNOWN -> done.accept(Use.UNKNOWN);
+                case NAMED -> done.accept(Use.NAMED);
+            }
+        });
+    }
+
+    private void findRival(CellState state, Consumer<Use> done) {
         catalog.lookUp(List.of(state.name()), true, Priority.BACKGROUND, CATALOG_NS, reply -> {
             Entries entries = reply.answer();
             Location named = entries == null ? null : entries.first().location();
             if (named == null || named.cell() == state.cell()) {
-                judge.accept(null);
+                done.accept(Use.UNKNOWN);
             } else {
-                driver.read(new Route(state.name(), named, null), judge);
+                askRival(state, named, done);
             }
         });
+    }
+
+    /**
+     * A recovery seals a cell before it builds the replacement, and may claim the name any time later. So only a rival
+     * that still answers shows that this cell is nobody's replacement. A sealed cell, too, stays until its own answers.
+     */
+    private void askRival(CellState state, Location rival, Consumer<Use> done) {
+        driver.read(
+                new Route(state.name(), rival, null), answer -> done.accept(answer == null ? Use.UNKNOWN : Use.NONE));
     }
 
     /** A former member's state may be the only copy of a swap, and the only way from a stale location to the cell. */
@@ -130,7 +152,7 @@ public final class ReplicaGc {
             return false;
         }
         queue.add(replica.hasOpenOffer() ? RepairTask.FOLLOW_UP : RepairTask.RETIRE, cell); // In case any step fails.
-        driver.read(new Route(state), newest -> {
+        driver.read(state, newest -> {
             if (newest == null) {
                 done.run();
                 return;

@@ -1,8 +1,10 @@
 package dev.tidepool.repair.reconfigure;
 
+import dev.tidepool.catalog.Shards;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Batch;
 import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Location;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.driver.Driver;
 import dev.tidepool.driver.Outcome;
@@ -10,6 +12,7 @@ import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.member.Replicas;
+import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Priority;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -20,10 +23,23 @@ public final class CellDriver {
 
     private final Driver driver;
     private final Replicas replicas;
+    private final RosterView roster;
 
-    public CellDriver(Driver driver, Replicas replicas) {
+    public CellDriver(Driver driver, Replicas replicas, RosterView roster) {
+        this.roster = roster;
         this.driver = driver;
         this.replicas = replicas;
+    }
+
+    /** Where the roster has the shard that this is a state of, since the roster is the catalog's catalog. */
+    public @Nullable Location listed(CellState shard) {
+        return roster.shard(Shards.numberOf(shard));
+    }
+
+    /** As the other {@code read}. A shard is sought where the roster has it, which a driver does not do itself. */
+    public void read(CellState known, Consumer<@Nullable CellState> done) {
+        Location listed = known.isSystem() ? listed(known) : null;
+        read(listed == null ? new Route(known) : new Route(known, listed), done);
     }
 
     /** Gives the cell's newest state, having finished any slot left open; or null. */

@@ -1,6 +1,8 @@
 package dev.tidepool.repair.reconfigure;
 
 import dev.tidepool.catalog.Catalog;
+import dev.tidepool.catalog.Catalog.Publication;
+import dev.tidepool.catalog.Shards;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Location;
 import dev.tidepool.cell.Seat;
@@ -8,9 +10,9 @@ import dev.tidepool.env.Scheduler;
 import dev.tidepool.member.Replica;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.repair.detect.ClusterViewTracker;
-import dev.tidepool.repair.detect.RepairNeed;
 import dev.tidepool.repair.schedule.RepairQueue;
 import dev.tidepool.repair.schedule.RepairTask;
+import dev.tidepool.roster.Roster;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
@@ -19,10 +21,10 @@ import java.util.function.Consumer;
 
 /**
  * Tells the catalog of moves, until it has written them. Once a cell's former members are gone, nothing else leads to
- * it. So a move that leaves few of them is told by one who leaves and by one who comes, besides its driver.
+ * it. So a move that leaves few of them is told by all who come, besides its driver and those who leave.
  */
 public final class LocationPublisher implements Replicas.Listener {
-    /** After the publisher has given up, or had no room. */
+    /** After the publisher has given up, had no room, or found the cell unnamed. */
     private static final long RETRY_NS = 5 * Scheduler.SECOND;
 
     /** The longest that a driver holds its moves while it has more swaps to make. */
@@ -31,7 +33,8 @@ public final class LocationPublisher implements Replicas.Listener {
     private static final long HOLD_CHECK_NS = Scheduler.SECOND / 4;
     private static final int RELEASES_PER_TURN = 256;
 
-    private final int self;
+    private final Replicas replicas;
+    private final Roster roster;
     private final RepairQueue queue;
     private final Catalog catalog;
     private final Scheduler scheduler;
@@ -45,25 +48,28 @@ public final class LocationPublisher implements Replicas.Listener {
     private record Move(String volume, Location location) {}
 
     public LocationPublisher(
-            int self, Catalog catalog, Scheduler scheduler, ClusterViewTracker cluster, RepairQueue queue) {
+            Replicas replicas,
+            Roster roster,
+            Catalog catalog,
+            Scheduler scheduler,
+            ClusterViewTracker cluster,
+            RepairQueue queue) {
         this.queue = queue;
-        this.self = self;
+        this.replicas = replicas;
+        this.roster = roster;
         this.catalog = catalog;
         this.scheduler = scheduler;
         this.cluster = cluster;
     }
 
-    /** Tells the catalog once. The members of a shard tell the roster themselves. */
+    /** Tells the catalog once, or for a shard the roster. {@code done} hears whether it now leads to the cell. */
     public void publish(CellState state, Consumer<Boolean> done) {
         if (state.isSystem()) {
+            roster.publishShard(Shards.numberOf(state), state.location());
             done.accept(true);
         } else {
-            catalog.publish(state.name(), state.location(), done);
+            catalog.publish(state.name(), state.location(), result -> done.accept(result == Publication.WRITTEN));
         }
-    }
-
-    int unwrittenMoves() {
-        return unwritten.size();
     }
 
     void announce(CellState moved) {
@@ -113,28 +119,30 @@ public final class LocationPublisher implements Replicas.Listener {
         }
     }
 
+    /** Those who leave tell the catalog only once they have handed the cell over. */
     private boolean mustAnnounce(CellState old, CellState state) {
-        Seat firstNewcomer = null;
+        int self = replicas.node();
+        if (old.membership().seatOf(self) != null || state.membership().seatOf(self) == null) {
+            return false;
+        }
         int staying = 0;
         for (Seat seat : state.membership().seats()) {
-            if (old.membership().seatOf(seat.node()) != null) {
-                staying += cluster.now().isUsable(seat.node()) ? 1 : 0;
-            } else if (firstNewcomer == null) {
-                firstNewcomer = seat;
-            }
+            boolean stays = old.membership().seatOf(seat.node()) != null;
+            staying += stays && cluster.now().isUsable(seat.node()) ? 1 : 0;
         }
-        // The first in line is mostly the driver. But a driver that timed out does not know that its swap was decided.
-        return firstNewcomer != null
-                && staying < Seat.MAJORITY
-                && (firstNewcomer.node() == self || new RepairNeed(old, cluster.now()).turnOf(self) == 0);
+        return staying < Seat.MAJORITY;
     }
 
     private void publishUntilWritten(Move move) {
         Location moved = move.location();
-        catalog.publish(move.volume(), moved, written -> {
-            if (written) {
+        catalog.publish(move.volume(), moved, result -> {
+            CellState state = result == Publication.WRITTEN ? null : replicas.state(moved.cell());
+            if (state == null || state.deleted()) {
                 unwritten.remove(moved.cell(), moved.generation());
             } else if (unwritten.getOrDefault(moved.cell(), -1L) == moved.generation()) {
+                if (result == Publication.UNNAMED) {
+                    queue.add(RepairTask.RETIRE, moved.cell()); // That ends the tries, if no claim comes.
+                }
                 scheduler.after(RETRY_NS, () -> publishUntilWritten(move));
             }
         });

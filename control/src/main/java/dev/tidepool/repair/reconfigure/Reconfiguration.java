@@ -223,7 +223,7 @@ final class Reconfiguration {
     private void endWithoutSeats() {
         endPhase();
         if (offerRefused) {
-            driver.read(new Route(state), this::end);
+            driver.read(state, this::end);
         } else {
             end(null);
         }

@@ -64,7 +64,7 @@ public final class Pacer {
     public long waitForWavesNs(RepairTask task) {
         return switch (task) {
             case MEND_NO_SLACK, MEND_IN_DOUBT -> 0;
-            case MEND_TWO, MEND_ONE, DRAIN, RENEW -> mending.leftNs();
+            case MEND_TWO, MEND_ONE, DRAIN, HAND_OVER, RENEW -> mending.leftNs();
             case LOOK_UP, ABANDONED, FOLLOW_UP, FOLLOW, REBALANCE, RETIRE, SCRUB, RESTORE_SHORTCUTS -> chores.leftNs();
         };
     }

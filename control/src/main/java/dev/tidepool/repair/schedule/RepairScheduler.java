@@ -150,10 +150,12 @@ public final class RepairScheduler {
         private long stormEndsNs = lastGroupNs;
 
         /** From 0 to 1, so that drivers do not fall into step. */
-        private double luck = random.nextDouble();
+        private double luck;
 
         Pace(RepairTask task) {
             this.task = task;
+            // Hand-overs follow swaps, which are spread out already.
+            luck = task == RepairTask.HAND_OVER ? 0 : random.nextDouble();
         }
 
         int room() {

@@ -11,6 +11,8 @@ public enum RepairTask {
     MEND_TWO(16),
     MEND_ONE(8),
     DRAIN(1),
+    /** This node has left the cell or is draining, and has no proof yet that the cell can do without its row. */
+    HAND_OVER(2),
     /** This node was offered a seat, or has left the cell, and has heard no more since. */
     FOLLOW_UP(0.4),
     /** The cell may lack a quorum, so most tries fail. */
@@ -59,7 +61,12 @@ public enum RepairTask {
     }
 
     public boolean changesSeats() {
-        return this != FOLLOW_UP && this != LOOK_UP && this != ABANDONED && this != RETIRE && this != SCRUB;
+        return this != HAND_OVER
+                && this != FOLLOW_UP
+                && this != LOOK_UP
+                && this != ABANDONED
+                && this != RETIRE
+                && this != SCRUB;
     }
 
     long delayNs(RepairSettings settings) {
@@ -67,7 +74,7 @@ public enum RepairTask {
             case MEND_NO_SLACK, MEND_TWO, MEND_ONE, DRAIN, RENEW, REBALANCE, ABANDONED, SCRUB, RESTORE_SHORTCUTS -> 0;
             case MEND_IN_DOUBT -> 2 * Scheduler.SECOND;
             // Longer than a swap takes, so that none under way is fenced.
-            case FOLLOW_UP -> 5 * Scheduler.SECOND;
+            case HAND_OVER, FOLLOW_UP -> 5 * Scheduler.SECOND;
             // Most cells are mended or created by then, and no alert has fired.
             case LOOK_UP -> 20 * Scheduler.SECOND;
             case FOLLOW -> settings.followNs();

@@ -6,7 +6,6 @@ import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Location;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Install.Holding;
-import dev.tidepool.driver.Route;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.member.Replica;
 import dev.tidepool.member.Replicas;
@@ -148,7 +147,7 @@ public final class Scrub {
     }
 
     private void level(CellState known, Runnable done) {
-        driver.read(new Route(known), newest -> {
+        driver.read(known, newest -> {
             // Without a quorum, a decided state still does good: members that missed their first one may make it up.
             CellState state = newest == null ? known : newest;
             var needs = new RepairNeed(state, cluster.now());

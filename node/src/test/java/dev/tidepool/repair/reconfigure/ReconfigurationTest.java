@@ -47,7 +47,7 @@ class ReconfigurationTest {
                 node.health(),
                 node.replicas(),
                 new WaveGauge(node.rpc().scheduler()));
-        var cells = new CellDriver(node.driver(), node.replicas());
+        var cells = new CellDriver(node.driver(), node.replicas(), node.roster().view());
         new Reconfiguration(
                         node.rpc(),
                         links,

@@ -2,6 +2,7 @@ package dev.tidepool.cli.command.upkeep;
 
 import dev.tidepool.cell.Seat;
 import dev.tidepool.cli.admin.CensusAnswers;
+import dev.tidepool.cli.admin.DrainProof;
 import dev.tidepool.cli.admin.Operator;
 import dev.tidepool.cli.command.ClusterCommand;
 import dev.tidepool.cli.console.CommandFailure;
@@ -14,6 +15,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -22,7 +24,7 @@ import picocli.CommandLine.Parameters;
         name = "drain",
         header = "Move every replica off some nodes.",
         description =
-                "Waits until they hold none and the catalog has the new locations. They are then safe to stop. Interrupting this does not end the drain; undrain does.")
+                "Waits until they hold none, the new members have taken over and the catalog has the new locations. They are then safe to stop. Interrupting this does not end the drain; undrain does.")
 public final class DrainCommand extends ClusterCommand {
     private static final long POLL_MS = 500;
 
@@ -69,26 +71,37 @@ public final class DrainCommand extends ClusterCommand {
     private void awaitEmpty(Operator operator, List<NodeInfo> nodes) throws InterruptedException {
         CensusAnswers survey = operator.survey(nodes, Operator.SURVEY_PATIENCE);
         long atStart = survey.total().seats();
-        long least = atStart;
+        long least = Long.MAX_VALUE;
         long progressNs = System.nanoTime();
         try (Progress progress = console.progress("replicas moved", atStart)) {
-            while (!survey.silent().isEmpty() || survey.total().seats() > 0) {
+            for (Optional<String> obstacle = obstacle(operator, nodes, survey);
+                    obstacle.isPresent();
+                    obstacle = obstacle(operator, nodes, survey)) {
+                if (survey.silent().isEmpty() && survey.total().seats() < least) {
+                    least = survey.total().seats();
+                    progressNs = System.nanoTime();
+                    progress.reach(Math.max(0, atStart - least));
+                }
                 if (System.nanoTime() - progressNs > patienceSeconds * Scheduler.SECOND) {
                     throw new CommandFailure(
                             Exit.UNKNOWN,
                             "the drain goes on, but has made no progress for " + patienceSeconds + " s: "
-                                    + (survey.silent().isEmpty()
-                                            ? least + " replicas are left, or have moved and wait for the catalog"
-                                            : "there is no answer from " + survey.silent()));
+                                    + obstacle.get());
                 }
                 Thread.sleep(POLL_MS);
                 survey = operator.survey(nodes, Operator.SURVEY_PATIENCE);
-                if (survey.silent().isEmpty() && survey.total().seats() < least) {
-                    least = survey.total().seats();
-                    progressNs = System.nanoTime();
-                    progress.reach(atStart - least);
-                }
             }
+            progress.reach(atStart);
         }
+    }
+
+    private static Optional<String> obstacle(Operator operator, List<NodeInfo> nodes, CensusAnswers survey) {
+        if (!survey.silent().isEmpty()) {
+            return Optional.of("there is no answer from " + survey.silent());
+        }
+        long left = survey.total().seats();
+        return left > 0
+                ? Optional.of(left + " replicas are left, or have moved and wait for their new members or the catalog")
+                : DrainProof.objection(operator, nodes);
     }
 }

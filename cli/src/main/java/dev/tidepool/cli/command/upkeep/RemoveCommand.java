@@ -1,5 +1,6 @@
 package dev.tidepool.cli.command.upkeep;
 
+import dev.tidepool.cli.admin.DrainProof;
 import dev.tidepool.cli.admin.Operator;
 import dev.tidepool.cli.command.ClusterCommand;
 import dev.tidepool.cli.console.CommandFailure;
@@ -48,16 +49,17 @@ public final class RemoveCommand extends ClusterCommand {
             List<NodeInfo> nodes = members.named(names);
             Map<String, Census> answers = operator.askAll(nodes, Census.METHOD, Operator.SURVEY_PATIENCE);
             for (String name : names) {
-                Census census = answers.get(name);
-                if (census == null && !lost) {
+                if (!answers.containsKey(name) && !lost) {
                     throw new CommandFailure(
                             Exit.REFUSED, name + " does not answer; if it is gone for good, give --lost");
                 }
-                if (census != null && (census.seats() > 0 || !members.draining().contains(name))) {
-                    throw new CommandFailure(
-                            Exit.REFUSED, name + " runs, and is not drained; `tidepool drain` it first");
-                }
             }
+            List<NodeInfo> running = nodes.stream()
+                    .filter(node -> answers.containsKey(node.name()))
+                    .toList();
+            DrainProof.objection(operator, running).ifPresent(objection -> {
+                throw new CommandFailure(Exit.REFUSED, objection + "; `tidepool drain` it first");
+            });
             List<NodeInfo> silent = nodes.stream()
                     .filter(node -> !answers.containsKey(node.name()))
                     .toList();

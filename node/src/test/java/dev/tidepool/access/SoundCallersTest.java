@@ -116,6 +116,22 @@ class SoundCallersTest {
     }
 
     @Test
+    void copyFailsOverThoughTheOnlyVoterForAChangeOfSeatsDiesOnceItHasPromised() {
+        var next = new Membership(
+                1 + cluster.first.generation(), cluster.first.membership().seats());
+        var vote = new Vote(DEAD, new Batch(List.of(new Command(Command.ANONYMOUS, 0, new Action.Reseat(next)))));
+        int voter = members.get(0);
+        cluster.plant(List.of(voter), Consensus.ACCEPT, new Accept(cluster.cell, 1, vote, null));
+        cluster.cutNodesFromEachOther();
+        Guarded.Party s0 = cluster.server("s0");
+        cluster.pool.network.delay(SECOND / 100, SECOND / 100);
+        members.subList(1, 7).forEach(node -> cluster.pool.network.distance(node, SECOND / 1000));
+        cluster.pool.clock.after(SECOND / 70, () -> cluster.pool.kill(voter));
+
+        assertThat(s0.answer(new Action.Promote("s0", 1)).record()).isEqualTo(new VolumeRecord(2, "s0", null));
+    }
+
+    @Test
     void copyCatchesUpMembersThatMissedAChangeOfSeats() {
         var next = new Membership(
                 1 + cluster.first.generation(), cluster.first.membership().seats());

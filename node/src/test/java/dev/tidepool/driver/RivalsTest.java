@@ -77,18 +77,30 @@ class RivalsTest {
 
     @Test
     void writersWithShortTimeoutsGetPastThePromiseOfAPromoteThatDied() {
+        OneCell.Client writer = cell.client();
+        writer.run(PUT);
         OneCell.Client far = farClient(400);
         far.run(Transaction.READ);
         far.submit(new Action.Promote("east", 1), outcome -> {});
         cell.clock.runFor(300 * MS);
         far.host.kill();
 
-        OneCell.Client writer = cell.client();
         var outcomes = new ArrayList<Outcome>();
         for (int i = 0; i < 25; i++) {
             outcomes.add(writer.run(Request.of(PUT, 100 * MS)));
         }
         assertThat(outcomes).last().isInstanceOf(Outcome.Answered.class);
+    }
+
+    @Test
+    void soDoesOneThatStartsAfreshInEachTryAsRepairDoes() {
+        OneCell.Client far = farClient(900);
+        far.run(Transaction.READ);
+        far.submit(new Action.Promote("east", 1), outcome -> {});
+        cell.clock.runFor(600 * MS);
+        far.host.kill();
+
+        assertThat(cell.client().run(Request.of(PUT, SECOND))).isInstanceOf(Outcome.Answered.class);
     }
 
     @Test

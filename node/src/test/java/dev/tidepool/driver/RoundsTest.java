@@ -10,6 +10,7 @@ import dev.tidepool.cell.Verdict;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.consensus.Standing;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.testing.KnownBug;
 import dev.tidepool.testing.MemoryStore;
 import dev.tidepool.testing.SimHost;
 import dev.tidepool.wire.Bytes;
@@ -188,6 +189,18 @@ class RoundsTest {
         cell.host(1).pause();
         cell.host(2).pause();
         assertThat(cell.client().run(Transaction.READ)).isInstanceOf(Outcome.Answered.class);
+    }
+
+    @Test
+    void aRepeatedPromoteIsRefusedOnceItsServerHasAttachedASecondary() {
+        OneCell.Client first = cell.client();
+        first.run(new Action.Promote("west", 1));
+        first.run(new Action.Attach("west", 2, "north"));
+        Outcome repeat = cell.client().run(new Action.Promote("west", 1));
+        KnownBug.expect(
+                "promote-unknown-on-healthy-cluster",
+                "FORGOTTEN",
+                () -> assertThat(repeat).isInstanceOf(Outcome.Answered.class));
     }
 
     private void fill() {

@@ -102,7 +102,7 @@ final class DuelBackoff {
             leastRound = Ballot.FIRST_DURABLE_ROUND;
         }
         if (givingWay) {
-            return Math.max(GIVE_WAY_NS, 4 * unitNs) + backOffNs(unitNs, proposed);
+            return Math.max(GIVE_WAY_NS, 4 * unitNs) + backOffNs(unitNs, true);
         }
         if (own.isUrgent() || leftOver) {
             roundToBeat = Math.max(roundToBeat, rival.round());
@@ -119,8 +119,8 @@ final class DuelBackoff {
     }
 
     /** The first is none. A proposer with a command in play must look again before the cell has dropped its receipt. */
-    private long backOffNs(long unitNs, boolean proposed) {
-        int doublings = Math.min(collisions++, proposed ? 1 : MAX_DOUBLINGS);
+    private long backOffNs(long unitNs, boolean brief) {
+        int doublings = Math.min(collisions++, brief ? 1 : MAX_DOUBLINGS);
         return doublings == 0 ? 0 : random.nextLong(unitNs << doublings);
     }
 

@@ -31,6 +31,11 @@ final class Proposer {
 
     private static final long LOCATE_INTERVAL_NS = Scheduler.SECOND / 2;
 
+    /** An accept that members answer and do not vote for is given this long, and twice as long each time, for a slow disk. */
+    private static final long FIRST_STUCK_NS = Scheduler.SECOND / 2;
+
+    private static final int MAX_STUCK_DOUBLINGS = 4;
+
     private final Driver driver;
     private final Rpc rpc;
     private final Route route;
@@ -62,6 +67,7 @@ final class Proposer {
     private boolean onlyDeferred;
 
     private int failedHelps;
+    private int stuckAccepts;
     private long nextLocateNs;
 
     Proposer(Driver driver, Route route) {
@@ -310,6 +316,7 @@ final class Proposer {
         }
         var tally = new Tally(state, call::replyOf);
         if (tally.votedIn(accepting.vote().ballot())) {
+            route.hasDecided = true;
             decide(state, accepting.vote());
             nextRound();
         } else if (catchUpMembers(call)) {
@@ -342,6 +349,7 @@ final class Proposer {
         long generation = route.location().generation();
         route.learn(decided);
         failedHelps = 0;
+        stuckAccepts = 0;
         vetoed.clear();
         overrides = false;
         duels.slotClosed();
@@ -364,7 +372,7 @@ final class Proposer {
         Ballot rival = tally.highestPromise();
         if (rival.outranks(own) && !fallback.isSet()) {
             boolean proposed = backlog.any(Operation::isProposed);
-            long stoodNs = route.stoodNs(rival, rpc.scheduler().nowNs());
+            long stoodNs = stoodNs(rival);
             long pauseNs = rival.equals(own.lifted())
                     ? duels.lifted(rival, call.graceNs())
                     : duels.outbidBy(
@@ -374,6 +382,15 @@ final class Proposer {
                 nextRound();
             });
         }
+    }
+
+    /**
+     * A party that has decided nothing here is no busy writer, and may come with a new route in each try, as repair does.
+     * It must get past a dead rival within this one.
+     */
+    private long stoodNs(Ballot rival) {
+        long stoodNs = route.stoodNs(rival, rpc.scheduler().nowNs());
+        return route.hasDecided || 2 * stoodNs < backlog.leftNs() ? stoodNs : Long.MAX_VALUE;
     }
 
     /** Nothing gets past a slot that has votes. Members with no room still vote for a failover, so it goes as one. */
@@ -411,6 +428,18 @@ final class Proposer {
         if (admission != null) {
             admission.place.stall();
         }
+        if (phase instanceof Accepting accepting && isStuck(accepting.call())) {
+            fallback.set(0, () -> {
+                stuckAccepts = Math.min(stuckAccepts + 1, MAX_STUCK_DOUBLINGS);
+                nextRound();
+            });
+        }
+    }
+
+    /** Its value's only voter may have died, so that nobody can prove it, or members may have run out of room since. */
+    private boolean isStuck(QuorumCall<?> accept) {
+        return accept.ageNs() > FIRST_STUCK_NS << stuckAccepts
+                && (accept.heardMajority() || pressure() == Pressure.EXHAUSTED);
     }
 
     /** The members may not be where the route says. */

@@ -16,6 +16,7 @@ public final class Route {
     private @Nullable VolumeRecord record;
 
     // These outlast a proposer, since each try of a caller with a short timeout has a new one.
+    boolean hasDecided;
     private long phaseNs;
     private Ballot rival = Ballot.NONE;
     private long rivalSinceNs;

@@ -6,11 +6,13 @@ import dev.tidepool.catalog.CatalogMethods.LookUp;
 import dev.tidepool.catalog.CatalogMethods.Routed;
 import dev.tidepool.catalog.LocalShards.Shard;
 import dev.tidepool.cell.Action;
+import dev.tidepool.cell.Amend;
 import dev.tidepool.cell.Amendment;
 import dev.tidepool.cell.CatalogEntry;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.Verdict;
 import dev.tidepool.driver.Outcome;
+import dev.tidepool.roster.Protocol;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Responder;
 import dev.tidepool.wire.Writable;
@@ -79,8 +81,19 @@ final class ShardService {
         List<String> names = request.action().names();
         Shard shard = ownShardOf(names, responder);
         if (shard != null) {
-            drive(shard, request.action(), responder, amended -> entriesAfter(amended, names));
+            drive(shard, bounded(request.action()), responder, amended -> entriesAfter(amended, names));
         }
+    }
+
+    /** Done here, so that no client of any release can fill a shard with the entries of unused names. */
+    private Amend bounded(Amend asked) {
+        return map.protocol() < Protocol.V4
+                ? asked
+                : new Amend(asked.amendments().stream()
+                        .map(each -> each instanceof Amendment.Disown disown
+                                ? new Amendment.Dismiss(disown.name(), disown.cell())
+                                : each)
+                        .toList());
     }
 
     private void onPublish(Amendments request, Responder<Routed<Entries>> responder) {

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertNotNull;
 
 import dev.tidepool.catalog.CatalogClient.Fate;
 import dev.tidepool.cell.Action;
+import dev.tidepool.cell.Amendment;
 import dev.tidepool.cell.CatalogEntry;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Location;
@@ -19,6 +20,7 @@ import dev.tidepool.env.Scheduler;
 import dev.tidepool.member.Replica;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterEditor;
+import dev.tidepool.rpc.Priority;
 import dev.tidepool.store.Table;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -210,6 +212,43 @@ class CreationTest {
                 world.answer(world.volumes(), "vol-0" + padding, new Action.Delete())
                         .result()
                         .verdict());
+    }
+
+    @Test
+    void aCreationEndsByItsDeadlineAndClaimsNothingAfterIt() {
+        World world = World.founded(5, 18, 1);
+        world.ids.subList(6, 8).forEach(node -> world.member(node).host().pause());
+        long timeoutNs = 900 * Scheduler.MS;
+        var late = new ArrayList<String>();
+        for (NewVolume volume : World.some(6)) {
+            long startNs = world.clock.nowNs();
+            Creation creation =
+                    world.await(done -> world.creator(world.client()).create(volume, null, timeoutNs, done));
+            assertTrue(world.clock.nowNs() - startNs <= timeoutNs + 2 * Scheduler.MS);
+            if (creation.status() != Status.CREATED) {
+                assertEquals(Status.UNKNOWN, creation.status());
+                late.add(volume.name());
+            }
+        }
+        assertFalse(late.isEmpty());
+        world.clock.runFor(World.TIMEOUT_NS);
+        late.forEach(name -> assertNull(world.entry(name).location()));
+    }
+
+    @Test
+    void fencesDoNotStarveACreationThatMeetsADeadNode() {
+        World world = World.founded(4, 9, 1);
+        world.member(world.ids.get(6)).host().kill();
+        CatalogClient writer = world.volumes().catalog();
+        for (NewVolume volume : World.some(8)) {
+            for (int i = 1; i <= 30; i++) {
+                List<Amendment> fence = List.of(new Amendment.Fence(volume.name(), i));
+                world.clock.after(
+                        i * 500L * Scheduler.MS,
+                        () -> writer.amend(fence, Priority.CLIENT, World.TIMEOUT_NS, reply -> {}));
+            }
+            world.created(volume.name());
+        }
     }
 
     @Test

@@ -80,7 +80,7 @@ class ReusedNameTest {
     }
 
     @Test
-    void aClaimThatAnotherMemberStillHoldsIsNotSaidToHaveFailed() {
+    void aClaimThatAnotherMemberStillHoldsIsDefeatedBeforeItIsSaidToHaveFailed() {
         String padding = "x".repeat(110);
         List<NewVolume> wide = World.some(1_400).stream()
                 .map(volume -> new NewVolume(volume.name() + padding, "s0", "s1"))
@@ -94,6 +94,7 @@ class ReusedNameTest {
             filled++;
         }
         String name = "last" + padding;
+        long seenVersion = world.entry(name).version();
         var told = new ArrayList<Creation>();
         world.creator(world.client()).create(new NewVolume(name, "s0", "s1"), told::add);
         var learned = new HashSet<String>();
@@ -111,8 +112,10 @@ class ReusedNameTest {
         members.forEach(node -> world.member(node).host().resume());
         world.clock.runFor(World.TIMEOUT_NS);
 
-        assertThat(told).extracting(Creation::status).containsExactly(Creation.Status.UNKNOWN);
+        assertThat(told).extracting(Creation::status).containsExactly(Creation.Status.FAILED);
         assertThat(told.get(0).problem()).contains("shard is full");
+        assertThat(world.entry(name).version()).isGreaterThan(seenVersion);
+        assertThat(world.entry(name).location()).isNull();
     }
 
     private static boolean isNoSuchVolume(Outcome outcome) {

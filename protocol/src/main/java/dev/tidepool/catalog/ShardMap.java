@@ -30,6 +30,10 @@ public final class ShardMap implements Contacts {
         return count;
     }
 
+    int protocol() {
+        return roster.protocol();
+    }
+
     @Nullable
     Location locate(int shardKey) {
         return count() == 0 ? null : roster.shard(shardKey % count);

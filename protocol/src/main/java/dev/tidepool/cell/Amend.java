@@ -44,6 +44,7 @@ public record Amend(List<Amendment> amendments) implements Action {
         List<CatalogEntry> found = CatalogEntry.findAll(state.keys(), names());
         var changes = new TreeMap<Bytes, Bytes>();
         boolean fenced = false;
+        boolean dismissed = false;
         int limit = state.maxKeyBytes();
         for (int i = 0; i < amendments.size(); i++) {
             Amendment amendment = amendments.get(i);
@@ -54,6 +55,7 @@ public record Amend(List<Amendment> amendments) implements Action {
             if (!after.equals(before)) {
                 changes.put(key, Bytes.wrap(after.encode()));
                 fenced |= amendment instanceof Amendment.Fence;
+                dismissed |= amendment instanceof Amendment.Dismiss;
                 limit = fenced || amendment instanceof Amendment.Claim ? MAX_BYTES_AFTER_CLAIM : limit;
             }
         }
@@ -61,7 +63,8 @@ public record Amend(List<Amendment> amendments) implements Action {
             return Effect.of(Verdict.OK, state);
         }
         Keys keys = state.keys().with(changes);
-        keys = fenced ? UnusedNames.bounded(keys) : keys;
+        keys = fenced || dismissed ? UnusedNames.bounded(keys) : keys;
+        keys = dismissed && keys.sizeBytes() > MAX_BYTES_AFTER_CLAIM ? UnusedNames.allMerged(keys) : keys;
         return keys.sizeBytes() > limit ? Effect.of(Verdict.TOO_LARGE, state) : Effect.of(Verdict.OK, state.with(keys));
     }
 }

@@ -23,6 +23,7 @@ public sealed interface Amendment extends Writable {
             case Disown.CODE -> new Disown(name, in.int64());
             case Fence.CODE -> new Fence(name, in.varint());
             case Replace.CODE -> new Replace(name, in.int64(), Location.read(in));
+            case Dismiss.CODE -> new Dismiss(name, in.int64());
             default -> throw new MalformedException("unknown amendment " + code);
         };
     }
@@ -116,6 +117,21 @@ public sealed interface Amendment extends Writable {
             return entry.location() != null || entry.cell() == cell
                     ? entry
                     : new CatalogEntry(entry.version() + 1, entry.epoch(), entry.cell(), entry.horizon(), null);
+        }
+
+        @Override
+        public void write(WireWriter out) {
+            out.int8(CODE).text(name).int64(cell);
+        }
+    }
+
+    /** A {@link Disown} whose entry is merged with those of other unused names, so it cannot fill a shard. It needs level 4. */
+    record Dismiss(String name, long cell) implements Amendment {
+        static final int CODE = 7;
+
+        @Override
+        public CatalogEntry applyTo(CatalogEntry entry) {
+            return new Disown(name, cell).applyTo(entry);
         }
 
         @Override

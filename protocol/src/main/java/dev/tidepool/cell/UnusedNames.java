@@ -25,6 +25,15 @@ final class UnusedNames {
 
     /** Past the limit, merges the older half. No name's version or horizon falls, and claims under way start again. */
     static Keys bounded(Keys shard) {
+        return merged(shard, MAX_ENTRIES, MAX_ENTRIES / 2);
+    }
+
+    /** For a shard that has no room to spare. */
+    static Keys allMerged(Keys shard) {
+        return merged(shard, 0, 0);
+    }
+
+    private static Keys merged(Keys shard, int limit, int kept) {
         var unused = new ArrayList<Map.Entry<Bytes, CatalogEntry>>();
         shard.forEach((key, value) -> {
             CatalogEntry entry = CatalogEntry.decode(value);
@@ -32,7 +41,7 @@ final class UnusedNames {
                 unused.add(Map.entry(key, entry));
             }
         });
-        if (unused.size() <= MAX_ENTRIES) {
+        if (unused.size() <= limit) {
             return shard;
         }
         unused.sort(Comparator.comparingLong(each -> each.getValue().horizon()));
@@ -40,7 +49,7 @@ final class UnusedNames {
         long version = merged.version();
         long horizon = merged.horizon();
         var changes = new TreeMap<Bytes, Bytes>();
-        for (var each : unused.subList(0, unused.size() - MAX_ENTRIES / 2)) {
+        for (var each : unused.subList(0, unused.size() - kept)) {
             version = Math.max(version, each.getValue().version());
             horizon = Math.max(horizon, each.getValue().horizon());
             changes.put(each.getKey(), Bytes.EMPTY);

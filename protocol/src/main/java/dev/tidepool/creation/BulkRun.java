@@ -2,6 +2,7 @@ package dev.tidepool.creation;
 
 import dev.tidepool.catalog.Shards;
 import dev.tidepool.cell.Amend;
+import dev.tidepool.env.Scheduler;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -12,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 final class BulkRun {
     /** Each failure takes a timeout, so without this a run against a dead cluster would last for hours. */
     private static final int MAX_FAILURES_IN_A_ROW = 32;
+
+    private static final long QUESTION_TIMEOUT_NS = 30 * Scheduler.SECOND;
 
     private static final Creation NOT_TRIED =
             Creation.without(Creation.Status.FAILED, "not tried, as the cluster has stopped answering");
@@ -87,7 +90,7 @@ final class BulkRun {
     private void start(List<ShardJob.Order> orders) {
         int weight = Math.max(orders.size(), Amend.MAX_AMENDMENTS / 8);
         open += weight;
-        var job = new ShardJob(shop, orders, served -> {
+        var job = new ShardJob(shop, orders, () -> QUESTION_TIMEOUT_NS, served -> {
             failuresInARow = served ? 0 : failuresInARow + 1;
             open -= weight;
             advance();

@@ -16,6 +16,8 @@ public record Creation(Status status, @Nullable Route route, String problem) {
             Status.UNKNOWN,
             "the name's history no longer tells what became of a request this old; this try created nothing");
 
+    public static final Creation LATE = without(Status.UNKNOWN, "its time ran out");
+
     public static final Creation FULL = without(
             Status.FAILED,
             "too few nodes have room: the others are short of memory, disk space or file descriptors, and `tidepool status` names them");

@@ -5,6 +5,7 @@ import dev.tidepool.catalog.ShardMap;
 import dev.tidepool.catalog.Shards;
 import dev.tidepool.creation.Creation.Status;
 import dev.tidepool.driver.Request;
+import dev.tidepool.env.Deadline;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Priority;
@@ -17,10 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Creates volumes, one or millions. Callbacks run on the loop, never from within the call. */
 public final class Creator {
-    /** For each question to the catalog. */
-    private static final long SINGLE_TIMEOUT_NS = 5 * Scheduler.SECOND;
-
-    private static final long BULK_TIMEOUT_NS = 30 * Scheduler.SECOND;
+    private static final long DEFAULT_TIMEOUT_NS = 10 * Scheduler.SECOND;
 
     /** Open volumes for each node, among all creators: enough to fill its messages while others wait for the catalog. */
     private static final int WINDOW_PER_NODE = 128;
@@ -69,20 +67,25 @@ public final class Creator {
         var placer = new Placer(roster, rpc);
         var forOne = new Seeder(rpc, Priority.CLIENT, placer::avoid);
         var forMany = new Seeder(rpc, Priority.BACKGROUND, placer::avoid);
-        single = new Workshop(rpc, roster, catalog, placer, forOne, Priority.CLIENT, SINGLE_TIMEOUT_NS);
-        bulk = new Workshop(rpc, roster, catalog, placer, forMany, Priority.BACKGROUND, BULK_TIMEOUT_NS);
+        single = new Workshop(rpc, roster, catalog, placer, forOne, Priority.CLIENT);
+        bulk = new Workshop(rpc, roster, catalog, placer, forMany, Priority.BACKGROUND);
     }
 
     public void create(NewVolume volume, Consumer<Creation> done) {
         create(volume, null, done);
     }
 
-    /** With a key, a late try never brings back a volume that an earlier one created. */
     public void create(NewVolume volume, Request.@Nullable Key key, Consumer<Creation> done) {
+        create(volume, key, DEFAULT_TIMEOUT_NS, done);
+    }
+
+    /** With a key, a late try never brings back a volume that an earlier one created. */
+    public void create(NewVolume volume, Request.@Nullable Key key, long timeoutNs, Consumer<Creation> done) {
+        var deadline = new Deadline<>(scheduler, timeoutNs, Creation.LATE, done);
         scheduler.soon(() -> {
-            ShardJob.Order order = order(volume, key, done);
+            ShardJob.Order order = order(volume, key, deadline);
             if (order != null) {
-                new ShardJob(single, List.of(order), served -> {}).run();
+                new ShardJob(single, List.of(order), deadline::leftNs, served -> {}).run();
             }
         });
     }

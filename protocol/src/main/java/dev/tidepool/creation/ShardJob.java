@@ -1,6 +1,5 @@
 package dev.tidepool.creation;
 
-import dev.tidepool.catalog.CatalogReply;
 import dev.tidepool.catalog.Entries;
 import dev.tidepool.cell.Amendment;
 import dev.tidepool.cell.CatalogEntry;
@@ -18,14 +17,22 @@ import dev.tidepool.topology.Site;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Creates volumes of one shard: reads their entries, makes cells for the free names, and claims them in one write. */
 final class ShardJob {
-    /** A name is tried again, with a new cell, if its cell got too few seats or its entry changed meanwhile. */
-    private static final int MAX_TRIES = 3;
+    /** A name is tried again, with a new cell, if its cell got too few seats. */
+    private static final int MAX_SEATLESS_TRIES = 3;
+
+    /** And also if its entry changed meanwhile, as each fence and each clean-up of an earlier cell makes it do. */
+    private static final int MAX_TRIES = 16;
+
+    private static final String SHARD_FULL =
+            "its catalog shard is full: the cluster was founded for fewer volumes than this";
 
     private final Workshop shop;
+    private final LongSupplier timeoutNs;
     private final Consumer<Boolean> onEnd;
     private final List<Made> made = new ArrayList<>();
     private final List<Amendment> claims = new ArrayList<>();
@@ -36,6 +43,8 @@ final class ShardJob {
     private List<Order> open;
     private int building;
     private int tries;
+    private int seatlessTries;
+    private boolean lackedSeats;
 
     /** A cell that waits for its name, and the version of the name's entry before it was made. */
     private record Made(Order order, CellState first, long seenVersion) {}
@@ -79,8 +88,12 @@ final class ShardJob {
         }
     }
 
-    /** {@code onEnd} hears false if the job failed for want of nodes. */
-    ShardJob(Workshop shop, List<Order> orders, Consumer<Boolean> onEnd) {
+    /**
+     * {@code timeoutNs} gives the time for the next question to the catalog, and at 0 the job begins nothing more.
+     * {@code onEnd} hears false if the job failed for want of nodes.
+     */
+    ShardJob(Workshop shop, List<Order> orders, LongSupplier timeoutNs, Consumer<Boolean> onEnd) {
+        this.timeoutNs = timeoutNs;
         this.shop = shop;
         this.open = orders;
         this.onEnd = onEnd;
@@ -91,12 +104,16 @@ final class ShardJob {
             onEnd.accept(true);
         } else if (tries > 0 && shop.placer().isFull()) {
             fail(Creation.FULL.problem());
-        } else if (++tries > MAX_TRIES) {
+        } else if (lackedSeats && ++seatlessTries == MAX_SEATLESS_TRIES) {
             fail("a new volume needs " + Seat.PER_CELL + " nodes that answer and take it, and fewer did;"
-                    + " or one of its servers has just been barred, or its name kept changing hands");
+                    + " or one of its servers has just been barred");
+        } else if (++tries > MAX_TRIES) {
+            fail("its name kept changing in the catalog");
+        } else if (timeoutNs.getAsLong() == 0) {
+            fail("its time ran out");
         } else {
             List<String> names = open.stream().map(order -> order.volume.name()).toList();
-            shop.catalog().lookUp(names, true, shop.priority(), shop.timeoutNs(), reply -> build(reply.answer()));
+            shop.catalog().lookUp(names, true, shop.priority(), timeoutNs.getAsLong(), reply -> build(reply.answer()));
         }
     }
 
@@ -114,7 +131,8 @@ final class ShardJob {
             fail("the cluster has fewer than " + Seat.PER_CELL + " active nodes");
             return;
         }
-        if (tries > 1) {
+        if (lackedSeats) {
+            lackedSeats = false;
             shop.placer().pardonAll();
         }
         List<Order> orders = open;
@@ -157,6 +175,7 @@ final class ShardJob {
         building++;
         var newCell = new NewCell(shop.seeder(), shop.placer(), plan, first -> {
             if (first == null) {
+                lackedSeats = true;
                 open.add(order);
             } else {
                 made.add(new Made(order, first, entry.version()));
@@ -187,56 +206,74 @@ final class ShardJob {
         if (--building > 0) {
             return;
         }
-        if (claims.isEmpty()) {
-            run();
-            return;
-        }
         var amendments = new ArrayList<>(burials);
         amendments.addAll(claims);
-        shop.catalog().amend(amendments, shop.priority(), shop.timeoutNs(), reply -> {
-            for (int i = 0; i < made.size(); i++) {
-                Creation creation = judge(made.get(i), reply, burials.size() + i);
+        List<Made> cells = List.copyOf(made);
+        made.clear();
+        claims.clear();
+        burials.clear();
+        if (!cells.isEmpty() && timeoutNs.getAsLong() > 0) {
+            amend(amendments, cells, false);
+            return;
+        }
+        for (Made unclaimed : cells) {
+            shop.seeder().abandon(unclaimed.first().location());
+            open.add(unclaimed.order());
+        }
+        run();
+    }
+
+    /** The last amendments are those for the cells, in order. They withdraw the claims if those found no room. */
+    private void amend(List<Amendment> amendments, List<Made> cells, boolean withdrawing) {
+        shop.catalog().amend(amendments, shop.priority(), timeoutNs.getAsLong(), reply -> {
+            Entries entries = reply.answer();
+            // Below this level the withdrawals would use up the room that moves and burials need.
+            if (entries != null
+                    && entries.full()
+                    && !withdrawing
+                    && shop.roster().protocol() >= Protocol.V4) {
+                amend(cells.stream().map(ShardJob::withdrawal).toList(), cells, true);
+                return;
+            }
+            int index = amendments.size() - cells.size();
+            for (Made cell : cells) {
+                Creation creation = entries == null
+                        ? Creation.without(
+                                Status.UNKNOWN, withdrawing ? SHARD_FULL : "the catalog did not confirm it in time")
+                        : judge(cell, entries.list().get(index++), withdrawing || entries.full());
                 if (creation == null) {
-                    open.add(made.get(i).order());
+                    open.add(cell.order());
                 } else {
-                    made.get(i).order().done.accept(creation);
+                    cell.order().done.accept(creation);
                 }
             }
-            made.clear();
-            claims.clear();
-            burials.clear();
             run();
         });
     }
 
-    /** Null if the claim is lost for good and the name is still free. */
-    private @Nullable Creation judge(Made cell, CatalogReply<Entries> reply, int index) {
-        Entries entries = reply.answer();
-        if (entries == null) {
-            return Creation.without(Status.UNKNOWN, "the catalog did not confirm it in time");
-        }
-        CatalogEntry entry = entries.list().get(index);
+    /** A refusal for want of room leaves a claim valid, so a late copy of it could yet win the name. */
+    private static Amendment withdrawal(Made cell) {
+        return new Amendment.Disown(cell.first().name(), cell.first().cell());
+    }
+
+    /** Null if the claim is lost for good, the name is still free and the shard may have room. */
+    private @Nullable Creation judge(Made cell, CatalogEntry entry, boolean full) {
         CellState first = cell.first();
         if (entry.cell() == first.cell()) {
             return new Creation(Status.CREATED, new Route(first.name(), first.location(), first.record()), "");
         }
-        long replaces = cell.order().volume.heritage().replaces();
-        if (entry.version() > cell.seenVersion()) {
+        boolean lost = entry.version() > cell.seenVersion();
+        if (lost) {
             shop.seeder().abandon(first.location());
         }
         if (entry.version() > cell.seenVersion() + 1
                 && entry.epoch() > first.record().epoch()) {
             return Creation.without(Status.UNKNOWN, "the name was deleted and created again meanwhile");
         }
-        if (entry.location() != null && !(entries.full() && entry.names(replaces))) {
+        if (entry.location() != null
+                && !(full && entry.names(cell.order().volume.heritage().replaces()))) {
             return Creation.existing(first.name(), entry.location());
         }
-        if (!entries.full()) {
-            return null;
-        }
-        // A refusal for want of room leaves the claim valid, so a copy that another member holds may yet find room.
-        return Creation.without(
-                reply.effort().attempts() == 0 ? Status.FAILED : Status.UNKNOWN,
-                "its catalog shard is full: the cluster was founded for fewer volumes than this");
+        return full ? Creation.without(lost ? Status.FAILED : Status.UNKNOWN, SHARD_FULL) : null;
     }
 }

@@ -1,0 +1,13 @@
+# Writes to a missing name made its creation fail
+
+**Found by** a model that tested creating, deleting and reusing names under load.
+
+**How it showed.** With one of nine nodes dead, keyed writes went to a name five times a second. Five of eight creations of such a name failed.
+
+**Cause.** The writes raised the name's fence twice a second, and each rise defeats a claim under way. A try that meets a dead node takes over a second. Before each retry the creator forgot which nodes were silent, so it waited for the same one again, and it had three tries in all.
+
+**Fix.** Silent nodes are pardoned only after a try that lacked seats, and only such tries count towards the three. A creation that loses its claim has 16 tries, within its deadline.
+
+**What is left.** A creator whose every try takes over half a second can still lose to an operator's keyed writes, for as long as they go on.
+
+**Test.** `CreationTest.fencesDoNotStarveACreationThatMeetsADeadNode`.

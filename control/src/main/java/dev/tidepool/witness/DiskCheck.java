@@ -98,7 +98,7 @@ public final class DiskCheck {
         this.trust = trust;
         self = replicas.node();
         startedNs = rpc.scheduler().nowNs();
-        witnessed = new WitnessService(store, trust.awaitsProof(), rpc, dispatcher);
+        witnessed = new WitnessService(store, trust.rebooted(), rpc, dispatcher);
         ticker = new Ticker(store, rpc, roster, health, trust, witnessed);
         partners = new PartnerSync(store, replicas, health, rpc.scheduler(), PartnerSync.everything(rpc));
         evidence = new Evidence(trust.lineage);
@@ -162,9 +162,14 @@ public final class DiskCheck {
         return finding != Finding.TRUSTED && (proving || evidence.couldBeConfirmedBy(starting));
     }
 
-    /** Whether seats are withheld because the folder is a copy that no witnesses confirmed. */
-    public boolean isUnconfirmedCopy() {
-        return trust.isUnconfirmedCopy();
+    /** Whether its seats are withheld because they came in a copy of the folder that no witnesses confirmed. */
+    public boolean isUnconfirmedCopy(int incarnation) {
+        return trust.isUnconfirmedCopy(incarnation);
+    }
+
+    /** Takes an operator's word for the disk. Without {@code evenIfCopied}, an unconfirmed copy's grants stay withheld. */
+    public void vouch(boolean evenIfCopied) {
+        trust.vouch(evenIfCopied);
     }
 
     public void onFinding(Consumer<Finding> listener) {

@@ -11,8 +11,10 @@ import dev.tidepool.topology.Names;
 import dev.tidepool.witness.Lineage.Incarnation;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,14 +23,16 @@ import org.jspecify.annotations.Nullable;
  * See journal/five-until-renewed.md.
  */
 public final class DiskTrust implements Trust {
-    /** Older ones become void. Each began with the renewal of all seats before it. */
-    private static final int MOST_INCARNATIONS = 64;
+    /** An older one is forgotten once no row names it. */
+    private static final int INCARNATIONS_KEPT = 64;
 
     /** More offers than a node answers in the second that an old disk could have lost unseen. */
     private static final int SERIALS_SKIPPED = 1 << 16;
 
-    /** Seats of earlier incarnations than these have hardly ever gone without renewal. */
+    /** The newest so many are published, and those that hold seats. */
     private static final int INCARNATIONS_PUBLISHED = 4;
+
+    private static final int MOST_SEATED_PUBLISHED = 16;
 
     private static final int MOST_SERIAL_AT_START = 1 << 30;
 
@@ -37,6 +41,10 @@ public final class DiskTrust implements Trust {
     private final RandomGenerator random;
     private final List<Runnable> listeners = new ArrayList<>();
     private final Incarnation atStart;
+    /** The incarnations that held seats at this start, if there were too many to publish them all. */
+    private Set<Integer> seated = Set.of();
+
+    private final boolean rebooted;
     private boolean withholding = true;
     private boolean standingVouch;
 
@@ -45,23 +53,36 @@ public final class DiskTrust implements Trust {
      *
      * @param copied whether the files are known to have been copied or restored since the node last ran
      */
-    public DiskTrust(Store store, boolean copied, String address, RandomGenerator random) {
+    public DiskTrust(Store store, int node, boolean copied, String address, RandomGenerator random) {
         this.store = store;
         this.random = random;
+        boolean inDoubt = copied || store.mayBeOld();
         Lineage stored = Lineage.load(store);
         lineage = stored == null ? new Lineage() : stored;
+        rebooted = stored != null && !store.standing(stored.run).isProven();
         if (stored == null) {
             lineage.history = random.nextLong();
             lineage.incarnations.add(new Incarnation(store.incarnation()));
-            lineage.others = copied ? Standing.WITHHELD : Standing.CURRENT;
+            lineage.others = inDoubt ? Standing.WITHHELD : Standing.CURRENT;
         } else {
-            noteRestart(store.standing(lineage.run), copied, lineage.address != Names.hash(address));
+            noteRestart(store.standing(lineage.run), inDoubt, lineage.address != Names.hash(address));
         }
         atStart = lineage.incarnations.get(lineage.dormant ? 1 : 0);
+        if (lineage.incarnations.size() >= INCARNATIONS_PUBLISHED) {
+            keepWhatRowsName(new HeldLabels(store, node));
+        }
         lineage.address = Names.hash(address);
         lineage.run = store.incarnation();
         lineage.beginBranch(random.nextLong());
         lineage.save(store);
+    }
+
+    private void keepWhatRowsName(HeldLabels held) {
+        seated = held.seated();
+        int count = lineage.incarnations.size();
+        lineage.incarnations
+                .subList(Math.min(INCARNATIONS_KEPT, count), count)
+                .removeIf(each -> !held.mayHaveGrants(each.id));
     }
 
     private void noteRestart(Standing lastRun, boolean copied, boolean atNewAddress) {
@@ -91,7 +112,7 @@ public final class DiskTrust implements Trust {
             serving().lastLossySerial = serials.last();
         }
         if (offeredNothing && !lastRun.isProven()) {
-            lineage.incarnations.remove(0); // So that a loop of reboots pushes out no incarnation that has seats.
+            lineage.incarnations.remove(0); // So that a loop of reboots does not lengthen the list.
             beginIncarnation();
             lineage.dormant = true;
         } else if (serials.last() > MOST_SERIAL_AT_START) {
@@ -152,18 +173,28 @@ public final class DiskTrust implements Trust {
 
     @Override
     public void vouch() {
+        vouch(true);
+    }
+
+    void vouch(boolean evenIfCopied) {
         store.vouch();
         for (Incarnation each : lineage.incarnations) {
-            each.ifProven = Standing.CURRENT;
-            each.copied = false;
+            boolean covered = evenIfCopied || each.standing != Standing.WITHHELD;
+            each.ifProven = covered ? Standing.CURRENT : Standing.WITHHELD;
+            each.copied &= !covered;
         }
-        lineage.others = lineage.others == Standing.VOID ? Standing.VOID : Standing.CURRENT;
+        lineage.others = evenIfCopied && lineage.others != Standing.VOID ? Standing.CURRENT : lineage.others;
         prove();
     }
 
-    boolean isUnconfirmedCopy() {
-        return lineage.others == Standing.WITHHELD
-                || lineage.incarnations.stream().anyMatch(each -> each.standing == Standing.WITHHELD);
+    boolean isUnconfirmedCopy(int id) {
+        Incarnation incarnation = find(id);
+        return (incarnation == null ? lineage.others : incarnation.standing) == Standing.WITHHELD;
+    }
+
+    /** Whether this start had no mark. */
+    boolean rebooted() {
+        return rebooted;
     }
 
     /** The listener hears when the incarnation or a standing may have changed. */
@@ -172,8 +203,12 @@ public final class DiskTrust implements Trust {
     }
 
     Standings unusualStandings() {
-        return new Standings(lineage.incarnations.stream()
-                .limit(INCARNATIONS_PUBLISHED)
+        Stream<Incarnation> newest = lineage.incarnations.stream().limit(INCARNATIONS_PUBLISHED);
+        Stream<Incarnation> withSeats = lineage.incarnations.stream()
+                .filter(each -> seated.contains(each.id))
+                .limit(MOST_SEATED_PUBLISHED);
+        return new Standings(Stream.concat(newest, withSeats)
+                .distinct()
                 .filter(each -> each.id != incarnation() || !each.standing.isProven())
                 .collect(Collectors.toMap(each -> each.id, this::standingOf)));
     }
@@ -252,10 +287,6 @@ public final class DiskTrust implements Trust {
         }
         new Serials(store).setLast(0);
         lineage.incarnations.add(0, new Incarnation(id));
-        if (lineage.incarnations.size() > MOST_INCARNATIONS) {
-            lineage.incarnations.remove(MOST_INCARNATIONS);
-            lineage.others = Standing.VOID;
-        }
     }
 
     private void changed() {

@@ -33,6 +33,9 @@ final class WitnessService {
     /** A process that started on the wrong folder must not push out the ticks that would show the right one's age. */
     private static final int BRANCHES_KEPT = 4;
 
+    /** In {@link Table#NODE}: a digest of each node's ticks, as they were at this node's last reboot. */
+    private static final long AT_REBOOT_ROW = 30;
+
     private final Store store;
     private final Rpc rpc;
 
@@ -42,6 +45,7 @@ final class WitnessService {
     /** They are saved with this node's own tick, so hearing one costs no write. */
     private final Set<Integer> unsaved = new LinkedHashSet<>();
 
+    private final Set<Long> atReboot = new LinkedHashSet<>();
     private boolean credible;
 
     record Report(int node, Tick tick) implements Writable {
@@ -86,7 +90,7 @@ final class WitnessService {
 
     /**
      * @param credible false while the witness's own disk may yet be found old. Its ticks are true either way
-     * @param rebooted whether the witness's running process began after a reboot
+     * @param rebooted whether the witness has rebooted since it last heard the subject
      */
     record Statement(boolean credible, boolean rebooted, List<Heard> heard) implements Writable {
         @Override
@@ -98,10 +102,35 @@ final class WitnessService {
     WitnessService(Store store, boolean rebooted, Rpc rpc, Dispatcher dispatcher) {
         this.rpc = rpc;
         this.store = store;
+        if (rebooted) {
+            noteReboot();
+        }
+        byte[] row = store.get(Table.NODE, AT_REBOOT_ROW);
+        if (row != null) {
+            atReboot.addAll(new WireReader(row).whole(in -> in.list(WireReader::int64)));
+        }
         dispatcher.serve(TICK, (report, unused) -> heard(report.node(), report.tick()));
         dispatcher.serve(
                 ASK,
-                (subject, responder) -> responder.answer(new Statement(credible, rebooted, ticksOf(subject.node()))));
+                (subject, responder) -> responder.answer(
+                        new Statement(credible, atReboot.contains(digestOf(subject.node())), ticksOf(subject.node()))));
+    }
+
+    /** It must outlast the process, since a node that lost power with this one may return much later. */
+    private void noteReboot() {
+        var digests = new ArrayList<Long>();
+        store.scan(Table.WITNESSED, 0, Integer.MAX_VALUE, (node, row) -> digests.add(digestOf((int) node)));
+        store.put(
+                Table.NODE,
+                AT_REBOOT_ROW,
+                new WireWriter().list(digests, WireWriter::int64).toArray());
+    }
+
+    /** Branches are drawn at random, and counters only rise. */
+    private long digestOf(int node) {
+        return ticksOf(node).stream()
+                .mapToLong(heard -> heard.tick().branch() + heard.tick().counter())
+                .sum();
     }
 
     void becomeCredible() {

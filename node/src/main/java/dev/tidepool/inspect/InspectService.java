@@ -108,7 +108,8 @@ public final class InspectService {
         dispatcher.serve(InspectMethods.HOLDING, (id, responder) -> responder.answer(holding(id.cell())));
         dispatcher.serve(InspectMethods.SURVEY, (nothing, responder) -> survey(responder::answer));
         PathProbe.serve(dispatcher);
-        dispatcher.serve(InspectMethods.VOUCH, this::vouch);
+        dispatcher.serve(
+                InspectMethods.VOUCH, (word, responder) -> scanner.countOldSeats(held -> vouch(word, held, responder)));
         dispatcher.serve(WaitReporter.WAITS, (report, responder) -> {
             waits.heard(report);
             responder.answer(Nothing.NOTHING);
@@ -232,15 +233,16 @@ public final class InspectService {
     }
 
     /** Every reboot draws a new incarnation, so a late or replayed request cannot vouch for a boot that came after it. */
-    private void vouch(Vouch word, Responder<Inspector.Vouched> responder) {
+    private void vouch(Vouch word, List<OldSeats> held, Responder<Inspector.Vouched> responder) {
         if (word.incarnation() != store.incarnation()) {
             responder.answer(Inspector.Vouched.RESTARTED);
         } else if (diskCheck.finding() == DiskCheck.Finding.OLD) {
             responder.answer(Inspector.Vouched.OLD);
-        } else if (diskCheck.isUnconfirmedCopy() && !word.evenIfCopied()) {
+        } else if (!word.evenIfCopied()
+                && held.stream().anyMatch(old -> diskCheck.isUnconfirmedCopy(old.incarnation()))) {
             responder.answer(Inspector.Vouched.COPIED);
         } else if (store.fault() == null) {
-            replicas.trust().vouch();
+            diskCheck.vouch(word.evenIfCopied());
             store.whenDurable(() -> {
                 onVouch.run();
                 responder.answer(Inspector.Vouched.DONE);

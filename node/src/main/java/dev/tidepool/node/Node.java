@@ -104,7 +104,8 @@ public final class Node {
         this.store = store;
         rpc = new Rpc(network, scheduler, random);
         dispatcher = new Dispatcher(network, scheduler, random);
-        var trust = new DiskTrust(store, config.folderCopied(), config.self().address(), random);
+        var trust = new DiskTrust(
+                store, config.self().id(), config.folderCopied(), config.self().address(), random);
         replicas = new Replicas(config.self().id(), store, trust);
         rpc.containWith(faults);
         dispatcher.containWith(faults);

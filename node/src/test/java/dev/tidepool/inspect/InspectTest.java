@@ -222,6 +222,27 @@ class InspectTest {
     }
 
     @Test
+    void aFolderThatWasOnceACopyNeedsNoMoreThanAPlainVouch() {
+        var pool = new Pool(9, 7, 7, 1, 5);
+        int node = pool.id(1);
+        pool.losePowerOutOfTouch(List.of(node));
+        pool.start(node, true);
+        pool.becomesWholeWithin(60 * SECOND);
+        IntStream.range(0, 7).mapToObj(pool::id).forEach(pool::losePower);
+        List<Integer> back = IntStream.range(0, 4).mapToObj(pool::id).toList();
+        back.forEach(pool::start);
+        pool.clock.runFor(10 * SECOND);
+        for (int id : back) {
+            assertThat(pool.ask(
+                            id,
+                            InspectMethods.VOUCH,
+                            new Vouch(pool.at(id).store().incarnation(), false)))
+                    .isEqualTo(Inspector.Vouched.DONE);
+        }
+        assertThat(commits(pool, 0)).isTrue();
+    }
+
+    @Test
     void wipedDisksNeedARecoveryAndNoVouch() {
         var pool = new Pool(7, 7, 7, 1, 5);
         IntStream.range(3, 7).forEach(node -> pool.kill(pool.id(node)));

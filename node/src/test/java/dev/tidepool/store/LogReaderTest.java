@@ -70,7 +70,7 @@ class LogReaderTest {
         }
         disk.syncNow();
         var log = new LogReader(LOG_ID, new Tables(random), List.of());
-        log.read(disk, disk.list());
+        log.read(new LogFiles(disk));
         return log;
     }
 }

@@ -15,7 +15,11 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class VerdictTest {
     private final SimScheduler time = new SimScheduler();
@@ -89,13 +93,110 @@ class VerdictTest {
         restartFinds(DiskVerdict.BEHIND_MARK, Standing.VOID);
     }
 
-    @Test
-    void diskThatRanOnAnotherMachineMeanwhileIsVoid() {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 5_000})
+    void diskThatRanUnderAnotherMarkMeanwhileCountsAsRebooted(int writes) {
         Mark.Level here = storage.mark().read();
         storage.mark().lose();
         restartFinds(DiskVerdict.NO_MARK, Standing.SUSPECT);
+        IntStream.range(0, writes).forEach(again -> save(1));
         storage.mark().set(here);
-        restartFinds(DiskVerdict.OTHER_INCARNATION, Standing.VOID);
+        restartFinds(DiskVerdict.NO_MARK, Standing.SUSPECT);
+        assertThat(store.get(REPLICAS, 1)).isNotNull();
+    }
+
+    @Test
+    void aStartOnAnEmptyFolderDoesNotVoidTheRealOne() {
+        save(1);
+        var real = disk.snapshot();
+        disk.restore(Map.of());
+        restartFinds(DiskVerdict.EMPTY, Standing.VOID);
+        disk.restore(real);
+        restartFinds(DiskVerdict.NO_MARK, Standing.SUSPECT);
+        assertThat(store.get(REPLICAS, 1)).isNotNull();
+    }
+
+    /** The mark cannot tell which of the two is the real one. */
+    @Test
+    void aStartOnAnOldCopyAfterARebootLeavesTheRealOneInDoubt() {
+        var old = disk.snapshot();
+        save(1);
+        var real = disk.snapshot();
+        storage.losePower();
+        disk.restore(old);
+        restartFinds(DiskVerdict.NO_MARK, Standing.SUSPECT);
+        disk.restore(real);
+        restartFinds(DiskVerdict.IN_DOUBT, Standing.SUSPECT);
+        assertThat(store.mayBeOld()).isTrue();
+        assertThat(store.get(REPLICAS, 1)).isNotNull();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+    void aLogOutlivesItsIdentityFile(boolean deleted, boolean rebooted) {
+        save(1);
+        var files = disk.snapshot();
+        byte[] identity = files.remove(Identity.FILE);
+        if (!deleted) {
+            files.put(Identity.FILE, new byte[identity.length]);
+        }
+        disk.restore(files);
+        if (rebooted) {
+            storage.mark().lose();
+        }
+        restartFinds(
+                rebooted ? DiskVerdict.NO_MARK : DiskVerdict.WHOLE, rebooted ? Standing.SUSPECT : Standing.CURRENT);
+        assertThat(store.get(REPLICAS, 1)).isNotNull();
+        assertThat(disk.snapshot().get(Identity.FILE)).isEqualTo(identity);
+    }
+
+    @Test
+    void aLogWithNoIdentityFileStillKnowsItsOwner() {
+        var files = disk.snapshot();
+        files.remove(Identity.FILE);
+        var other = new SimStorage(1, 2, new SplittableRandom(2));
+        other.disk().restore(files);
+        assertThatThrownBy(() -> other.open(time.party())).hasMessageContaining("belongs to node 1");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, false, WHOLE", "100, false, WHOLE", "100, true, NO_MARK", "0, true, IN_DOUBT"})
+    void aBadSectorInASpareCostsNoRow(int offset, boolean rebooted, DiskVerdict verdict) {
+        time.runFor(Scheduler.SECOND);
+        save(1);
+        var files = disk.snapshot();
+        files.put("segment-99", new byte[SimStorage.SEGMENT_BYTES]);
+        disk.restore(files);
+        disk.makeUnreadable("segment-99", offset);
+        if (rebooted) {
+            storage.mark().lose();
+        }
+        restartFinds(verdict, rebooted ? Standing.SUSPECT : Standing.CURRENT);
+        assertThat(store.get(REPLICAS, 1)).isNotNull();
+        assertThat(disk.snapshot()).doesNotContainKey("segment-99");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aBadSectorAtTheEndOfTheLogIsNoTornTail(boolean rebooted) {
+        save(1);
+        save(2);
+        disk.snapshot().forEach((name, bytes) -> {
+            int at = new String(bytes, StandardCharsets.ISO_8859_1).indexOf("row 2");
+            disk.makeUnreadable(name, at < 0 ? Integer.MAX_VALUE : at);
+        });
+        if (rebooted) {
+            storage.mark().lose();
+        }
+        restartFinds(
+                rebooted ? DiskVerdict.IN_DOUBT : DiskVerdict.BEHIND_MARK, rebooted ? Standing.SUSPECT : Standing.VOID);
+    }
+
+    @Test
+    void aDiskThatGivesNothingIsLeftAlone() {
+        disk.snapshot().keySet().forEach(name -> disk.makeUnreadable(name, 0));
+        assertThatThrownBy(() -> storage.open(time.party())).hasMessageContaining("cannot read");
+        assertThat(disk.filesSetAside()).isEmpty();
     }
 
     @Test

@@ -3,6 +3,7 @@ package dev.tidepool.testing;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.store.Disk;
 import dev.tidepool.store.DiskException;
+import dev.tidepool.store.UnreadableException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -28,6 +29,7 @@ public final class SimDisk {
     /** Files whose deletion a power cut may undo. */
     private final TreeMap<String, SimFile> deleted = new TreeMap<>();
 
+    private final Map<String, Integer> unreadableFrom = new TreeMap<>();
     private Map<String, byte[]> setAside = Map.of();
     private LongSupplier syncNs = () -> Scheduler.MS;
     private Runnable beforeEachStep = () -> {};
@@ -111,6 +113,11 @@ public final class SimDisk {
         }
     }
 
+    /** The file's bytes from this offset on cannot be read. */
+    public void makeUnreadable(String name, int offset) {
+        unreadableFrom.put(name, offset);
+    }
+
     public Map<String, byte[]> filesSetAside() {
         return setAside;
     }
@@ -142,7 +149,13 @@ public final class SimDisk {
         @Override
         public byte[] read(String name, int mostBytes) {
             byte[] cached = files.get(name).cached;
-            return Arrays.copyOf(cached, Math.min(mostBytes, cached.length));
+            byte[] bytes = Arrays.copyOf(cached, Math.min(mostBytes, cached.length));
+            int bad = unreadableFrom.getOrDefault(name, bytes.length);
+            if (bad < bytes.length) {
+                Arrays.fill(bytes, bad, bytes.length, (byte) 0);
+                throw new UnreadableException("cannot read " + name + ": Input/output error", bytes, bad);
+            }
+            return bytes;
         }
 
         @Override

@@ -61,6 +61,49 @@ class RebootTest extends DiskStories {
         assertThat(commits(0)).isFalse();
     }
 
+    /** Repair offers them seats in each boot, which no quorum can decide. */
+    @ParameterizedTest
+    @ValueSource(ints = {6, 70})
+    void fourMembersInALoopOfRebootsKeepTheirSeatsAndShowThatTheyWait(int reboots) {
+        pool = new Pool(22, 7, 7, 1, 2);
+        write(0);
+        all().forEach(pool::losePower);
+        List<Integer> four = all().subList(0, 4);
+        four.forEach(pool::start);
+        for (int boot = 0; boot < reboots; boot++) {
+            pool.clock.runFor(30 * SECOND);
+            four.forEach(pool::losePower);
+            four.forEach(pool::start);
+        }
+        pool.clock.runFor(30 * SECOND);
+        assertThat(four).allMatch(node -> standingOfSeat(node).votes());
+        assertThat(four.stream()
+                        .mapToLong(node -> pool.at(node).node().repair().cellsAwaitingVouch())
+                        .sum())
+                .isEqualTo(pool.cells());
+        all().subList(4, 7).forEach(pool::start);
+        pool.becomesWholeWithin(90 * SECOND);
+        assertWritten(0);
+    }
+
+    @Test
+    void witnessesThatRestartStillKnowThatTheyRebooted() {
+        pool = new Pool(23, 7, 7, 1, 5);
+        write(0);
+        int late = pool.id(4);
+        all().stream().filter(node -> node != late).forEach(pool::losePower);
+        pool.clock.runFor(3 * SECOND);
+        pool.losePower(late);
+        all().subList(0, 4).forEach(pool::start);
+        pool.clock.runFor(10 * SECOND);
+        all().subList(0, 2).forEach(pool::kill);
+        all().subList(0, 2).forEach(pool::start);
+        pool.clock.runFor(10 * SECOND);
+        pool.start(late);
+        pool.clock.runFor(10 * SECOND);
+        assertWritten(0);
+    }
+
     /** The zone's nodes stop in turn, or all lose their network first. Two never return, and the rest boot in turn. */
     @ParameterizedTest
     @CsvSource({"0, false", "400, false", "-1, false", "0, true", "400, true", "-1, true"})

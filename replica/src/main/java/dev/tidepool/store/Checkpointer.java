@@ -69,10 +69,9 @@ final class Checkpointer {
     }
 
     private boolean due() {
-        return exceeds(DUE_RATIO)
+        return log.syncedPosition() >= rebasedPosition
                 && fits()
-                && log.syncedPosition() >= rebasedPosition
-                && commits.changedBytes() != changedBytesAtLastPass;
+                && (log.loss() != null || (exceeds(DUE_RATIO) && commits.changedBytes() != changedBytesAtLastPass));
     }
 
     private boolean exceeds(int ratio) {
@@ -88,10 +87,10 @@ final class Checkpointer {
 
     private void step() {
         stepScheduled = false;
-        if (commits.fault() != null || (pass == null && !due())) {
+        if (commits.writeFault() != null || (pass == null && !due())) {
             return;
         }
-        if (!commits.quiet() && !exceeds(URGENT_RATIO)) {
+        if (!commits.quiet() && !exceeds(URGENT_RATIO) && log.loss() == null) {
             if (pass != null) {
                 pass.forgiveDebt();
             }

@@ -12,7 +12,11 @@ public interface Disk {
     /** The names of all files, sorted. */
     List<String> list();
 
-    /** The first {@code mostBytes} of a file, or all of a shorter one. */
+    /**
+     * The first {@code mostBytes} of a file, or all of a shorter one.
+     *
+     * @throws UnreadableException if the file opens, but some of those bytes cannot be read
+     */
     byte[] read(String name, int mostBytes);
 
     /**
@@ -27,7 +31,8 @@ public interface Disk {
 
     /**
      * Syncs the writes since the last sync began, and the names of new files. Only one runs at a time. After a
-     * failure those writes may be lost although they can still be read, and no later sync saves them.
+     * failure those writes may be lost although they can still be read, and no later sync saves them. It fails with a
+     * {@link LostFileException} if a segment is no longer in the folder.
      *
      * @param position how much of the log is synced if this succeeds
      */

@@ -90,11 +90,11 @@ final class GroupCommit {
     }
 
     boolean isSynced(long position) {
-        return log.syncedPosition() >= position;
+        return log.confirmedPosition() >= position;
     }
 
     void whenDurable(Runnable task) {
-        if (log.syncedPosition() >= changedPosition) {
+        if (isSynced(changedPosition)) {
             task.run();
         } else {
             forSync.add(changedPosition, scheduler.nowNs(), task);
@@ -134,7 +134,7 @@ final class GroupCommit {
 
     private void progressed() {
         commitSoon();
-        forSync.runUpTo(log.syncedPosition());
+        forSync.runUpTo(log.confirmedPosition());
     }
 
     private void mendLater() {
@@ -155,6 +155,15 @@ final class GroupCommit {
 
     @Nullable
     String fault() {
+        LogWriter.Loss loss = log.loss();
+        return loss == null || log.failure() != null
+                ? writeFault()
+                : loss.message() + ", so the log is being written anew";
+    }
+
+    /** Why nothing more should be written just now, or null. */
+    @Nullable
+    String writeFault() {
         DiskException failure = log.failure();
         if (failure != null) {
             return failure.getMessage();

@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
  */
 record Identity(long cluster, int node, long logId) {
     static final String FILE = "store.id";
+    /** The log has a copy of the file in the store's own table, so that it can do without the file. */
+    static final long KEY = 2;
+
     static final int VERSION = 1;
     static final int MOST_BYTES = 4096;
 
@@ -37,6 +40,12 @@ record Identity(long cluster, int node, long logId) {
                     + VERSION + ": run a newer Tidepool");
         }
         return file.length == BYTES ? new Identity(in.getLong(), in.getInt(), in.getLong()) : null;
+    }
+
+    /** Null for a log that only releases before 0.6.0 have written. */
+    static @Nullable Identity in(Tables tables) {
+        byte[] row = tables.rows(Tables.OWN).get(KEY);
+        return row == null ? null : decode(row);
     }
 
     void requireOwner(long ownCluster, int ownNode) {

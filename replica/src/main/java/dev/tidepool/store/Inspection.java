@@ -1,5 +1,6 @@
 package dev.tidepool.store;
 
+import dev.tidepool.consensus.Standing;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -7,51 +8,91 @@ import org.jspecify.annotations.Nullable;
 
 /** The start-up comparison of a disk with its mark, and the log to go on with. */
 record Inspection(DiskVerdict verdict, LogReader log, List<String> earlierFiles) {
-
-    /** Changes nothing unless the data is void, in which case it is set aside and an empty log begun. */
-    static Inspection of(Disk disk, Mark.@Nullable Level mark, long cluster, int node, RandomGenerator random) {
-        List<String> names = disk.list();
-        List<String> segments = names.stream().filter(Segments::isSegment).toList();
-        boolean hasIdentity = names.contains(Identity.FILE);
-        Identity identity = hasIdentity ? Identity.decode(disk.read(Identity.FILE, Identity.MOST_BYTES)) : null;
-        DiskVerdict verdict = segments.isEmpty() ? DiskVerdict.EMPTY : DiskVerdict.DAMAGED;
+    /** Data is set aside, and an empty log begun, only if it is shown to have lost something that was synced. */
+    static Inspection of(LogStore.Host host, Mark.@Nullable Level mark, long cluster, int node, Runnable ifNotTheLast) {
+        Disk disk = host.disk();
+        RandomGenerator random = host.random();
+        var files = new LogFiles(disk);
+        Identity identity = files.identity();
         if (identity != null) {
             identity.requireOwner(cluster, node);
         }
-        if (identity != null && !segments.isEmpty()) {
+        DiskVerdict verdict = files.segments.isEmpty() ? DiskVerdict.EMPTY : DiskVerdict.DAMAGED;
+        Long logId = identity == null ? files.logIdInHeaders() : Long.valueOf(identity.logId());
+        if (logId != null && !files.segments.isEmpty()) {
             List<LogPoint> sought = mark == null ? List.of() : List.of(mark.synced(), mark.exposed());
-            var log = new LogReader(identity.logId(), new Tables(random), sought);
-            log.read(disk, segments);
+            var log = new LogReader(logId, new Tables(random), sought);
+            log.read(files);
             verdict = judge(log, mark);
+            if (verdict == DiskVerdict.IN_DOUBT) {
+                ifNotTheLast.run();
+            }
             if (verdict.keepsData()) {
-                return new Inspection(verdict, log, names);
+                if (identity == null) {
+                    requireOwner(log, verdict, cluster, node);
+                    begin(disk, files.identityFile(), new Identity(cluster, node, logId));
+                }
+                // With no mark to say where the log ends, what cannot be read may be its last syncs.
+                boolean mayBeCutShort = verdict == DiskVerdict.NO_MARK && log.mayGoOn();
+                if (!files.headless().isEmpty()) {
+                    disk.setAside(files.headless());
+                }
+                return new Inspection(mayBeCutShort ? DiskVerdict.IN_DOUBT : verdict, log, files.names);
             }
         }
-        // The identity goes first. Without it, whatever a crash leaves behind is void again.
-        var voided = new ArrayList<String>(hasIdentity ? List.of(Identity.FILE) : List.of());
-        voided.addAll(segments);
+        files.requireAnyReadable();
+        ifNotTheLast.run();
+        // The oldest go first, so that what a crash leaves behind lacks its beginning, and is void again.
+        var voided = new ArrayList<>(files.oldestFirst());
+        voided.addAll(files.identityFile());
+        var fresh = new Identity(cluster, node, random.nextLong());
+        begin(disk, voided, fresh);
+        return new Inspection(verdict, new LogReader(fresh.logId(), new Tables(random), List.of()), files.names);
+    }
+
+    private static void begin(Disk disk, List<String> voided, Identity identity) {
         if (!voided.isEmpty()) {
             disk.setAside(voided);
         }
-        var fresh = new Identity(cluster, node, random.nextLong());
-        disk.write(Identity.FILE, 0, fresh.encode());
+        disk.write(Identity.FILE, 0, identity.encode());
         disk.syncNow();
-        return new Inspection(verdict, new LogReader(fresh.logId(), new Tables(random), List.of()), names);
+    }
+
+    /** For a log whose identity file is missing or damaged. */
+    private static void requireOwner(LogReader log, DiskVerdict verdict, long cluster, int node) {
+        Identity own = Identity.in(log.tables());
+        if (own != null) {
+            own.requireOwner(cluster, node);
+        } else if (!verdict.agreesWithMark()) {
+            throw new DiskException("the data folder has a whole log, but " + Identity.FILE + " is missing or damaged,"
+                    + " and nothing else says whose log it is: put that file back from any copy of this folder, or use"
+                    + " an empty folder");
+        }
     }
 
     private static DiskVerdict judge(LogReader log, Mark.@Nullable Level mark) {
-        int incarnation = Incarnations.in(log.tables()).current();
+        Incarnations incarnations = Incarnations.in(log.tables());
+        int incarnation = incarnations.current();
         if (log.damaged() || incarnation == 0) {
             return DiskVerdict.DAMAGED;
         }
         if (mark == null) {
             return DiskVerdict.NO_MARK;
         }
-        if (!log.passed(mark.synced())) {
-            return DiskVerdict.BEHIND_MARK;
+        boolean marksThisRun = incarnation == mark.incarnation() || incarnation == mark.predecessor();
+        boolean hasHadThatRun = marksThisRun || incarnations.standing(mark.incarnation()) != Standing.VOID;
+        if (hasHadThatRun && log.base().position() > mark.synced().position()) {
+            return DiskVerdict.NO_MARK; // It has gone on under another mark, and past a checkpoint.
         }
-        if (incarnation != mark.incarnation() && incarnation != mark.predecessor()) {
-            return DiskVerdict.OTHER_INCARNATION;
+        if (!hasHadThatRun && log.end().isIn(log.logId()) && !mark.synced().isIn(log.logId())) {
+            return DiskVerdict.NO_MARK; // The node has run on another log meanwhile, and cast no vote with these seats.
+        }
+        if (!log.passed(mark.synced())) {
+            // The mark of another run may be that of a mistaken start on an old copy.
+            return marksThisRun ? DiskVerdict.BEHIND_MARK : DiskVerdict.IN_DOUBT;
+        }
+        if (!marksThisRun) {
+            return DiskVerdict.NO_MARK;
         }
         return incarnation == mark.incarnation() && log.passed(mark.exposed())
                 ? DiskVerdict.WHOLE

@@ -21,6 +21,7 @@ final class LogReader {
     private LogPoint base;
     private LogPoint end;
     private long syncedPosition;
+    private boolean mayGoOn;
 
     /** Starts as an empty log. {@link #passed} answers for the points that are sought. */
     LogReader(long logId, Tables tables, List<LogPoint> sought) {
@@ -31,15 +32,19 @@ final class LogReader {
         end = base;
     }
 
-    void read(Disk disk, List<String> segmentNames) {
+    void read(LogFiles disk) {
         record Headed(String name, SegmentHeader header) {}
         var headed = new ArrayList<Headed>();
-        for (String name : segmentNames) {
-            SegmentHeader header = SegmentHeader.decode(disk.read(name, SegmentHeader.BYTES), logId);
+        for (String name : disk.segments) {
+            SegmentHeader header = SegmentHeader.decode(disk.header(name), logId);
             if (header == null) {
                 byte[] file = disk.read(name, MOST_FILE_BYTES);
                 noteSynced(Frame.highestSyncedPosition(file, 0, logId));
-                files.add(new Found(name, file.length, false, 0));
+                if (disk.headless().contains(name)) {
+                    mayGoOn = true;
+                } else {
+                    files.add(new Found(name, usableBytes(disk, name, file), false, 0));
+                }
             } else {
                 headed.add(new Headed(name, header));
                 noteSynced(header.syncedPosition());
@@ -49,11 +54,21 @@ final class LogReader {
         reach(base);
         headed.sort(Comparator.comparingLong(file -> file.header.first().position()));
         for (Headed file : headed) {
-            readSegment(file.name, disk.read(file.name, MOST_FILE_BYTES), file.header.first());
+            byte[] bytes = disk.read(file.name, MOST_FILE_BYTES);
+            long endPosition = readSegment(bytes, file.header.first());
+            files.add(new Found(file.name, usableBytes(disk, file.name, bytes), true, endPosition));
         }
+        mayGoOn |=
+                files.stream().anyMatch(file -> file.endPosition() >= end.position() && !disk.isReadable(file.name()));
     }
 
-    private void readSegment(String name, byte[] file, LogPoint first) {
+    /** A file with a bad sector counts as too short to be used again. */
+    private static int usableBytes(LogFiles disk, String name, byte[] file) {
+        return disk.isReadable(name) ? file.length : 0;
+    }
+
+    /** Returns where its last frame ends. */
+    private long readSegment(byte[] file, LogPoint first) {
         int offset = SegmentHeader.BYTES;
         LogPoint reached = first;
         Frame frame = Frame.at(file, offset, logId);
@@ -68,7 +83,7 @@ final class LogReader {
             frame = Frame.at(file, offset, logId);
         }
         noteSynced(Frame.highestSyncedPosition(file, offset, logId));
-        files.add(new Found(name, file.length, true, reached.position()));
+        return reached.position();
     }
 
     private void replay(Frame frame) {
@@ -99,6 +114,11 @@ final class LogReader {
     /** Whether something on the disk proves that the log once had more synced. A torn tail leaves no such proof. */
     boolean damaged() {
         return end.position() < syncedPosition;
+    }
+
+    /** Whether more of the log may lie in bytes that cannot be read. */
+    boolean mayGoOn() {
+        return mayGoOn;
     }
 
     boolean passed(LogPoint point) {

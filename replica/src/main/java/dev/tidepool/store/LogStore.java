@@ -44,11 +44,18 @@ public final class LogStore implements Store {
      *     cases the disk and the mark are left as they were
      */
     public static LogStore open(Host host, long cluster, int node) {
-        Mark.Level marked = host.mark.read();
-        return new LogStore(host, marked, Inspection.of(host.disk, marked, cluster, node, host.random));
+        return open(host, cluster, node, () -> {});
     }
 
-    private LogStore(Host host, Mark.@Nullable Level marked, Inspection found) {
+    /** {@code ifNotTheLast} runs if the log is void or in doubt. It runs before any change, and may throw to refuse it. */
+    public static LogStore open(Host host, long cluster, int node, Runnable ifNotTheLast) {
+        Mark.Level marked = host.mark.read();
+        Inspection found = Inspection.of(host, marked, cluster, node, ifNotTheLast);
+        return new LogStore(
+                host, marked, found, new Identity(cluster, node, found.log().logId()));
+    }
+
+    private LogStore(Host host, Mark.@Nullable Level marked, Inspection found, Identity identity) {
         LogReader recovered = found.log();
         verdict = found.verdict();
         recoveredPosition = recovered.end().position();
@@ -63,6 +70,10 @@ public final class LogStore implements Store {
         byte[] row = incarnations.encode();
         tables.change(Tables.OWN, Incarnations.KEY, row);
         log.append(Tables.OWN, Incarnations.KEY, row);
+        if (Identity.in(tables) == null) {
+            tables.change(Tables.OWN, Identity.KEY, identity.encode());
+            log.append(Tables.OWN, Identity.KEY, identity.encode());
+        }
         LogPoint start = log.seal();
         if (marked != null && verdict == DiskVerdict.SYNCED_ONLY) {
             // A crash from here on leaves either incarnation in the log, and the next start must know both as its own.
@@ -84,6 +95,11 @@ public final class LogStore implements Store {
     /** What this start found. */
     public DiskVerdict verdict() {
         return verdict;
+    }
+
+    @Override
+    public boolean mayBeOld() {
+        return verdict == DiskVerdict.IN_DOUBT;
     }
 
     /** Where the log ended at this start. */

@@ -31,6 +31,14 @@ final class LogWriter {
     private long exposedPosition;
     private boolean syncing;
     private @Nullable DiskException failure;
+    private @Nullable Loss loss;
+
+    /**
+     * No start could read the log, until a checkpoint that begins at {@code position} or later has ended.
+     *
+     * @param confirmedPosition how much was synced before
+     */
+    record Loss(String message, long position, long confirmedPosition) {}
 
     LogWriter(Disk disk, Mark mark, Segments segments, LogReader recovered, int incarnation, RandomGenerator random) {
         this.disk = disk;
@@ -56,7 +64,7 @@ final class LogWriter {
 
     /** Ends the frame under way, even if it is empty. */
     LogPoint seal() {
-        Frame frame = Frame.of(logId, sealed, random.nextLong(), synced.position(), changes);
+        Frame frame = Frame.of(logId, sealed, LogPoint.stampIn(logId, random.nextLong()), synced.position(), changes);
         changes.clear();
         sealed = frame.end();
         unsynced.add(frame);
@@ -97,7 +105,7 @@ final class LogWriter {
             if (failed == null) {
                 reachSynced(target, basePosition);
             } else {
-                failure = failed;
+                fail(failed);
             }
             then.run();
         });
@@ -112,10 +120,11 @@ final class LogWriter {
         syncing = true;
         disk.sync(target.position(), failed -> {
             syncing = false;
-            failure = failed;
             if (failed == null) {
+                failure = null;
                 reachSynced(target, basePosition);
             } else {
+                fail(failed);
                 segments.undoRestart();
             }
             then.run();
@@ -129,10 +138,17 @@ final class LogWriter {
             disk.syncNow();
         } catch (DiskException failed) {
             segments.undoRestart();
-            failure = failed;
+            fail(failed);
             return;
         }
         reachSynced(sealed, base.position());
+    }
+
+    private void fail(DiskException failed) {
+        failure = failed;
+        if (failed instanceof LostFileException) {
+            loss = new Loss(String.valueOf(failed.getMessage()), sealed.position(), confirmedPosition());
+        }
     }
 
     private void rewriteUnsynced() {
@@ -148,6 +164,9 @@ final class LogWriter {
 
     private void reachSynced(LogPoint target, long basePosition) {
         synced = target;
+        if (loss != null && basePosition >= loss.position()) {
+            loss = null;
+        }
         raiseMark();
         while (!unsynced.isEmpty() && unsynced.peek().end().position() <= target.position()) {
             unsynced.remove();
@@ -175,6 +194,16 @@ final class LogWriter {
 
     long syncedPosition() {
         return synced.position();
+    }
+
+    /** How much of the log the next start would read. */
+    long confirmedPosition() {
+        return loss == null ? synced.position() : loss.confirmedPosition();
+    }
+
+    @Nullable
+    Loss loss() {
+        return loss;
     }
 
     long unsyncedBytes() {

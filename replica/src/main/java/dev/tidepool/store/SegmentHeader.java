@@ -20,6 +20,12 @@ record SegmentHeader(LogPoint first, LogPoint base, long syncedPosition) {
         return Checksums.seal(out.putLong(base.position()).putLong(base.stamp()).putLong(syncedPosition));
     }
 
+    /** Null if the file begins with no header. */
+    static @Nullable Long logIdIn(byte[] file) {
+        ByteBuffer in = Checksums.open(file, 0, BYTES);
+        return in == null ? null : in.getLong();
+    }
+
     static @Nullable SegmentHeader decode(byte[] file, long logId) {
         ByteBuffer in = Checksums.open(file, 0, BYTES);
         if (in == null || in.getLong() != logId) {

@@ -44,6 +44,11 @@ public interface Store extends Trust {
     @Nullable
     String fault();
 
+    /** Whether this start found a sign, but no proof, that the log lacks something that the node had synced. */
+    default boolean mayBeOld() {
+        return false;
+    }
+
     /** Sees rows. */
     interface Visitor {
         void visit(long key, byte[] value);

@@ -82,7 +82,9 @@ class BlockingCallsTest {
                         // On other threads.
                         "CompilerThreads",
                         "FileDisk",
+                        "FileWatch",
                         "HostGauges",
+                        "IdentityFile",
                         "KeptCredential",
                         "KeyWatcher",
                         "LocationsSaver",

@@ -60,15 +60,16 @@ public final class DiskStore implements AutoCloseable {
                     UUID.fromString(Files.readString(BOOT_ID).strip()));
             opened.add(mark);
             Mounts mounts = Mounts.ofThisMachine();
+            Optional<SharedMemoryMark.Home> lastHome = mark.lastHome();
             if (isEmpty(dataDir)) {
-                refuseWrongFolder(dataDir, mark.lastHome());
+                refuseWrongFolder(dataDir, lastHome);
             }
-            refuseMissingDisk(dataDir, mark.lastHome(), mounts, markPath(markDir, cluster, node));
+            refuseMissingDisk(dataDir, lastHome, mounts, markPath(markDir, cluster, node));
             var disk = new FileDisk(dataDir, loop, extraSyncMs);
             opened.add(disk);
             var random = new KernelRandom();
             var host = new LogStore.Host(disk, mark, scheduler, random, LogStore.DEFAULT_SEGMENT_BYTES);
-            LogStore store = LogStore.open(host, cluster, node);
+            LogStore store = LogStore.open(host, cluster, node, () -> refuseWrongFolder(dataDir, lastHome));
             mark.noteHome(new SharedMemoryMark.Home(dataDir.toRealPath(), mounts.holding(dataDir)));
             return new DiskStore(store, disk, mark);
         } catch (IOException failure) {
@@ -116,11 +117,22 @@ public final class DiskStore implements AutoCloseable {
         }
     }
 
-    /** A start on an empty folder makes the real one void. A typo must not do that. */
+    /** A start on an empty folder or an old copy has repair replace the real one's seats. A typo must not do that. */
     private static void refuseWrongFolder(Path dataDir, Optional<SharedMemoryMark.Home> last) {
-        if (last.isPresent() && Files.exists(last.get().folder().resolve(LogStore.IDENTITY_FILE))) {
-            throw new DiskException(dataDir + " is empty, but this node's data is in "
-                    + last.get().folder() + ": start it there, or remove that folder to give its data up");
+        if (last.isPresent()
+                && !isEmpty(last.get().folder())
+                && !isSame(last.get().folder(), dataDir)) {
+            throw new DiskException(dataDir + (isEmpty(dataDir) ? " is empty" : " lacks this node's last run")
+                    + ", but this node's data is in " + last.get().folder()
+                    + ": start it there, or remove that folder to give its data up");
+        }
+    }
+
+    private static boolean isSame(Path folder, Path other) {
+        try {
+            return Files.isSameFile(folder, other);
+        } catch (IOException oneIsMissing) {
+            return false;
         }
     }
 
@@ -139,7 +151,10 @@ public final class DiskStore implements AutoCloseable {
     }
 
     private static boolean isEmpty(Path dataDir) {
-        return Files.notExists(dataDir.resolve(LogStore.IDENTITY_FILE));
+        String[] log = dataDir.toFile()
+                .list((folder, name) ->
+                        name.equals(LogStore.IDENTITY_FILE) || name.startsWith(LogStore.SEGMENT_PREFIX));
+        return log == null || log.length == 0;
     }
 
     private static DiskException closing(List<AutoCloseable> opened, DiskException failure) {

@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.tidepool.store.Disk;
 import dev.tidepool.store.DiskException;
+import dev.tidepool.store.UnreadableException;
 import dev.tidepool.transport.Daemons;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -13,6 +14,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -21,11 +23,13 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /** A folder of real files. One thread writes and syncs the log, and one does chores. */
 final class FileDisk implements Disk, AutoCloseable {
     private static final String LOCK_FILE = "store.lock";
     private static final int CLOSE_WAIT_SECONDS = 10;
+    private static final int BLOCK_BYTES = 4096;
 
     final SetAside setAside;
     final SyncedPosition syncedPosition;
@@ -37,6 +41,7 @@ final class FileDisk implements Disk, AutoCloseable {
     private final ExecutorService syncThread = thread("tidepool-sync");
     private final ExecutorService choreThread = thread("tidepool-disk-chores");
     private final WriteQueue writes;
+    private final IdentityFile identity;
     private volatile boolean closed;
 
     FileDisk(Path folder, Executor loop, IntSupplier extraSyncMs) throws IOException {
@@ -44,6 +49,7 @@ final class FileDisk implements Disk, AutoCloseable {
         this.loop = loop;
         this.extraSyncMs = extraSyncMs;
         writes = new WriteQueue(folder);
+        identity = new IdentityFile(folder);
         syncedPosition = new SyncedPosition(folder);
         createDurably(folder.toAbsolutePath());
         lock = LockedFile.open(folder, LOCK_FILE, "another node is using the data folder " + folder);
@@ -65,15 +71,43 @@ final class FileDisk implements Disk, AutoCloseable {
     @Override
     public byte[] read(String name, int mostBytes) {
         try (FileChannel file = FileChannel.open(folder.resolve(name), READ)) {
-            var bytes = ByteBuffer.allocate((int) Math.min(mostBytes, file.size()));
-            while (bytes.hasRemaining()) {
-                if (file.read(bytes) < 0) {
-                    throw new IOException("the file shrank while it was read");
-                }
+            writes.watch(name);
+            var bytes = new byte[(int) Math.min(mostBytes, file.size())];
+            try {
+                readFully(file, bytes, 0, bytes.length);
+            } catch (IOException first) {
+                salvage(name, file, bytes);
             }
-            return bytes.array();
+            return bytes;
         } catch (IOException failure) {
             throw explain("read " + folder.resolve(name), failure);
+        }
+    }
+
+    /** Reads once more, a block at a time, so that a bad sector costs only its own bytes. */
+    private void salvage(String name, FileChannel file, byte[] bytes) {
+        UnreadableException unreadable = null;
+        for (int at = 0; at < bytes.length; at += BLOCK_BYTES) {
+            int end = Math.min(bytes.length, at + BLOCK_BYTES);
+            try {
+                readFully(file, bytes, at, end);
+            } catch (IOException failure) {
+                Arrays.fill(bytes, at, end, (byte) 0);
+                String message = "cannot read " + folder.resolve(name) + ": " + failure.getMessage();
+                unreadable = unreadable == null ? new UnreadableException(message, bytes, at) : unreadable;
+            }
+        }
+        if (unreadable != null) {
+            LoggerFactory.getLogger(FileDisk.class).warn("The disk is damaged: {}", unreadable.getMessage());
+            throw unreadable;
+        }
+    }
+
+    private static void readFully(FileChannel file, byte[] bytes, int from, int to) throws IOException {
+        for (var rest = ByteBuffer.wrap(bytes, from, to - from); rest.hasRemaining(); ) {
+            if (file.read(rest, rest.position()) < 0) {
+                throw new IOException("the file shrank while it was read");
+            }
         }
     }
 
@@ -115,6 +149,8 @@ final class FileDisk implements Disk, AutoCloseable {
 
     private void syncLog() throws IOException, InterruptedException {
         writes.sync();
+        // A start can do without this file, so a failure loses nothing.
+        attempt("put back the log's identity", identity::keep);
         // Their data is by now synced or given up, so a failure to close loses nothing.
         attempt("close a segment", writes::closeFinishedFiles);
         int extraMs = extraSyncMs.getAsInt();
@@ -140,15 +176,21 @@ final class FileDisk implements Disk, AutoCloseable {
 
     @Override
     public void delete(String name) {
-        syncThread.execute(() -> attempt("close " + name, () -> writes.forget(name)));
-        // A file that stays is harmless, and the next start tries again.
-        choreThread.execute(() -> attempt("delete " + name, () -> Files.deleteIfExists(folder.resolve(name))));
+        // In this order, or a sync could take the file for lost.
+        syncThread.execute(() -> {
+            attempt("close " + name, () -> writes.discard(name));
+            // A file that stays is harmless, and the next start tries again.
+            choreThread.execute(() -> attempt("delete " + name, () -> Files.deleteIfExists(folder.resolve(name))));
+        });
     }
 
     @Override
     public void setAside(List<String> names) {
         try {
             setAside.add(names);
+            for (String name : names) {
+                writes.discard(name);
+            }
         } catch (IOException failure) {
             throw explain("set aside the void data in " + folder, failure);
         }
@@ -190,6 +232,9 @@ final class FileDisk implements Disk, AutoCloseable {
             return explain(what, failure);
         } catch (DiskException explained) {
             return explained;
+        } catch (RuntimeException | Error unforeseen) {
+            // Such as a lack of direct memory. Untold, it would leave the log waiting for this work for ever.
+            return new DiskException("cannot " + what + ": " + unforeseen, unforeseen);
         }
     }
 

@@ -56,6 +56,7 @@ public final class FolderOrigin implements AutoCloseable {
     /** A length comes round again after 9 hours, and then for one note. */
     private static final int LONGEST_NOTE = 1 << 16;
 
+    private static final int MOST_TRIES = 5;
     private static final int CLOSE_WITHIN_SECONDS = 2;
     private static final String UNKNOWN = "-";
 
@@ -63,10 +64,25 @@ public final class FolderOrigin implements AutoCloseable {
     private final ScheduledExecutorService renewer =
             Executors.newSingleThreadScheduledExecutor(Daemons.named("folder-origin"));
     private final SegmentList segments;
+    private final Steps steps;
     private int noteLength = ThreadLocalRandom.current().nextInt(LONGEST_NOTE);
     private volatile boolean started;
 
+    /** Where a test can stall the renewal, and see its syncs. */
+    interface Steps {
+        default void beforeInstall() {}
+
+        default void force(Path path) throws IOException {
+            FileDisk.force(path);
+        }
+    }
+
     public FolderOrigin(Path folder) {
+        this(folder, new Steps() {});
+    }
+
+    FolderOrigin(Path folder, Steps steps) {
+        this.steps = steps;
         this.folder = folder;
         segments = new SegmentList(folder);
     }
@@ -78,8 +94,7 @@ public final class FolderOrigin implements AutoCloseable {
                 return true;
             }
             if (has(FILE_NOTE)) {
-                return !isOriginal(FILE_NOTE)
-                        || (has(LINK_NOTE) && !isOriginal(LINK_NOTE))
+                return anyNoteWasTouched()
                         || segments.anyWasReplaced()
                         || !touchedSegments().isEmpty()
                         || anySegmentWasRewritten();
@@ -116,24 +131,25 @@ public final class FolderOrigin implements AutoCloseable {
         Path next = folder.resolve(FILE_NOTE + ".new");
         try {
             // While the node runs its files are its own, whatever touched them.
-            for (Path segment : touchedSegments()) {
-                if (segment.toFile().setLastModified(System.currentTimeMillis())) {
-                    FileDisk.force(segment);
-                }
-            }
-            Files.deleteIfExists(next);
-            noteLength = noteLength % LONGEST_NOTE + 1;
-            try (var note = new RandomAccessFile(next.toFile(), "rw")) {
-                note.setLength(noteLength);
-            }
-            install(next, FILE_NOTE);
-            install(Files.createSymbolicLink(next, Path.of(LogStore.IDENTITY_FILE)), LINK_NOTE);
+            List<Path> touched = touchedSegments();
+            touched.removeIf(segment -> !segment.toFile().setLastModified(System.currentTimeMillis()));
+            boolean mended = !touched.isEmpty() || anyNoteWasTouched();
+            // A stall inside an install spoils its note.
+            int tries = 0;
+            do {
+                renewNotes(next);
+            } while (anyNoteWasTouched() && ++tries < MOST_TRIES);
+            mended |= tries > 0;
             if (has(NOTE_OF_0_4) && !isOriginalOf04()) {
                 Files.delete(folder.resolve(NOTE_OF_0_4));
             }
             segments.renew();
-            if (sync) {
-                FileDisk.force(folder);
+            // What touched them may have reached the disk, so the mending must too.
+            for (Path segment : touched) {
+                steps.force(segment);
+            }
+            if (sync || mended) {
+                steps.force(folder);
             }
         } catch (IOException failure) {
             // The last notes stay, and are still right.
@@ -141,10 +157,25 @@ public final class FolderOrigin implements AutoCloseable {
         }
     }
 
+    private void renewNotes(Path next) throws IOException {
+        Files.deleteIfExists(next);
+        noteLength = noteLength % LONGEST_NOTE + 1;
+        try (var note = new RandomAccessFile(next.toFile(), "rw")) {
+            note.setLength(noteLength);
+        }
+        install(next, FILE_NOTE);
+        install(Files.createSymbolicLink(next, Path.of(LogStore.IDENTITY_FILE)), LINK_NOTE);
+    }
+
+    private boolean anyNoteWasTouched() throws IOException {
+        return (has(FILE_NOTE) && !isOriginal(FILE_NOTE)) || (has(LINK_NOTE) && !isOriginal(LINK_NOTE));
+    }
+
     private void install(Path next, String note) throws IOException {
         FileTime stamp = FileTime.from(time(next, "unix:ctime").minus(BACKDATED));
         Files.getFileAttributeView(next, BasicFileAttributeView.class, NOFOLLOW_LINKS)
                 .setTimes(stamp, stamp, null);
+        steps.beforeInstall();
         Files.move(next, folder.resolve(note), StandardCopyOption.ATOMIC_MOVE);
     }
 

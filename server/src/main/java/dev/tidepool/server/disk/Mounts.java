@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
@@ -22,10 +24,12 @@ import org.jspecify.annotations.Nullable;
  */
 record Mounts(List<Path> mounted, List<Path> declared) {
     private static final Pattern OCTAL_ESCAPE = Pattern.compile("\\\\([0-7]{3})");
+    private static final int FSTAB_OPTIONS = 3;
     private static final Path ROOT = Path.of("/");
 
     static Mounts ofThisMachine() throws IOException {
-        return new Mounts(mountedIn(Path.of("/proc/self/mountinfo")), declaredIn(Path.of("/etc/fstab")));
+        Path fstab = Path.of("/etc/fstab");
+        return new Mounts(mountedIn(Path.of("/proc/self/mountinfo"), fstab), declaredIn(fstab));
     }
 
     /** The mount point of the file system that holds the folder now. */
@@ -48,15 +52,30 @@ record Mounts(List<Path> mounted, List<Path> declared) {
 
     /**
      * The mount points in a table like /proc/self/mountinfo, but for folders that are only bound onto themselves. That
-     * is what systemd does to a service's writable folders, whether or not their disk is there.
+     * is what systemd does to a service's writable folders, whether or not their disk is there. A Btrfs subvolume can look
+     * the same, and counts if {@code fstab} asks for just that one.
      */
-    static List<Path> mountedIn(Path table) throws IOException {
+    static List<Path> mountedIn(Path table, Path fstab) throws IOException {
+        var subvolumes = new HashMap<Path, List<String>>();
+        for (String[] row : rowsOf(fstab)) {
+            if (row.length > FSTAB_OPTIONS && row[1].startsWith("/")) {
+                subvolumes.put(declaredPoint(row), subvolumeOptions(row[FSTAB_OPTIONS]));
+            }
+        }
         var byId = new LinkedHashMap<String, Mount>();
         for (String[] row : rowsOf(table)) {
-            byId.put(row[0], new Mount(row[1], row[2], unescaped(row[3]), unescaped(row[4])));
+            byId.put(
+                    row[0],
+                    new Mount(
+                            row[1],
+                            row[2],
+                            unescaped(row[3]),
+                            unescaped(row[4]),
+                            subvolumeOptions(row[row.length - 1])));
         }
         return byId.values().stream()
-                .filter(mount -> !mount.showsTheSameAs(byId.get(mount.parent)))
+                .filter(mount -> !mount.showsTheSameAs(byId.get(mount.parent))
+                        || !Collections.disjoint(mount.subvolume, subvolumes.getOrDefault(mount.point, List.of())))
                 .map(Mount::point)
                 .toList();
     }
@@ -65,7 +84,23 @@ record Mounts(List<Path> mounted, List<Path> declared) {
     static List<Path> declaredIn(Path table) throws IOException {
         return rowsOf(table).stream()
                 .filter(row -> row[1].startsWith("/") && !unescaped(row[1]).equals(unescaped(row[0])))
-                .map(row -> unescaped(row[1]))
+                .map(Mounts::declaredPoint)
+                .toList();
+    }
+
+    /** As {@code mount} takes it: with its links followed. */
+    private static Path declaredPoint(String[] row) {
+        try {
+            return resolved(unescaped(row[1]));
+        } catch (IOException outOfReach) {
+            return unescaped(row[1]);
+        }
+    }
+
+    private static List<String> subvolumeOptions(String options) {
+        return Stream.of(options.split(",", -1))
+                .filter(option -> option.startsWith("subvol=") || option.startsWith("subvolid="))
+                .map(option -> option.replace("=/", "="))
                 .toList();
     }
 
@@ -85,7 +120,7 @@ record Mounts(List<Path> mounted, List<Path> declared) {
     }
 
     /** {@code root} is the folder of the device's file system that shows at {@code point}. */
-    private record Mount(String parent, String device, Path root, Path point) {
+    private record Mount(String parent, String device, Path root, Path point, List<String> subvolume) {
         boolean showsTheSameAs(@Nullable Mount under) {
             return under != null
                     && device.equals(under.device)

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributeView;
 import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 
 /**
  * How far the log was synced, kept as the modification time of the identity file. That file's contents never differ, so a
@@ -25,7 +26,8 @@ final class SyncedPosition {
 
     void set(long position) throws IOException {
         FileTime time = FileTime.from(position, MICROSECONDS);
-        Files.getFileAttributeView(file, BasicFileAttributeView.class).setTimes(time, time, null);
+        Files.getFileAttributeView(file, BasicFileAttributeView.class)
+                .setTimes(time, FileTime.from(Instant.now()), null);
     }
 
     void sync() throws IOException {

@@ -33,6 +33,7 @@ final class WriteQueue implements AutoCloseable {
 
     private final Map<String, OpenFile> open = new HashMap<>();
     private final Set<String> dirty = new LinkedHashSet<>();
+    private final FileWatch watch;
     private String lastWritten = "";
 
     /** It starts true, as the process before may have died between making a file and syncing its name. */
@@ -49,6 +50,7 @@ final class WriteQueue implements AutoCloseable {
 
     WriteQueue(Path folder) {
         this.folder = folder;
+        watch = new FileWatch(folder);
     }
 
     void add(String name, int offset, byte[] bytes) {
@@ -84,6 +86,7 @@ final class WriteQueue implements AutoCloseable {
         for (FileChannel file : files) {
             file.force(false);
         }
+        watch.requireAll();
         lastSyncMadeFile = namesDirty;
         if (namesDirty) {
             FileDisk.force(folder);
@@ -105,7 +108,18 @@ final class WriteQueue implements AutoCloseable {
         }
     }
 
-    void forget(String name) throws IOException {
+    /** From now on a sync fails if the file has gone. */
+    void watch(String name) throws IOException {
+        watch.watch(name);
+    }
+
+    /** For a file that the log no longer has. */
+    void discard(String name) throws IOException {
+        watch.forget(name);
+        forget(name);
+    }
+
+    private void forget(String name) throws IOException {
         dirty.remove(name);
         OpenFile file = open.remove(name);
         if (file != null) {
@@ -127,6 +141,7 @@ final class WriteQueue implements AutoCloseable {
             namesDirty |= Files.notExists(path);
             file = new OpenFile(FileChannel.open(path, CREATE, WRITE), new WriteStamps(path));
             open.put(write.name, file);
+            watch.watch(write.name);
         }
         lastWritten = write.name;
         dirty.add(write.name);

@@ -40,8 +40,13 @@ final class WriteStamps {
     }
 
     /** Empty if release 0.4.0 or an earlier one wrote the segment last. */
-    static Optional<Instant> latestIn(Path segment) throws IOException {
-        byte[] bytes = Files.readAllBytes(segment);
+    static Optional<Instant> latestIn(Path segment) {
+        byte[] bytes;
+        try {
+            bytes = Files.readAllBytes(segment);
+        } catch (IOException unreadable) {
+            return Optional.empty(); // The log's own reader judges that.
+        }
         long tag = tagOf(bytes);
         ByteBuffer in = ByteBuffer.wrap(bytes);
         long latestMs = 0;

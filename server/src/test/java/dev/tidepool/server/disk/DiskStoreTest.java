@@ -15,6 +15,7 @@ import dev.tidepool.store.Mark;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -25,6 +26,8 @@ import java.util.concurrent.ThreadPoolExecutor;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 class DiskStoreTest {
@@ -55,12 +58,17 @@ class DiskStoreTest {
     }
 
     @Test
-    void copyOfARunningNodeIsSetAside() throws Exception {
+    void copyOfARunningNodeIsRefusedBesideTheRealFolderAndElseSetAside() throws Exception {
         try (var node = new Node("data", 1)) {
             node.save(1, 20);
             copy(root.resolve("data"), root.resolve("copy"));
             node.save(2, 20);
         }
+        assertThatThrownBy(() -> new Node("copy", 1)).hasMessageContaining("this node's data is in");
+        try (var node = new Node("data", 1)) {
+            assertThat(node.store.verdict()).isEqualTo(DiskVerdict.WHOLE);
+        }
+        Files.move(root.resolve("data"), root.resolve("given up"));
         try (var node = new Node("copy", 1)) {
             assertThat(node.store.verdict().keepsData()).isFalse();
             assertThat(node.store.size(REPLICAS)).isZero();
@@ -77,7 +85,9 @@ class DiskStoreTest {
             try (var node = new Node("data", 1)) {
                 node.save(1, 20);
             }
-            Files.writeString(data.resolve(LogStore.IDENTITY_FILE), "damaged " + start);
+            for (Path file : filesOf(data, "{store.id,segment-*}")) {
+                Files.writeString(file, "damaged " + start);
+            }
         }
         try (var node = new Node("data", 1);
                 var files = Files.walk(data)) {
@@ -96,14 +106,15 @@ class DiskStoreTest {
 
     @Test
     void folderThatSystemdBindsOntoItselfIsNoDisk() throws Exception {
-        List<Path> mounted = Mounts.mountedIn(Files.writeString(root.resolve("mountinfo"), """
+        List<Path> mounted =
+                Mounts.mountedIn(Files.writeString(root.resolve("mountinfo"), """
                 20 1 8:1 / / ro - ext4 /dev/sda1 rw
                 21 20 8:1 /var/lib/tidepool/n1 /var/lib/tidepool/n1 rw - ext4 /dev/sda1 rw
                 22 20 8:16 / /var/lib/tidepool/n2 rw - xfs /dev/sdb rw
                 23 22 8:16 / /var/lib/tidepool/n2 rw - xfs /dev/sdb rw
                 24 20 8:1 /elsewhere /srv rw - ext4 /dev/sda1 rw
                 25 24 8:1 /elsewhere/n3 /srv/n3 rw - ext4 /dev/sda1 rw
-                """));
+                """), root.resolve("no fstab"));
         assertThat(mounted).map(Path::toString).containsExactly("/", "/var/lib/tidepool/n2", "/srv");
     }
 
@@ -120,6 +131,54 @@ class DiskStoreTest {
         }
         try (var node = new Node("disk/data", 1)) {
             assertThat(node.store.verdict()).isEqualTo(DiskVerdict.WHOLE);
+        }
+    }
+
+    @Test
+    void aSubvolumeThatAlsoShowsInItsParentIsMountedOnlyIfItIsTheDeclaredOne() throws Exception {
+        Path table = Files.writeString(root.resolve("mountinfo"), """
+                20 1 0:30 / / rw - btrfs /dev/sda1 rw,subvolid=5,subvol=/
+                21 20 0:30 /pool-a /pool-a rw - btrfs /dev/sda1 rw,subvolid=256,subvol=/pool-a
+                22 20 0:30 /pool-b /pool-b rw - btrfs /dev/sda1 rw,subvolid=257,subvol=/pool-b
+                23 20 0:30 /pool-c /pool-c rw - btrfs /dev/sda1 rw,subvolid=5,subvol=/
+                """);
+        Path fstab = Files.writeString(root.resolve("fstab"), """
+                LABEL=a /pool-a btrfs noatime,subvol=pool-a 0 0
+                LABEL=a /pool-b btrfs subvolid=257 0 0
+                LABEL=a /pool-c btrfs subvol=elsewhere 0 0
+                """);
+        assertThat(Mounts.mountedIn(table, fstab)).map(Path::toString).containsExactly("/", "/pool-a", "/pool-b");
+    }
+
+    @Test
+    void aDeclaredMountPointMayGoThroughALink() throws Exception {
+        Path point = Files.createDirectories(root.resolve("var/disk")).toRealPath();
+        Path link = Files.createSymbolicLink(root.resolve("mnt"), point.getParent());
+        List<Path> declared =
+                Mounts.declaredIn(Files.writeString(root.resolve("fstab"), "/dev/b " + link + "/disk xfs"));
+        assertThat(new Mounts(List.of(Path.of("/")), declared).missingAbove(link.resolve("disk/n1"), Optional.empty()))
+                .hasValue(point);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"store.id", "segment-1", "segment-*", "{store.id,segment-*}"})
+    void whatIsConfirmedAfterFilesWereDeletedIsThereAtTheNextStart(String deleted) throws Exception {
+        Path data = root.resolve("data");
+        try (var node = new Node("data", 1)) {
+            node.save(1, LogStore.MOST_VALUE_BYTES);
+            for (int round = 0; round < 3; round++) {
+                node.save(2, LogStore.MOST_VALUE_BYTES);
+            }
+            for (Path file : filesOf(data, deleted)) {
+                Files.delete(file);
+            }
+            node.save(3, 20);
+            assertThat(node.call(node.store::fault)).isNull();
+            assertThat(data.resolve(LogStore.IDENTITY_FILE)).exists();
+        }
+        try (var node = new Node("data", 1)) {
+            assertThat(node.store.verdict()).isEqualTo(DiskVerdict.WHOLE);
+            assertThat(node.store.size(REPLICAS)).isEqualTo(3);
         }
     }
 
@@ -247,6 +306,14 @@ class DiskStoreTest {
             assertThat(node.store.verdict()).isEqualTo(DiskVerdict.NO_MARK);
             assertThat(node.opened.wasRolledBack()).isTrue();
         }
+    }
+
+    private static List<Path> filesOf(Path folder, String glob) throws IOException {
+        var found = new ArrayList<Path>();
+        try (var files = Files.newDirectoryStream(folder, glob)) {
+            files.forEach(found::add);
+        }
+        return found;
     }
 
     private static void copy(Path from, Path to) throws IOException {

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -44,6 +45,18 @@ class FileDiskTest {
             assertThat(begin(done -> disk.sync(0, done)).join()).isEmpty();
             assertThat(folder.resolve("again")).hasBinaryContent(BYTES);
             assertThat(folder.resolve("next")).doesNotExist();
+        }
+    }
+
+    @Test
+    void anErrorInTheSyncThreadIsAFailedSync() throws Exception {
+        try (var disk = new FileDisk(folder, Runnable::run, () -> {
+            throw new OutOfMemoryError("no direct memory");
+        })) {
+            assertThat(begin(done -> disk.sync(0, done))
+                            .get(30, TimeUnit.SECONDS)
+                            .orElseThrow())
+                    .hasMessageContaining("no direct memory");
         }
     }
 

@@ -8,6 +8,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -62,6 +66,48 @@ class FolderOriginTest {
         try (var origin = new FolderOrigin(data)) {
             origin.start();
             later("chown $(id -u) data/segment-1");
+        }
+        assertCopy(false);
+    }
+
+    /** Or a power cut could keep the touched notes, and lose the new ones. */
+    @Test
+    void whatMendsAToolsTouchIsSynced() throws Exception {
+        var folderSyncs = new Semaphore(0);
+        try (var origin = new FolderOrigin(data, new FolderOrigin.Steps() {
+            @Override
+            public void force(Path path) {
+                folderSyncs.release(path.equals(data) ? 1 : 0);
+            }
+        })) {
+            origin.start();
+            folderSyncs.acquire();
+            later("ln data/segment-1 snapshot");
+            assertThat(folderSyncs.tryAcquire(30, TimeUnit.SECONDS)).isTrue();
+        }
+    }
+
+    @Test
+    void aNoteThatAStallSpoiledIsMadeAgain() throws Exception {
+        var stalls = new AtomicBoolean();
+        var begun = new Semaphore(0);
+        try (var origin = new FolderOrigin(data, new FolderOrigin.Steps() {
+            @Override
+            public void beforeInstall() {
+                long endNs = System.nanoTime() + (stalls.getAndSet(false) ? RESTORE_MS * 1_000_000L : 0);
+                while (System.nanoTime() < endNs) {
+                    LockSupport.parkNanos(endNs - System.nanoTime());
+                }
+            }
+
+            @Override
+            public void force(Path path) {
+                begun.release();
+            }
+        })) {
+            origin.start();
+            begun.acquire();
+            stalls.set(true);
         }
         assertCopy(false);
     }

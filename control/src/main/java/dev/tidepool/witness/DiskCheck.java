@@ -214,7 +214,13 @@ public final class DiskCheck {
             beginVoting();
             conclude(Finding.OLD);
         }
-        if (finding == Finding.OLD || waitsForAnotherZone()) {
+        if (finding == Finding.OLD) {
+            return;
+        }
+        if (waitsForAnotherZone()) {
+            if (waitedEnough) {
+                trust.noteLongWait();
+            }
             return;
         }
         // With a mark the witnesses only guard against a copy that ran elsewhere, which any three would know of.

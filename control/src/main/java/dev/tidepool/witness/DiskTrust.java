@@ -46,6 +46,7 @@ public final class DiskTrust implements Trust {
 
     private final boolean rebooted;
     private boolean withholding = true;
+    private boolean waitsLong;
     private boolean standingVouch;
 
     /**
@@ -203,6 +204,7 @@ public final class DiskTrust implements Trust {
     }
 
     Standings unusualStandings() {
+        Standing least = withholding && waitsLong ? Standing.WITHHELD : Standing.CURRENT;
         Stream<Incarnation> newest = lineage.incarnations.stream().limit(INCARNATIONS_PUBLISHED);
         Stream<Incarnation> withSeats = lineage.incarnations.stream()
                 .filter(each -> seated.contains(each.id))
@@ -210,7 +212,8 @@ public final class DiskTrust implements Trust {
         return new Standings(Stream.concat(newest, withSeats)
                 .distinct()
                 .filter(each -> each.id != incarnation() || !each.standing.isProven())
-                .collect(Collectors.toMap(each -> each.id, this::standingOf)));
+                .collect(Collectors.toMap(
+                        each -> each.id, each -> standingOf(each).orWorse(least))));
     }
 
     boolean awaitsProof() {
@@ -237,7 +240,16 @@ public final class DiskTrust implements Trust {
         }
     }
 
+    /** The first moments of a start are too short to tell others of. A longer wait they must know, to count their cells. */
+    void noteLongWait() {
+        if (!waitsLong) {
+            waitsLong = true;
+            listeners.forEach(Runnable::run);
+        }
+    }
+
     void withhold(boolean votes) {
+        waitsLong = false;
         withholding = votes;
         listeners.forEach(Runnable::run);
     }

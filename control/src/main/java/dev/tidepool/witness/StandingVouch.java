@@ -27,7 +27,7 @@ public final class StandingVouch {
     /** Tells the follower whenever the vouch begins or ceases to apply to this node. At a start it does not. */
     static void follow(Roster roster, Consumer<Boolean> follower) {
         var vouch = new StandingVouch(roster, follower);
-        roster.freshness().onCurrent(vouch::review);
+        roster.freshness().onCrossChecked(vouch::review);
         roster.view().listen(new RosterListener() {
             @Override
             public void settingChanged(String name) {
@@ -46,9 +46,9 @@ public final class StandingVouch {
         return new RosterChange().enforce(SETTING, Boolean.toString(given));
     }
 
-    /** A disk's own copy of the setting may be as old as the disk. */
+    /** A disk's own copy of the setting may be as old as the disk. A cell's four members can cross-check theirs. */
     private void review() {
-        if (applies != (roster.freshness().isCurrent() && isGiven(roster.view()))) {
+        if (applies != (roster.freshness().isCrossChecked() && isGiven(roster.view()))) {
             applies = !applies;
             follower.accept(applies);
         }

@@ -73,6 +73,7 @@ public final class Pool {
     private final Founder founder;
     private final int racks;
     private final int zones;
+    private final int perMachine;
     private final int shards;
     private final HealthSettings health;
 
@@ -97,17 +98,22 @@ public final class Pool {
             int shards,
             IntUnaryOperator racksApart,
             HealthSettings health) {
-        this(seed, nodes, racks, zones, volumes, shards, racksApart, health, Protocol.LATEST);
+        this(seed, nodes, racks, zones, volumes, shards, racksApart, health, Protocol.LATEST, 1);
     }
 
     /** One zone at the first protocol level, where an operator's hold keeps it. */
     public static Pool heldAtV1(long seed, int nodes, int racks, int volumes) {
-        return new Pool(seed, nodes, racks, 1, volumes, 4, volume -> 1, HEALTH, Protocol.V1);
+        return new Pool(seed, nodes, racks, 1, volumes, 4, volume -> 1, HEALTH, Protocol.V1, 1);
     }
 
     /** One zone that an operator's hold keeps at the level of the release before. */
     public static Pool heldAtV2(long seed, int nodes, int racks, int volumes) {
-        return new Pool(seed, nodes, racks, 1, volumes, 4, volume -> 1, HEALTH, Protocol.V2);
+        return new Pool(seed, nodes, racks, 1, volumes, 4, volume -> 1, HEALTH, Protocol.V2, 1);
+    }
+
+    /** Two racks, whose nodes share machines in the order of their numbers. */
+    public static Pool twoToAMachine(long seed, int nodes, int volumes) {
+        return new Pool(seed, nodes, 2, 1, volumes, 4, volume -> 1, HEALTH, Protocol.LATEST, 2);
     }
 
     private Pool(
@@ -119,7 +125,9 @@ public final class Pool {
             int shards,
             IntUnaryOperator racksApart,
             HealthSettings health,
-            int protocol) {
+            int protocol,
+            int perMachine) {
+        this.perMachine = perMachine;
         this.health = health;
         this.shards = shards;
         this.racks = racks;
@@ -375,7 +383,8 @@ public final class Pool {
 
     private void describeNext() {
         int n = infos.size();
-        infos.add(new NodeInfo("n" + n, site(n % racks), "m" + n, "127.0.0.1:" + (7_000 + n)));
+        infos.add(
+                new NodeInfo("n" + n, site(n / perMachine % racks), "m" + n / perMachine, "127.0.0.1:" + (7_000 + n)));
     }
 
     private String refusal(Consumer<Consumer<@Nullable String>> call) {

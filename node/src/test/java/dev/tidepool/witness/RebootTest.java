@@ -12,7 +12,10 @@ import dev.tidepool.consensus.Consensus;
 import dev.tidepool.consensus.Offer;
 import dev.tidepool.consensus.Prepare;
 import dev.tidepool.consensus.Standing;
+import dev.tidepool.repair.Census;
 import dev.tidepool.repair.Pool;
+import dev.tidepool.roster.Freshness;
+import dev.tidepool.testing.KnownBug;
 import dev.tidepool.witness.DiskCheck.Finding;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -59,6 +62,71 @@ class RebootTest extends DiskStories {
         assertWritten(0);
         setStandingVouch(false);
         assertThat(commits(0)).isFalse();
+    }
+
+    @Test
+    void theStandingVouchAppliesToFourMembersOnTwoMachines() {
+        pool = Pool.twoToAMachine(24, 8, 20);
+        setStandingVouch(true);
+        List<Integer> four = all().subList(0, 4);
+        int volume = IntStream.range(0, 20)
+                .filter(each -> pool.members(each).containsAll(four))
+                .findFirst()
+                .orElseThrow();
+        all().forEach(pool::losePower);
+        four.forEach(pool::start);
+        pool.clock.runFor(10 * SECOND);
+        assertThat(commits(volume)).isTrue();
+        assertThat(Freshness.peersElsewhere(pool.infos))
+                .as("silent nodes that fail an `off`")
+                .isEqualTo(2);
+    }
+
+    @Test
+    void theCellsOfAZoneThatBootsBehindACutAreNotCountedAsHealthy() {
+        pool = new Pool(3, 20, 5, 2, 30); // The zone is the larger of two, or it would count no cell at all.
+        List<Integer> zone = zone("z0");
+        zone.forEach(pool::losePower);
+        pool.network.cut(node -> node > 0 && !zone.contains(node), zone::contains);
+        zone.forEach(pool::start);
+        pool.clock.runFor(30 * SECOND);
+        assertThat(commits(0)).isFalse();
+        Census census = zone.stream()
+                .map(node -> pool.at(node).node().repair().census())
+                .reduce(Census.EMPTY, Census::plus);
+        assertThat(census.cellsWith(0)).as("%s", census).isPositive().isEqualTo(census.cellsWithAtMost(7));
+        pool.network.heal();
+        pool.becomesWholeWithin(120 * SECOND);
+    }
+
+    /** The brief promises an answer to any majority. But one of the four may be an old disk. */
+    @Test
+    void fourMembersOfWhichOneHasRebootedCommit() {
+        pool = new Pool(25, 7, 7, 1, 1);
+        all().subList(3, 7).forEach(pool::losePower);
+        pool.start(pool.id(3));
+        pool.clock.runFor(70 * SECOND);
+        KnownBug.expect(
+                "four-members-wait-for-vouch",
+                "commits with four",
+                () -> assertThat(commits(0)).as("commits with four").isTrue());
+    }
+
+    /** They lost only ticks, but no witness knows that. */
+    @Test
+    void anIdleZoneOutlivesDisksThatLoseTheirLastSyncs() {
+        pool = new Pool(3, 36, 12, 3, 30);
+        write(0);
+        pool.clock.runFor(5 * SECOND);
+        List<Integer> zone = zone("z0");
+        image(zone);
+        pool.clock.runFor(600 * MS);
+        restore(zone, false);
+        pool.clock.runFor(10 * SECOND);
+        KnownBug.expect(
+                "lost-ticks-void-a-zone",
+                "disks found old",
+                () -> assertThat(zone).as("disks found old").noneMatch(node -> finding(node) == Finding.OLD));
     }
 
     /** Repair offers them seats in each boot, which no quorum can decide. */

@@ -11,6 +11,7 @@ import dev.tidepool.inspect.Scope;
 import dev.tidepool.inspect.Sighting;
 import dev.tidepool.inspect.StatusReport;
 import dev.tidepool.inspect.Vitals;
+import dev.tidepool.roster.Freshness;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.transport.ClusterFile;
@@ -99,6 +100,11 @@ public final class Lookout implements AutoCloseable {
 
     public boolean hasStandingVouch() {
         return operator.fromRoster(StandingVouch::isGiven);
+    }
+
+    /** So many nodes that missed the end of the standing vouch could have a restored machine believe in it. */
+    public int nodesThatCanMislead() {
+        return Freshness.peersElsewhere(operator.fromRoster(RosterView::nodes));
     }
 
     /** Returns the names of the nodes that have yet to hear of it. */

@@ -3,6 +3,9 @@ package dev.tidepool.server.disk;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.util.Objects.requireNonNull;
 
+import dev.tidepool.roster.Protocol;
+import dev.tidepool.roster.Roster;
+import dev.tidepool.roster.RosterListener;
 import dev.tidepool.store.LogStore;
 import dev.tidepool.transport.Daemons;
 import java.io.IOException;
@@ -67,6 +70,7 @@ public final class FolderOrigin implements AutoCloseable {
     private final Steps steps;
     private int noteLength = ThreadLocalRandom.current().nextInt(LONGEST_NOTE);
     private volatile boolean started;
+    private volatile boolean mayGoBackTo04;
 
     /** Where a test can stall the renewal, and see its syncs. */
     interface Steps {
@@ -113,6 +117,28 @@ public final class FolderOrigin implements AutoCloseable {
         renewer.scheduleWithFixedDelay(() -> renew(false), RENEW_EVERY_MS, RENEW_EVERY_MS, TimeUnit.MILLISECONDS);
     }
 
+    /** While the node may go back to release 0.4.0, which takes a folder without its own note for a copy. */
+    void keepNoteOf04(boolean keep) {
+        mayGoBackTo04 = keep;
+    }
+
+    /** Call this on the node's loop. */
+    public void follow(Roster roster) {
+        Runnable review = () -> keepNoteOf04(roster.ready() && roster.view().protocol() < Protocol.V3);
+        review.run();
+        roster.view().listen(new RosterListener() {
+            @Override
+            public void becameReady() {
+                review.run();
+            }
+
+            @Override
+            public void protocolRaised() {
+                review.run();
+            }
+        });
+    }
+
     @Override
     public void close() {
         if (started) {
@@ -143,6 +169,10 @@ public final class FolderOrigin implements AutoCloseable {
             if (has(NOTE_OF_0_4) && !isOriginalOf04()) {
                 Files.delete(folder.resolve(NOTE_OF_0_4));
             }
+            if (mayGoBackTo04 && !has(NOTE_OF_0_4)) {
+                writeNoteOf04(next);
+                mended = true;
+            }
             segments.renew();
             // What touched them may have reached the disk, so the mending must too.
             for (Path segment : touched) {
@@ -165,6 +195,17 @@ public final class FolderOrigin implements AutoCloseable {
         }
         install(next, FILE_NOTE);
         install(Files.createSymbolicLink(next, Path.of(LogStore.IDENTITY_FILE)), LINK_NOTE);
+    }
+
+    private void writeNoteOf04(Path next) throws IOException {
+        // Where there is no birth time Java gives the modification time, so the two must differ to tell.
+        Instant modified = time(Files.createFile(next), "lastModifiedTime").minus(BACKDATED);
+        Files.setLastModifiedTime(next, FileTime.from(modified));
+        Instant born = time(next, "creationTime");
+        Files.writeString(next, inodeOf(next) + " " + (born.equals(modified) ? UNKNOWN : FileTime.from(born)) + "\n");
+        Files.setLastModifiedTime(next, FileTime.from(modified));
+        steps.force(next);
+        Files.move(next, folder.resolve(NOTE_OF_0_4), StandardCopyOption.ATOMIC_MOVE);
     }
 
     private boolean anyNoteWasTouched() throws IOException {

@@ -5,7 +5,6 @@ import dev.tidepool.cli.console.CommandFailure;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.csv.BadInputException;
 import dev.tidepool.inspect.Inspector.Vouched;
-import dev.tidepool.roster.Freshness;
 import dev.tidepool.topology.Words;
 import java.io.IOException;
 import java.util.List;
@@ -62,7 +61,7 @@ public final class VouchCommand extends LookoutCommand {
             boolean given = word.equals("show") ? lookout.hasStandingVouch() : word.equals("on");
             if (!word.equals("show")) {
                 List<String> unreached = lookout.setStandingVouch(given);
-                if (!given && unreached.size() >= Freshness.PEERS) {
+                if (!given && unreached.size() >= lookout.nodesThatCanMislead()) {
                     throw new CommandFailure(
                             Exit.UNKNOWN,
                             "the standing vouch is off, but a restored disk could still learn the opposite from nodes that"

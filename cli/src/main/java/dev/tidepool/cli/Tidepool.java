@@ -139,13 +139,20 @@ public final class Tidepool {
         for (Class<?> command : commandsFor(arguments)) {
             root.addSubcommand(withHelp(new CommandLine(command)));
         }
-        return root.setOut(out)
+        int exitCode = root.setOut(out)
                 .setErr(err)
                 .setExpandAtFiles(false) // Names and values may start with '@'.
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setUsageHelpWidth(HELP_COLUMNS)
                 .setExecutionExceptionHandler((failure, command, parsed) -> explain(failure, err))
                 .execute(arguments);
+        // A watch runs until its reader leaves.
+        boolean watch = arguments.length > 0 && arguments[0].equals("watch");
+        if (exitCode <= Exit.REFUSED && out.checkError() && !watch) {
+            err.println("error: the command did its work, but its output could not be written whole");
+            return Exit.BROKEN;
+        }
+        return exitCode;
     }
 
     /** Only the one that is named, if any: reading all their options would slow the start of every node. */

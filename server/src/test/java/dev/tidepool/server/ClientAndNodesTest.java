@@ -38,6 +38,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -177,7 +178,10 @@ class ClientAndNodesTest {
                 });
             }
             inListener.await();
-            for (int epoch = 1; epoch <= 3; epoch++) {
+            var told = new LinkedBlockingQueue<Long>();
+            server.watch("v", record -> told.add(record.epoch()));
+            for (long epoch = 1; epoch <= 3; epoch++) {
+                assertThat(told.take()).isEqualTo(epoch);
                 ok(server.promote("v", "west", epoch).join());
             }
             release.complete(null);

@@ -39,7 +39,7 @@ final class Connection implements AutoCloseable {
     final RosterEditor editor;
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
     private final EventLoop loop;
-    private final AddressBook addresses;
+    final AddressBook addresses;
     private final Transport transport;
 
     Connection(ClusterFile cluster) throws IOException {

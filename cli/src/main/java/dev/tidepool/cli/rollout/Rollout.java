@@ -96,7 +96,9 @@ public final class Rollout {
             if (!next.isEmpty()) {
                 int most = taken == 0 ? 1 : settings.mostUnits();
                 // Starting what the command has brought down is the way out for a cell that has no slack.
-                List<Unit> step = isLeftDown(next.get(0)) ? first(most, next) : steps.clear(next, most, patience);
+                List<Unit> step = isLeftDown(next.get(0))
+                        ? steps.confirmDown(first(most, next))
+                        : steps.clear(next, most, patience);
                 if (step.isEmpty()) {
                     continue;
                 }

@@ -7,6 +7,8 @@ import dev.tidepool.inspect.Forecast;
 import dev.tidepool.placement.StopPlanner;
 import dev.tidepool.topology.Words;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the units that can stop together. */
@@ -54,6 +56,23 @@ final class Steps {
         patience.pauseOrHalt("some cell would still lack slack: see `tidepool what-if "
                 + planned.get(0).scope() + "`");
         return List.of();
+    }
+
+    /** Lets silent units pass with no check of slack, but only if the nodes that answer cannot reach them either. */
+    List<Unit> confirmDown(List<Unit> silent) throws Halt {
+        Operator.Members members = operator.members();
+        Set<String> suspects = Unit.nodeNamesOf(silent);
+        Set<Integer> answering = lookout.vitals().keySet();
+        Optional<String> objection = operator.objectionToLosing(
+                members.named(List.copyOf(suspects)),
+                members.nodes().stream()
+                        .filter(node -> answering.contains(node.id()) && !suspects.contains(node.name()))
+                        .toList());
+        if (objection.isPresent()) {
+            throw new Halt(
+                    "it is not sure that " + Words.some(Unit.names(silent)) + " can be stopped: " + objection.get());
+        }
+        return silent;
     }
 
     double shareDecidedBy(List<Unit> units) {

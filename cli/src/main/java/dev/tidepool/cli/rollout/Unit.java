@@ -53,6 +53,13 @@ public record Unit(Scope scope, List<NodeStatus> nodes) {
         return nodes.stream().noneMatch(NodeStatus::answers);
     }
 
+    /** Only its nodes that answer, or only those that do not. */
+    Unit part(boolean answering) {
+        return new Unit(
+                scope,
+                nodes.stream().filter(node -> node.answers() == answering).toList());
+    }
+
     static Set<Integer> idsOf(List<Unit> units) {
         return units.stream().flatMap(unit -> unit.ids().stream()).collect(Collectors.toSet());
     }

@@ -23,6 +23,7 @@ public final class WayBack {
     private final Checks checks;
     private final Map<String, Long> returned = new HashMap<>();
     private final Map<String, String> passedOver = new LinkedHashMap<>();
+    private final List<Unit> stragglers = new ArrayList<>();
     private int taken;
 
     public WayBack(Operator operator, Settings settings, RolloutFile file, Consumer<String> notes) {
@@ -65,7 +66,7 @@ public final class WayBack {
                 }
                 take(step, command);
             } else {
-                revive(silent, command);
+                revive(steps.confirmDown(silent), command);
             }
             Thread.sleep(settings.soak().toMillis());
             String unsteady = Checks.whyUnsteady(
@@ -77,6 +78,11 @@ public final class WayBack {
                 throw new Halt(unsteady);
             }
             patience = new Patience(settings.timeout());
+        }
+        try {
+            checks.awaitRestart(stragglers);
+        } catch (Halt halt) {
+            passedOver.put("some nodes", String.valueOf(halt.getMessage()));
         }
         if (!passedOver.isEmpty()) {
             throw new Halt("all went back but " + Words.some(List.copyOf(passedOver.keySet())) + ", where "
@@ -107,7 +113,15 @@ public final class WayBack {
         notes.accept("Step " + ++taken + ": " + Words.some(names));
         file.begin(names);
         command.run(names, true, settings.timeout());
-        Map<String, Long> started = checks.awaitRestart(step);
+        // A dead node must not hold up the other machines, so it is waited for only at the end.
+        var awaited = new ArrayList<Unit>();
+        for (Unit unit : step) {
+            awaited.add(unit.isSilent() ? unit : unit.part(true));
+            if (!unit.isSilent()) {
+                stragglers.add(unit.part(false));
+            }
+        }
+        Map<String, Long> started = checks.awaitRestart(awaited);
         var doubted = new HashSet<>(
                 Unit.nodeNamesOf(steps.units().stream().filter(file::isTouched).toList()));
         doubted.removeAll(started.keySet());

@@ -39,6 +39,8 @@ clocks under 2 s fast.
 
 ## Volumes that are spoiled already
 
+The rule in this section applied writes twice, and [0.6.0 dropped it](bugs/paused-gateway-applies-twice.md).
+
 A horizon cannot fall, and after a restart no member remembers what lies under it. Nothing stored can then tell a new key from a
 retry of one that a fast clock made with the same time. So healing must assume something. When a member's horizon is over a
 minute ahead, it goes by time: a key was not applied before it was made, so one that is younger than the member's memory is ruled

@@ -29,6 +29,8 @@ best. We did not go on to pooled timers or a decoder with no objects. What a cli
 
 ## Attach in one round
 
+This shortcut gave two wrong answers, and [0.6.0 dropped it](bugs/attach-of-unknown-server-granted.md).
+
 | option | verdict |
 | --- | --- |
 | Members carry the promote's promise into the next slot, as in Multi-Paxos | Not built. It keeps a row for each promoted volume, needs every member upgraded, and outbids repair's first try at the very cells that lost a member |

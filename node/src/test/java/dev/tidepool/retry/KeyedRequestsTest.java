@@ -1,9 +1,11 @@
 package dev.tidepool.retry;
 
 import static dev.tidepool.env.Scheduler.SECOND;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.cell.Action;
+import dev.tidepool.cell.Condition;
 import dev.tidepool.cell.Result;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.Verdict;
@@ -134,6 +136,30 @@ class KeyedRequestsTest {
     }
 
     @Test
+    void norOnceItsKeysTimeHasCome() {
+        Request promote = withKey(new Action.Promote("s1", 1))
+                .withKey(new Request.Key(99_999, node.clock().nowUs() + 30_000_000));
+        promote(promote);
+        write("v0", withKey(new Action.Attach("s1", 2, "s2")));
+        putMany(70, "s1", 3);
+        pool.clock.runFor(30 * SECOND);
+        Outcome due = promote(promote, requireNonNull(promote.key()).stamp());
+        KnownBug.expect(
+                "keyed-promote-fast-clock",
+                "verdict=REFUSED",
+                () -> assertThat(due).isInstanceOf(Outcome.Unknown.class));
+    }
+
+    @Test
+    void aDeposedServersWriteWithNoEpochIsRefused() {
+        pool.answer(0, new Action.Promote("s1", 1));
+        var asPrimary = new Transaction(
+                List.of(new Condition.PrimaryIs("s0")), List.of(), List.of(new Transaction.Write(KEY, KEY)));
+        Outcome outcome = write("v0", withKey(asPrimary).forServer("s0"));
+        KnownBug.expect("agent-refusal-not-kept", "FORBIDDEN", () -> result(outcome));
+    }
+
+    @Test
     void aServerWithNoCopyGetsTheSameRecordInEachTry() {
         Request put = withKey(Transaction.put("s3", 1, KEY, KEY)).forServer("s3");
         Result first = result(write("v0", put));
@@ -146,9 +172,12 @@ class KeyedRequestsTest {
 
     /** With the present as its stamp, as a node sends one whose key is ahead. */
     private Outcome promote(Request request) {
-        return pool.await(
-                done -> new KeyedPromote(node.rpc().scheduler(), (next, then) -> node.submit("v0", next, then), request)
-                        .start(node.clock().nowUs(), done));
+        return promote(request, node.clock().nowUs());
+    }
+
+    private Outcome promote(Request request, long stamp) {
+        var promote = new KeyedPromote(node.rpc().scheduler(), (next, then) -> node.submit("v0", next, then), request);
+        return pool.await(done -> promote.start(stamp, done));
     }
 
     @Test

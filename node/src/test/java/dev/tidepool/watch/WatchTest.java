@@ -22,6 +22,7 @@ import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.store.Table;
+import dev.tidepool.testing.KnownBug;
 import dev.tidepool.testing.SimHost;
 import dev.tidepool.volumes.Volumes;
 import java.util.ArrayList;
@@ -178,19 +179,27 @@ class WatchTest {
 
     @Test
     void endsWithTheVolumeThoughItsNameWasUsedAgainUnheard() {
-        replaceUnheard(1);
+        replaceUnheard(1, 0);
         pool.within(Subscription.LEASE_NS, () -> deleted);
         assertThat(heard).containsExactly(FIRST);
     }
 
     @Test
     void asksTheOldCellIfTheNewOneHasTheEpochOfARecoveredVolume() {
-        replaceUnheard(1_800_000_000_000_000L);
+        replaceUnheard(1_800_000_000_000_000L, 0);
         pool.within(Subscription.LEASE_NS, () -> deleted);
         assertThat(heard).containsExactly(FIRST);
     }
 
-    private void replaceUnheard(long leastEpoch) {
+    @Test
+    void endsEvenIfTheOldCellIsLongGone() {
+        replaceUnheard(1_800_000_000_000_000L, 1_800 * SECOND);
+        pool.within(Subscription.LEASE_NS, () -> deleted || heard.size() > 1);
+        KnownBug.expect(
+                "watch-misses-deletion", "primary=s2", () -> assertThat(heard).containsExactly(FIRST));
+    }
+
+    private void replaceUnheard(long leastEpoch, long thenCutForNs) {
         Node node = pool.at(pool.id(0)).node();
         pool.network.isolate(party -> party == HOST);
         pool.<Outcome>await(done -> node.submit("v0", Request.of(new Action.Delete(), SECOND), done));
@@ -198,6 +207,7 @@ class WatchTest {
         Creation creation =
                 pool.await(done -> new Creator(node.rpc(), node.roster().view()).create(next, done));
         assertThat(creation.status()).isEqualTo(Creation.Status.CREATED);
+        pool.clock.runFor(thenCutForNs);
         pool.network.heal();
     }
 

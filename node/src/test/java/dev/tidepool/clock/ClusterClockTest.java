@@ -29,6 +29,7 @@ class ClusterClockTest {
     private final SimNetwork network = new SimNetwork(scheduler, random.split());
     private final long[] errorUs = new long[NODES.size() + 1];
     private ClusterClock clock;
+    private SimHost own;
 
     ClusterClockTest() {
         for (int node : NODES) {
@@ -36,6 +37,7 @@ class ClusterClockTest {
             new Dispatcher(host, host, random.split())
                     .serve(TimeOfDay.METHOD, (nothing, responder) -> responder.answer(new TimeOfDay(timeOf(node))));
             if (node == 1) {
+                own = host;
                 clock = new ClusterClock(new Rpc(host, host, random.split()), () -> NODES, () -> timeOf(1));
             }
         }
@@ -79,6 +81,35 @@ class ClusterClockTest {
         clock.recheck(() -> known.add(clock.isKnown()));
         scheduler.runFor(SECOND);
         assertThat(known).containsExactly(true);
+    }
+
+    @Test
+    void repliesThatWaitedOutAPauseDoNotSetTheTimeBack() {
+        network.cut(from -> from == 1, to -> true);
+        scheduler.runFor(SECOND / 2 + 1);
+        network.heal();
+        network.delay(SECOND / 100, SECOND / 100);
+        clock.recheck(() -> {});
+        scheduler.runFor(SECOND / 200);
+        own.pause();
+        scheduler.runFor(80 * SECOND);
+        own.resume();
+        assertErrorIs(0);
+    }
+
+    @Test
+    void aFreshTimeComesFromNewReadingsOrNotAtAll() {
+        scheduler.runFor(SECOND / 2);
+        Arrays.fill(errorUs, 2, errorUs.length, HOUR_US);
+        var timesUs = new ArrayList<Long>();
+        clock.askAfresh(timesUs::add);
+        scheduler.runFor(SECOND / 10);
+        assertThat(timesUs.get(0)).isCloseTo(timeOf(2), within(200_000L));
+
+        network.cut(from -> from == 1, to -> true);
+        clock.askAfresh(timesUs::add);
+        scheduler.runFor(2 * SECOND);
+        assertThat(timesUs.get(1)).isEqualTo(Long.MAX_VALUE);
     }
 
     private long timeOf(int node) {

@@ -107,9 +107,12 @@ class KeyedRequestsTest {
         pool.clock.runFor(SECOND);
         assertThat(pool.newest(cell).slot()).isZero();
 
+        write("v0", withKey(new Action.Delete()));
+        pool.clock.runFor(SECOND);
         Request.Key older = newKey();
-        assertThat(write("free", early).reason()).isEqualTo(Outcome.Reason.GONE);
-        assertThat(create("free", "s1", older)).isEqualTo(Creation.Status.CREATED);
+        Request ofNext = withKey(Transaction.put("s3", 99, KEY, KEY)).forServer("s3");
+        assertThat(write("v0", ofNext).reason()).isEqualTo(Outcome.Reason.GONE);
+        assertThat(create("v0", "s1", older)).isEqualTo(Creation.Status.CREATED);
     }
 
     @Test

@@ -3,7 +3,9 @@ package dev.tidepool.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidepool.cell.Keys;
 import dev.tidepool.cell.VolumeRecord;
+import dev.tidepool.cli.admin.BackupFile;
 import dev.tidepool.cli.admin.NewEra;
 import dev.tidepool.cli.admin.Operator;
 import dev.tidepool.cli.admin.Rescue;
@@ -11,13 +13,19 @@ import dev.tidepool.cli.console.Exit;
 import dev.tidepool.cli.local.Folders;
 import dev.tidepool.client.Reply;
 import dev.tidepool.client.TidepoolClient;
+import dev.tidepool.recovery.Image;
+import dev.tidepool.roster.Protocol;
+import dev.tidepool.roster.RosterChange;
+import dev.tidepool.topology.Site;
 import dev.tidepool.transport.ClusterFile;
 import dev.tidepool.wire.Bytes;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -59,7 +67,7 @@ class RecoveryTest {
         }
         try (var fresh = new Yard(folder.resolve("new"))) {
             try (var operator = new Operator(ClusterFile.read(fresh.file))) {
-                assertThatThrownBy(() -> NewEra.begin(operator, Instant.now().plusSeconds(3_600)))
+                assertThatThrownBy(() -> NewEra.begin(operator, Instant.now().plusSeconds(3_600), 0))
                         .as("clocks that are behind the backup")
                         .hasMessageContaining("the backup was made at");
             }
@@ -111,6 +119,63 @@ class RecoveryTest {
     }
 
     @Test
+    void anEraThatIsJustAheadOfTheClocksIsWaitedFor() throws IOException, InterruptedException {
+        try (var yard = new Yard(folder);
+                var operator = new Operator(ClusterFile.read(yard.file))) {
+            long ahead = NewEra.begin(operator, Instant.EPOCH, 0).firstEpoch() + 4_000_000;
+            operator.change(new RosterChange().raiseFirstEpoch(ahead));
+            NewEra next = NewEra.begin(operator, Instant.EPOCH, 0);
+            assertThat(next.firstEpoch()).isGreaterThan(ahead).isEqualTo(next.nowUs());
+        }
+    }
+
+    @Test
+    void oldListsOfServersLetNoServerBackIn() throws IOException {
+        try (var yard = new Yard(folder)) {
+            Path backup = folder.resolve("backup");
+            yard.ok("create alone s2");
+            yard.ok("create pair s2 s1");
+            yard.ok("backup", backup);
+            yard.ok("delete alone");
+            yard.ok("delete pair");
+            yard.ok("remove-server s2");
+
+            assertThat(yard.run("restore --trust-records", backup).exitsWith(Exit.UNKNOWN))
+                    .contains("not added: s2", "no copy: alone", "not restored: pair: its primary s2");
+            assertThat(recordOf(yard, "alone").primary()).isEqualTo("barred:s2");
+            yard.ok("init", folder.resolve("nodes.csv"), "--servers", folder.resolve("servers.csv"));
+            assertThat(yard.ok("servers")).doesNotContain("s2");
+        }
+    }
+
+    @Test
+    void aBackupHasAServerThatWasAddedWhileItRanAndIsCheckedBeforeAnyChange() throws IOException {
+        Path backup = folder.resolve("backup");
+        try (var yard = new Yard(folder)) {
+            yard.createVolumes(1);
+            yard.ok("backup", folder.resolve("real"));
+            BackupFile.Heading real =
+                    BackupFile.read(folder.resolve("real"), image -> {}).heading();
+            var servers = new TreeMap<>(real.servers());
+            BackupFile.write(backup, Protocol.V3, images -> {
+                images.accept(new Image("late", 7, 0, new VolumeRecord(1, "s9", null), Keys.NONE));
+                servers.put("s9", new Site("elsewhere", "r1"));
+                var heading = new BackupFile.Heading(0, real.begun(), servers, real.shutOuts(), 0);
+                return new BackupFile.Cover(heading, new BackupFile.Summary(1, List.of(), List.of()));
+            });
+            assertThat(ByteBuffer.wrap(Files.readAllBytes(backup)).getInt(Long.BYTES))
+                    .as("the format that 0.5.0 reads")
+                    .isEqualTo(2);
+
+            Run clash = yard.run("restore --trust-records", backup);
+            clash.exitsWith(Exit.BAD_INPUT);
+            assertThat(clash.err()).contains("rack r1");
+            yard.ok("create later s1");
+            assertThat(recordOf(yard, "later").epoch()).isEqualTo(1);
+        }
+    }
+
+    @Test
     void aRestoreKeepsBars() throws IOException {
         Path backup = folder.resolve("backup");
         try (var old = new Yard(folder.resolve("old"))) {
@@ -151,11 +216,17 @@ class RecoveryTest {
         try (var yard = new Yard(folder)) {
             yard.createVolumes(10);
             yard.ok("put v1 k kept --server s1 --epoch 1");
+            yard.ok("add-servers", Files.writeString(folder.resolve("more.csv"), "server,zone,rack\ns3,z,r3\n"));
+            yard.ok("bar s3");
+            yard.ok("unbar s3");
             yard.ok("down");
             Path nodes = folder.resolve("cluster.nodes");
             Folders.replace(folder.resolve("copy"), nodes);
             yard.ok(Yard.UP);
             yard.awaitOk("promote v1 --server s2 --epoch 1");
+            yard.awaitOk("bar s3");
+            Path backup = folder.resolve("backup");
+            yard.ok("backup", backup);
             yard.ok("down");
             Folders.replace(nodes, folder.resolve("copy"));
             yard.reboot();
@@ -168,7 +239,9 @@ class RecoveryTest {
             yard.ok("recover catalog --accept-loss");
             Path plan = Files.writeString(folder.resolve("plan.csv"), "volume,primary,secondary\nv1,s2,\n");
             yard.run("recover volumes --copies", plan).exitsWith(Exit.UNHEALTHY);
-            yard.ok("recover volumes --trust-records");
+            assertThat(yard.ok("recover volumes --trust-records --backup", backup))
+                    .contains("shut out, as in the backup: s3");
+            yard.run("create barred s3").exitsWith(Exit.BAD_INPUT);
 
             assertThat(recordOf(yard, "v1").primary()).isEqualTo("s2");
             assertThat(recordOf(yard, "v1").epoch()).isGreaterThan(1L << 50);
@@ -236,7 +309,19 @@ class RecoveryTest {
             assertThat(recovered).isEqualTo(new VolumeRecord(recovered.epoch(), "s1", null));
             assertThat(recovered.epoch()).isGreaterThan(1L << 50);
 
-            // The dropped secondary knows only the old cell, whose four lost members now run again.
+            yard.run(Yard.UP + " --machine m1,m2,m3,m4").exitsWith(Exit.BAD_INPUT);
+            assertThat(yard.ok(Yard.UP)).startsWith("7 nodes are running (0 started now)");
+            Run alone = yard.run(
+                    "node --name n1 --zone z --rack r1 --machine m1 --address 127.0.0.1:1 --data",
+                    folder.resolve("n1"));
+            alone.exitsWith(Exit.BAD_INPUT);
+            assertThat(alone.err()).contains("must not run: it was removed");
+
+            // The dropped secondary knows only the old cell, whose four lost members run again, by a file that lacks
+            // the removal.
+            ClusterFile told = ClusterFile.read(yard.file);
+            new ClusterFile(told.clusterId(), told.keys(), told.catalogShards(), told.testing(), told.seeds())
+                    .write(yard.file);
             Run returned = yard.run(Yard.UP + " --machine m1,m2,m3,m4");
             if (returned.exitCode() != Exit.OK) {
                 assertThat(returned.err())

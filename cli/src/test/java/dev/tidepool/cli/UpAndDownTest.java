@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.cli.local.Loopback;
 import dev.tidepool.csv.Node;
+import dev.tidepool.topology.NodeInfo;
+import dev.tidepool.transport.AddressBook;
 import dev.tidepool.transport.ClusterFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -29,6 +32,31 @@ class UpAndDownTest {
             Run.of("up", "--cluster", other, "--data", data).exitsWith(Exit.BAD_INPUT);
             assertThat(other).exists();
             yard.ok("create v s1");
+        }
+    }
+
+    @Test
+    void aSuccessorMayTakeTheAddressOfANodeThatRanHere() throws IOException {
+        try (var yard = new Yard(folder)) {
+            yard.ok("down --node n7");
+            Path topology = folder.resolve("nodes.csv");
+            Files.writeString(topology, Files.readString(topology).replace("\nn7,", "\nn8,"));
+            yard.ok(Yard.UP + " --machine m7 --topology", topology);
+            assertThat(yard.ok(Yard.UP)).startsWith("7 nodes are running (0 started now)");
+        }
+    }
+
+    @Test
+    void aClusterFileKeepsItsLinkItsModeAndItsRemovedNodesWhenItIsRewritten() throws IOException {
+        Path real = folder.resolve("real");
+        ClusterFile file = ClusterFile.generate(1, false, List.of(new ClusterFile.Seed("n 1", "127.0.0.1:1")));
+        file.write(real);
+        Files.setPosixFilePermissions(real, PosixFilePermissions.fromString("rw-r-----"));
+        file.withRemoved(List.of("n 1")).write(Files.createSymbolicLink(folder.resolve("link"), real));
+
+        assertThat(Files.getPosixFilePermissions(real)).isEqualTo(PosixFilePermissions.fromString("rw-r-----"));
+        try (var book = AddressBook.of(ClusterFile.read(real))) {
+            assertThat(book.has(NodeInfo.idOf("n 1"))).isFalse();
         }
     }
 

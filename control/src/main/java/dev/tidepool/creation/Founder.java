@@ -73,7 +73,7 @@ public final class Founder {
         if (shards < 1 || shards > RosterView.MAX_SHARDS) {
             throw new IllegalArgumentException("the catalog has 1 to " + RosterView.MAX_SHARDS + " shards");
         }
-        var change = new RosterChange();
+        var change = new RosterChange().keepingKnownServers();
         nodes.forEach(change::addNode);
         servers.forEach(change::addServer);
         List<NodeInfo> ordered =

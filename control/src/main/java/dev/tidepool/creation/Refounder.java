@@ -14,10 +14,10 @@ public final class Refounder {
     private final Placer placer;
     private final Seeder seeder;
 
-    public Refounder(Rpc rpc, RosterView roster) {
+    public Refounder(Rpc rpc, RosterView roster, Installer<?> installer) {
         this.rpc = rpc;
         this.placer = new Placer(roster, rpc);
-        this.seeder = new Seeder(rpc, Priority.CLIENT, placer::avoid);
+        this.seeder = new Seeder(rpc, Priority.CLIENT, installer, placer::avoid);
     }
 
     /** Needs 7 active nodes. {@code done} hears null unless all of them have synced the state. */

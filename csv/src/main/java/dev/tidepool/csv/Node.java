@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 
 /**
@@ -17,9 +18,19 @@ public record Node(String name, String zone, String rack, String machine, String
     private static final int MAX_PORT = 65_535;
 
     public static List<Node> read(Path file) {
-        List<Node> nodes = new ArrayList<>();
         var labels = new LabelCheck();
+        return read(file, () -> labels);
+    }
+
+    /** A list of nodes from different times, whose rows need not fit together. */
+    public static List<Node> readHistory(Path file) {
+        return read(file, LabelCheck::new);
+    }
+
+    private static List<Node> read(Path file, Supplier<LabelCheck> checkOfRow) {
+        List<Node> nodes = new ArrayList<>();
         CsvInput.read(file, COLUMNS, row -> {
+            LabelCheck labels = checkOfRow.get();
             row.requireAllFields();
             var node = new Node(
                     row.nonEmpty("node"),

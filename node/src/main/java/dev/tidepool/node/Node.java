@@ -151,7 +151,7 @@ public final class Node {
         diskCheck.onOpenSlot(repair::scrub);
         new RemnantService(store, replicas, roster.view(), faults).serve(dispatcher);
         new Upgrader(roster, rpc, dispatcher, refusal::refuse);
-        new Turnstile().serve(dispatcher);
+        new Turnstile().serve(dispatcher, replicas.unlessFaulty(seating::onInstall));
         new SearchService(replicas, roster, health, rpc).serve(dispatcher);
         new WatchService(store, replicas, scheduler, dispatcher).serve();
         new DroppedReceipts(replicas).serve(dispatcher);

@@ -4,15 +4,17 @@ import dev.tidepool.catalog.Page;
 import dev.tidepool.catalog.Shards;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
-import dev.tidepool.consensus.Consensus;
 import dev.tidepool.consensus.Install;
+import dev.tidepool.creation.Installer;
 import dev.tidepool.rpc.BoundedWork;
 import dev.tidepool.rpc.Method;
+import dev.tidepool.wire.Writable;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** Searches all nodes for what is left of cells, and seals it. */
@@ -83,18 +85,30 @@ public final class Salvage {
         searchAll(RemnantService.BY_SHARD, wanted, sort, () -> done.accept(List.copyOf(wrecks.values())));
     }
 
-    /** Has every node that holds anything of the cells give up its seat in them, durably. */
-    public void seal(List<Wreck> wrecks, Runnable done) {
-        BoundedWork.over(wrecks, SEALS_AT_ONCE, this::seal, done);
-    }
-
-    private void seal(Wreck wreck, Runnable done) {
-        var install = new Install(List.of(wreck.sealed()));
-        BoundedWork.over(
-                wreck.holders(),
-                Seat.PER_CELL,
-                (node, next) -> nodes.ask(node, Consensus.INSTALL, install, report -> next.run(), next),
-                () -> nodes.rpc.scheduler().soon(done));
+    /**
+     * Has every node that holds anything of the cells give up its seat in them, durably. {@code done} hears false if a
+     * node refused the installer's message.
+     */
+    public <Q extends Writable> void seal(List<Wreck> wrecks, Installer<Q> installer, Consumer<Boolean> done) {
+        var refusals = new ArrayList<Integer>();
+        BiConsumer<Wreck, Runnable> sealOne = (wreck, ended) -> {
+            Q install = installer.pack().apply(List.of(wreck.sealed()));
+            BiConsumer<Integer, Runnable> hand = (node, next) -> {
+                Consumer<Install.Report> answered = report -> {
+                    if (report.holdings().isEmpty()) {
+                        refusals.add(node);
+                    }
+                    next.run();
+                };
+                nodes.ask(node, installer.method(), install, answered, next);
+            };
+            BoundedWork.over(
+                    wreck.holders(),
+                    Seat.PER_CELL,
+                    hand,
+                    () -> nodes.rpc.scheduler().soon(ended));
+        };
+        BoundedWork.over(wrecks, SEALS_AT_ONCE, sealOne, () -> done.accept(refusals.isEmpty()));
     }
 
     private void searchAll(

@@ -1,8 +1,11 @@
 package dev.tidepool.recovery;
 
+import dev.tidepool.consensus.Install;
+import dev.tidepool.creation.Installer;
 import dev.tidepool.recovery.Turnstile.Holder;
 import dev.tidepool.recovery.Turnstile.Push;
 import dev.tidepool.recovery.Turnstile.Verb;
+import dev.tidepool.roster.Protocol;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeSet;
@@ -40,6 +43,16 @@ public final class Turn {
                 new Push(Verb.LOOK, self),
                 holder -> done.accept(objection(holder)),
                 () -> done.accept(Optional.of("a node did not answer")));
+    }
+
+    /**
+     * Nodes take this run's states only while it has their turn, so a successor finds all that it ever installs. Nodes
+     * below level 4 cannot check that.
+     */
+    public Installer<?> installer() {
+        return nodes.roster.protocol() < Protocol.V4
+                ? Installer.PLAIN
+                : new Installer<>(Turnstile.INSTALL, states -> new Turnstile.InTurn(self.id(), new Install(states)));
     }
 
     public void leave(Runnable done) {

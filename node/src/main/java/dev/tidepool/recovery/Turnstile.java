@@ -1,11 +1,14 @@
 package dev.tidepool.recovery;
 
+import dev.tidepool.consensus.Install;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Method;
+import dev.tidepool.rpc.Responder;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
 import java.util.List;
+import java.util.function.BiConsumer;
 
 /**
  * A node's memory of which recovery has the {@link Turn}. It never expires, since a paused run looks like a dead one. It
@@ -13,6 +16,10 @@ import java.util.List;
  */
 public final class Turnstile {
     static final Method<Push, Holder> METHOD = new Method<>(93, "recovery.turn", Push::read, Holder::read);
+
+    /** It needs level 4. A node at which the sender does not have the turn reports no holdings. */
+    static final Method<InTurn, Install.Report> INSTALL =
+            new Method<>(96, "recovery.install", InTurn::read, Install.Report::read);
 
     private Holder holder = Holder.NOBODY;
 
@@ -51,7 +58,26 @@ public final class Turnstile {
         }
     }
 
-    public void serve(Dispatcher dispatcher) {
+    /** A seal or a new shard, from the run with this id. */
+    record InTurn(long run, Install install) implements Writable {
+        static InTurn read(WireReader in) {
+            return new InTurn(in.int64(), Install.read(in));
+        }
+
+        @Override
+        public void write(WireWriter out) {
+            out.int64(run).value(install);
+        }
+    }
+
+    public void serve(Dispatcher dispatcher, BiConsumer<Install, Responder<Install.Report>> installs) {
+        dispatcher.serve(INSTALL, (request, responder) -> {
+            if (!holder.equals(Holder.NOBODY) && holder.id() == request.run()) {
+                installs.accept(request.install(), responder);
+            } else {
+                responder.answer(new Install.Report(List.of()));
+            }
+        });
         dispatcher.serve(METHOD, (push, responder) -> {
             holder = switch (push.verb()) {
                 case LOOK -> holder;

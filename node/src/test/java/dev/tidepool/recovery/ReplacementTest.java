@@ -21,9 +21,11 @@ import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.creation.Creation;
 import dev.tidepool.creation.Creator;
 import dev.tidepool.creation.Heritage;
+import dev.tidepool.creation.Installer;
 import dev.tidepool.creation.NewVolume;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
+import dev.tidepool.driver.Route;
 import dev.tidepool.member.Replica;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.roster.NodeRole;
@@ -40,6 +42,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -196,6 +199,17 @@ class ReplacementTest {
                 .isEqualTo(1);
     }
 
+    @Test
+    void aNameWhoseDeleterDiedHalfwayIsCreatedAgain() {
+        pool.await((Consumer<Outcome> done) ->
+                bystander.driver().submit(new Route(first), Request.of(new Action.Delete(), SECOND), done));
+        var again = new NewVolume("v0", "s1", null);
+        assertThat(pool.<Creation>await(done -> new Creator(recoveryRpc, roster).create(again, done))
+                        .status())
+                .isEqualTo(Creation.Status.CREATED);
+        assertThat(run(writer, Transaction.READ)).isInstanceOf(Outcome.Answered.class);
+    }
+
     private Entries amend(CatalogClient catalog, List<Amendment> amendments) {
         return Objects.requireNonNull(
                 pool.<CatalogReply<Entries>>await(done -> catalog.amend(amendments, Priority.CLIENT, 10 * SECOND, done))
@@ -231,13 +245,19 @@ class ReplacementTest {
         var salvage = new Salvage(new RollCall(recoveryRpc, roster), new CopiedSeats());
         List<Wreck> wrecks =
                 pool.await(done -> salvage.examine(List.of(new Page.Volume("v0", first.location())), done));
-        pool.await(done -> salvage.seal(wrecks, () -> done.accept(true)));
+        pool.<Boolean>await(done -> salvage.seal(wrecks, Installer.PLAIN, done));
         return wrecks.get(0);
     }
 
     private void suspendBeforeClaim(Wreck wreck, List<Creation> creations) {
         int sealed = volumeRows().size();
-        new Creator(recoveryRpc, roster).create(successor(wreck), creations::add);
+        // As the command does. A single creation would give up at its deadline.
+        new Creator(recoveryRpc, roster)
+                .createAll(
+                        List.of(successor(wreck)),
+                        Creator.Share.ALL,
+                        (position, made) -> creations.add(made),
+                        () -> {});
         assertThat(pool.clock.runUntil(() -> volumeRows().size() == sealed + Seat.PER_CELL, 5 * SECOND))
                 .isTrue();
         recovery.pause();

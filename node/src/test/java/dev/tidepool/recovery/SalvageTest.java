@@ -9,12 +9,15 @@ import dev.tidepool.cell.Batch;
 import dev.tidepool.cell.CatalogEntry;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Keys;
+import dev.tidepool.cell.Location;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.consensus.Accept;
 import dev.tidepool.consensus.Consensus;
 import dev.tidepool.consensus.Vote;
+import dev.tidepool.creation.Installer;
+import dev.tidepool.creation.Refounder;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.member.Pledge;
 import dev.tidepool.node.Node;
@@ -98,7 +101,7 @@ class SalvageTest {
         assertThat(wreck.yieldsTo(granted, true)).isTrue();
         assertThat(wreck.yieldsTo(Image.of(first), true)).isFalse();
 
-        pool.await(done -> salvage.seal(List.of(wreck), () -> done.accept(true)));
+        pool.<Boolean>await(done -> salvage.seal(List.of(wreck), Installer.PLAIN, done));
         assertThat(examine(salvage()).yieldsTo(granted, true)).isTrue();
     }
 
@@ -118,7 +121,7 @@ class SalvageTest {
         majority.forEach(pool::kill);
         Salvage salvage = salvage();
         Wreck wreck = examine(salvage);
-        pool.await(done -> salvage.seal(List.of(wreck), () -> done.accept(true)));
+        pool.<Boolean>await(done -> salvage.seal(List.of(wreck), Installer.PLAIN, done));
         pool.start(majority.get(0));
         assertThat(pool.run(0, Transaction.READ)).isInstanceOf(Outcome.NotApplied.class);
 
@@ -196,6 +199,29 @@ class SalvageTest {
         leave(next);
         assertThat(pool.await(slow::confirm)).isPresent();
         assertThat(take(new Turn(rollCall(), "the last"), false)).isEmpty();
+    }
+
+    @Test
+    void aRunThatWasTakenOverCanNeitherSealNorMakeAShard() {
+        RollCall nodes = rollCall();
+        var slow = new Turn(nodes, "the slow one");
+        assertThat(take(slow, false)).isEmpty();
+        var refounder = new Refounder(nodes.rpc, nodes.roster, slow.installer());
+        Wreck wreck = examine(salvage());
+        Location before = nodes.roster.shard(0);
+        var next = new Turn(rollCall(), "the next");
+        assertThat(take(next, true)).isEmpty();
+
+        assertThat(pool.<Boolean>await(done -> salvage().seal(List.of(wreck), slow.installer(), done)))
+                .isFalse();
+        assertThat(pool.<Boolean>await(
+                        done -> refounder.remake(0, 1L << 50, Keys.NONE, made -> done.accept(made != null))))
+                .isFalse();
+        pool.clock.runFor(5 * SECOND);
+        assertThat(nodes.roster.shard(0)).isEqualTo(before);
+        assertThat(pool.run(0, Transaction.READ)).isInstanceOf(Outcome.Answered.class);
+        assertThat(pool.<Boolean>await(done -> salvage().seal(List.of(wreck), next.installer(), done)))
+                .isTrue();
     }
 
     @Test

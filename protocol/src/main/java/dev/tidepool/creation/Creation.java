@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * How the creation of one volume ended.
  *
  * @param route for a volume that was created or exists; a created one's has its first record
- * @param problem why neither is the case, for the user; otherwise empty
+ * @param problem for the user: why neither is the case, or that only the catalog says that it exists; otherwise empty
  */
 public record Creation(Status status, @Nullable Route route, String problem) {
     /** For a creation with a request key, an earlier try of which may have made a volume, or been refused. */
@@ -36,6 +36,11 @@ public record Creation(Status status, @Nullable Route route, String problem) {
 
     static Creation without(Status status, String problem) {
         return new Creation(status, null, problem);
+    }
+
+    static Creation existingUnheard(String name, Location location) {
+        return new Creation(
+                Status.EXISTS, new Route(name, location, null), "its name is taken, by a cell that does not answer");
     }
 
     static Creation existing(String name, Location location) {

@@ -64,11 +64,12 @@ public final class Creator {
         this.roster = roster;
         this.shards = new ShardMap(roster, null);
         var catalog = new CatalogClient(rpc, shards);
+        var incumbents = new Incumbents(rpc, catalog);
         var placer = new Placer(roster, rpc);
         var forOne = new Seeder(rpc, Priority.CLIENT, placer::avoid);
         var forMany = new Seeder(rpc, Priority.BACKGROUND, placer::avoid);
-        single = new Workshop(rpc, roster, catalog, placer, forOne, Priority.CLIENT);
-        bulk = new Workshop(rpc, roster, catalog, placer, forMany, Priority.BACKGROUND);
+        single = new Workshop(rpc, roster, catalog, incumbents, placer, forOne, Priority.CLIENT);
+        bulk = new Workshop(rpc, roster, catalog, incumbents, placer, forMany, Priority.BACKGROUND);
     }
 
     public void create(NewVolume volume, Consumer<Creation> done) {

@@ -9,6 +9,7 @@ import dev.tidepool.consensus.Offer;
 import dev.tidepool.env.Invariant;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
+import dev.tidepool.wire.Writable;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntConsumer;
@@ -26,10 +27,14 @@ final class Seeder {
 
     private final Rpc rpc;
     private final Courier<Long, Optional<Seat>, Offer, Offer.Granted> offers;
-    private final Courier<CellState, Install.Holding, Install, Install.Report> installs;
+    private final Courier<CellState, Install.Holding, ?, Install.Report> installs;
 
     /** {@code onSilent} hears of a node that did not answer, before any of its items do. */
     Seeder(Rpc rpc, Priority priority, IntConsumer onSilent) {
+        this(rpc, priority, Installer.PLAIN, onSilent);
+    }
+
+    <Q extends Writable> Seeder(Rpc rpc, Priority priority, Installer<Q> installer, IntConsumer onSilent) {
         this.rpc = rpc;
         offers = new Courier<>(
                 rpc,
@@ -43,12 +48,12 @@ final class Seeder {
                 onSilent);
         installs = new Courier<>(
                 rpc,
-                new Courier.Service<CellState, Install.Holding, Install, Install.Report>(
-                        Consensus.INSTALL,
+                new Courier.Service<CellState, Install.Holding, Q, Install.Report>(
+                        installer.method(),
                         priority,
                         MAX_INSTALLS,
                         state -> 1 + state.keys().sizeBytes() / KEY_BYTES_PER_INSTALL,
-                        Install::new,
+                        installer.pack(),
                         Install.Report::holdings),
                 onSilent);
     }

@@ -4,6 +4,7 @@ import dev.tidepool.catalog.Entries;
 import dev.tidepool.cell.Amendment;
 import dev.tidepool.cell.CatalogEntry;
 import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Location;
 import dev.tidepool.cell.Receipts;
 import dev.tidepool.cell.Result;
 import dev.tidepool.cell.Seat;
@@ -149,7 +150,7 @@ final class ShardJob {
         Heritage heritage = order.volume.heritage();
         boolean replaces = entry.names(heritage.replaces());
         if (entry.location() != null && !replaces) {
-            order.done.accept(Creation.existing(name, entry.location()));
+            meetIncumbent(order, entry.location());
             return;
         }
         if (heritage.replaces() != 0 && entry.cell() != heritage.replaces()) {
@@ -184,6 +185,24 @@ final class ShardJob {
             built();
         });
         newCell.start();
+    }
+
+    /** A keyed creation's caller asks the cell itself, for its receipt. */
+    private void meetIncumbent(Order order, Location location) {
+        String name = order.volume.name();
+        if (order.key != null) {
+            order.done.accept(Creation.existing(name, location));
+            return;
+        }
+        building++;
+        shop.incumbents().ask(name, location, shop.priority(), Math.max(1, timeoutNs.getAsLong()), state -> {
+            switch (state) {
+                case ALIVE -> order.done.accept(Creation.existing(name, location));
+                case SILENT -> order.done.accept(Creation.existingUnheard(name, location));
+                case DELETED -> open.add(order);
+            }
+            built();
+        });
     }
 
     /** A revived volume's epoch is 7 bytes longer than the one that it had, and its shard may lack the room. */

@@ -31,6 +31,8 @@ public final class RosterChange {
     private final Map<String, Long> revoked = new LinkedHashMap<>();
     private final List<Entry> shards = new ArrayList<>();
     private final Set<Long> enforced = new HashSet<>();
+    private final List<Entry> adopted = new ArrayList<>();
+    private boolean keepsKnownServers;
     private int protocol = Protocol.V1;
 
     /** Also relabels a node. A removed one stays removed. A running node has the last word on its own labels. */
@@ -54,6 +56,24 @@ public final class RosterChange {
         }
         servers.put(Names.check("server", name), check(site));
         return this;
+    }
+
+    /** For a list of servers that may be old: {@link #addServer} then neither moves one nor brings a removed one back. */
+    public RosterChange keepingKnownServers() {
+        keepsKnownServers = true;
+        return this;
+    }
+
+    private Map<String, Site> serversFor(RosterView view) {
+        var wanted = new LinkedHashMap<>(servers);
+        wanted.keySet().removeIf(name -> keepsKnownServers && (view.server(name) != null || view.removed(name)));
+        return wanted;
+    }
+
+    /** Enforces an entry with a version of its own. It has no effect if a later one is known. */
+    void adopt(Entry entry) {
+        adopted.add(entry);
+        enforced.add(entry.key());
     }
 
     /** Also revokes it, so that adding the name again does not let the old machine in. A bar stays too. */
@@ -136,7 +156,7 @@ public final class RosterChange {
     /** The keys of the entries that shut a server out of that roster's cluster, or let it in again. */
     Set<Long> enforcedKeys(RosterView view) {
         var keys = new HashSet<>(enforced);
-        servers.keySet().stream().filter(view::removed).forEach(name -> keys.add(Kind.SERVER.key(name)));
+        serversFor(view).keySet().stream().filter(view::removed).forEach(name -> keys.add(Kind.SERVER.key(name)));
         return keys;
     }
 
@@ -152,7 +172,8 @@ public final class RosterChange {
             }
         }
         // A conflict that two racing changes made must not lock an operator out of the stop button.
-        return nodes.isEmpty() && servers.isEmpty() ? null : Conflicts.find(view, nodes, servers);
+        Map<String, Site> added = serversFor(view);
+        return nodes.isEmpty() && added.isEmpty() ? null : Conflicts.find(view, nodes, added);
     }
 
     /** In key order, each with a version above the one in the view. */
@@ -170,7 +191,10 @@ public final class RosterChange {
                 put.accept(Kind.ROLE.key(node), encoding(role));
             }
         });
-        servers.forEach((name, site) -> put.accept(Kind.SERVER.key(name), new Server(name, site)));
+        adopted.stream()
+                .filter(entry -> entry.beats(view.ledger.get(entry.key())))
+                .forEach(entry -> entries.put(entry.key(), entry));
+        serversFor(view).forEach((name, site) -> put.accept(Kind.SERVER.key(name), new Server(name, site)));
         removedServers.forEach(name -> put.accept(Kind.SERVER.key(name), new Server(name, null)));
         settings.forEach((name, value) -> put.accept(Kind.SETTING.key(name), new Setting(name, value)));
         revoked.forEach((holder, least) -> {

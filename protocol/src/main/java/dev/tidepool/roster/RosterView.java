@@ -179,6 +179,14 @@ public final class RosterView {
                 .toList();
     }
 
+    public List<String> removedNodes() {
+        return nodes.values().stream()
+                .filter(node -> role(node.id()) == NodeRole.REMOVED)
+                .map(NodeInfo::name)
+                .sorted()
+                .toList();
+    }
+
     public NodeRole role(int node) {
         return roles.getOrDefault(node, NodeRole.ACTIVE);
     }

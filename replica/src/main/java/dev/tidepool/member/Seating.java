@@ -117,7 +117,7 @@ public final class Seating {
         return grant.generation() == 0 ? standing != Standing.VOID : standing == Standing.CURRENT;
     }
 
-    private void onInstall(Install install, Responder<Install.Report> responder) {
+    public void onInstall(Install install, Responder<Install.Report> responder) {
         var holdings = new ArrayList<Install.Holding>(install.states().size());
         for (CellState state : install.states()) {
             boolean refused = replicas.bars().refuses(state) && replicas.state(state.cell()) == null;

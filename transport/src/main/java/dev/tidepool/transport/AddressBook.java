@@ -1,5 +1,6 @@
 package dev.tidepool.transport;
 
+import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.transport.system.Endpoint;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -71,7 +72,7 @@ public final class AddressBook implements AutoCloseable {
         this.nameServer = nameServer;
     }
 
-    /** A book that starts with the cluster's seeds. */
+    /** A book that starts with the cluster's seeds, and without the nodes that its file names as removed. */
     public static AddressBook of(AccessFile cluster) {
         return of(cluster, Map.of());
     }
@@ -81,6 +82,9 @@ public final class AddressBook implements AutoCloseable {
         var book = new AddressBook();
         book.remember(lastFound);
         cluster.seeds().forEach(seed -> book.put(seed.id(), seed.address()));
+        if (cluster instanceof ClusterFile file) {
+            file.removed().forEach(name -> book.ban(NodeInfo.idOf(name)));
+        }
         return book;
     }
 

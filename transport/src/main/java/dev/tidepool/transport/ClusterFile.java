@@ -9,16 +9,20 @@ import java.util.Base64;
 import java.util.Comparator;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * All that a node or an operator needs to join a cluster. The file holds secrets, so one that every user can read is refused.
  *
  * @param testing whether the cluster was founded for testing; only then do its nodes obey fault controls
  * @param seeds some nodes from which to learn the others
+ * @param removed the nodes that must never run again. Those that start together could vote before they hear of it
  */
-public record ClusterFile(long clusterId, KeyRing keys, int catalogShards, boolean testing, List<Seed> seeds)
+public record ClusterFile(
+        long clusterId, KeyRing keys, int catalogShards, boolean testing, List<Seed> seeds, List<String> removed)
         implements AccessFile {
     private static final String KEY = "key.";
+    private static final String REMOVED = "removed.";
     private static final SecureRandom RANDOM = new SecureRandom();
 
     public ClusterFile {
@@ -26,6 +30,11 @@ public record ClusterFile(long clusterId, KeyRing keys, int catalogShards, boole
             throw new IllegalArgumentException("a cluster needs at least one catalog shard and one seed node");
         }
         seeds = seeds.stream().sorted(Comparator.comparing(Seed::name)).toList();
+        removed = removed.stream().distinct().sorted().toList();
+    }
+
+    public ClusterFile(long clusterId, KeyRing keys, int catalogShards, boolean testing, List<Seed> seeds) {
+        this(clusterId, keys, catalogShards, testing, seeds, List.of());
     }
 
     /** Draws the id and the first key of a new cluster. */
@@ -34,12 +43,23 @@ public record ClusterFile(long clusterId, KeyRing keys, int catalogShards, boole
     }
 
     public ClusterFile withKeys(KeyRing newKeys) {
-        return new ClusterFile(clusterId, newKeys, catalogShards, testing, seeds);
+        return new ClusterFile(clusterId, newKeys, catalogShards, testing, seeds, removed);
+    }
+
+    /** With these nodes removed too. */
+    public ClusterFile withRemoved(List<String> names) {
+        return new ClusterFile(
+                clusterId,
+                keys,
+                catalogShards,
+                testing,
+                seeds,
+                Stream.concat(removed.stream(), names.stream()).toList());
     }
 
     @Override
     public ClusterFile withSeeds(List<Seed> newSeeds) {
-        return new ClusterFile(clusterId, keys, catalogShards, testing, newSeeds);
+        return new ClusterFile(clusterId, keys, catalogShards, testing, newSeeds, removed);
     }
 
     @Override
@@ -54,7 +74,7 @@ public record ClusterFile(long clusterId, KeyRing keys, int catalogShards, boole
         throw new IOException(file + " is a credential, and this needs the cluster file");
     }
 
-    /** Writes or replaces the file in one step, with mode 0600. */
+    /** Writes the file with mode 0600, or replaces it in one step and keeps who may read it. */
     public void write(Path file) throws IOException {
         var own = new StringBuilder("catalog-shards=" + catalogShards + "\n")
                 .append("testing=" + testing + "\n")
@@ -62,7 +82,8 @@ public record ClusterFile(long clusterId, KeyRing keys, int catalogShards, boole
         keys.keys()
                 .forEach((id, key) ->
                         own.append(KEY + id + "=" + Base64.getEncoder().encodeToString(key.toArray()) + "\n"));
-        PrivateFile.replace(
+        removed.forEach(name -> own.append(REMOVED + AccessFields.escaped(name) + "=true\n"));
+        PrivateFile.rewrite(
                 file,
                 AccessFields.encode(
                         "A Tidepool cluster. Whoever can read this file can change any volume.", this, own));
@@ -78,7 +99,8 @@ public record ClusterFile(long clusterId, KeyRing keys, int catalogShards, boole
                 new KeyRing(Integer.parseInt(fields.get("active-key")), keys),
                 Integer.parseInt(fields.get("catalog-shards")),
                 Boolean.parseBoolean(fields.get("testing")),
-                fields.seeds());
+                fields.seeds(),
+                List.copyOf(fields.under(REMOVED).keySet()));
     }
 
     /** A node's name and its {@code host:port}. */

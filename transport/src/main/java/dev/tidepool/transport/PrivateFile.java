@@ -7,14 +7,19 @@ import java.io.OutputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.CopyOption;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFileAttributeView;
+import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -49,6 +54,39 @@ public final class PrivateFile {
 
     public static void replace(Path file, byte[] content) throws IOException {
         write(file, whole(content), StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    /** Like {@link #replace}, but a file that exists keeps its links, owner, group and mode, which its readers rely on. */
+    public static void rewrite(Path file, byte[] content) throws IOException {
+        if (!Files.exists(file)) {
+            replace(file, content);
+            return;
+        }
+        Path real = file.toRealPath();
+        PosixFileAttributes old = Files.readAttributes(real, PosixFileAttributes.class);
+        Path draft = real.resolveSibling(".tidepool" + UUID.randomUUID() + ".tmp");
+        try {
+            put(draft, whole(content));
+            shareLike(old, Files.getFileAttributeView(draft, PosixFileAttributeView.class, LinkOption.NOFOLLOW_LINKS));
+            Files.move(draft, real, StandardCopyOption.ATOMIC_MOVE);
+        } finally {
+            Files.deleteIfExists(draft);
+        }
+        syncEntries(folderOf(real));
+    }
+
+    /** Fails rather than lock out the owner or the group, which only root and the owner can avoid. */
+    private static void shareLike(PosixFileAttributes old, PosixFileAttributeView draft) throws IOException {
+        var mode = EnumSet.of(PosixFilePermission.OWNER_READ);
+        mode.addAll(old.permissions());
+        mode.removeAll(PosixFilePermissions.fromString("------rwx"));
+        if (mode.contains(PosixFilePermission.GROUP_READ)) {
+            draft.setGroup(old.group());
+        }
+        draft.setPermissions(mode);
+        if (!draft.getOwner().equals(old.owner())) {
+            draft.setOwner(old.owner());
+        }
     }
 
     /** Replaces many files of one folder, by their names. Syncs that wait together share the journal's commits. */

@@ -2,6 +2,8 @@ package dev.tidepool.cli.admin;
 
 import dev.tidepool.csv.BadInputException;
 import dev.tidepool.recovery.Image;
+import dev.tidepool.roster.Protocol;
+import dev.tidepool.roster.ShutOuts;
 import dev.tidepool.topology.Site;
 import dev.tidepool.transport.PrivateFile;
 import dev.tidepool.wire.MalformedException;
@@ -9,6 +11,7 @@ import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
 import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.EOFException;
@@ -19,7 +22,9 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.zip.CRC32C;
@@ -32,8 +37,8 @@ public final class BackupFile {
     /** "TIDEBACK". */
     private static final long MAGIC = 0x5449_4445_4241_434BL;
 
-    /** Version 2 added the heading's settings. */
-    private static final int VERSION = 2;
+    /** Version 2 added the heading's settings, and 3 their versions, the removed servers and the first epoch. */
+    private static final int VERSION = 3;
 
     private static final int VOLUME = 1;
     private static final int END = 2;
@@ -44,11 +49,14 @@ public final class BackupFile {
     private BackupFile() {}
 
     /**
-     * Where and when a backup was begun.
+     * Where and when a backup was begun, and the roster as it was at its end.
      *
-     * @param exclusions the roster's settings for bars and revocations
+     * @param firstEpoch of new volumes, or 0 if the backup does not say
      */
-    public record Heading(long clusterId, Instant begun, Map<String, Site> servers, Map<String, String> exclusions) {}
+    public record Heading(
+            long clusterId, Instant begun, Map<String, Site> servers, ShutOuts shutOuts, long firstEpoch) {
+        static final Heading EMPTY = new Heading(0, Instant.EPOCH, Map.of(), ShutOuts.none(), 0);
+    }
 
     /** How many volumes a backup holds, and what it lacks. */
     public record Summary(long volumes, List<String> unreadVolumes, List<Integer> unlistedShards) {
@@ -60,32 +68,36 @@ public final class BackupFile {
     /** All of a backup but its volumes. */
     public record Cover(Heading heading, Summary summary) {}
 
-    /** The file appears under its name, with mode 0600, only once it is whole and synced. */
-    public static Summary write(Path file, Heading heading, Function<Consumer<Image>, Summary> source)
-            throws IOException {
+    /**
+     * The file appears under its name, with mode 0600, only once it is whole and synced. The source hands over the
+     * volumes and then gives the cover, so that the heading has every server that they name.
+     *
+     * @param protocol the cluster's level: until it is 4, the release that nodes may go back to must read the file
+     */
+    public static Summary write(Path file, int protocol, Function<Consumer<Image>, Cover> source) throws IOException {
+        Path spool = Files.createTempFile(
+                Objects.requireNonNull(file.toAbsolutePath().getParent()), ".tidepool", ".tmp");
         try {
-            return PrivateFile.create(file, out -> writeAll(new DataOutputStream(out), heading, source));
+            Cover cover;
+            try (var out = new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(spool)))) {
+                cover = source.apply(
+                        image -> writeFrame(out, frame -> frame.int8(VOLUME).value(image)));
+            }
+            int version = protocol < Protocol.V4 ? 2 : VERSION;
+            return PrivateFile.create(file, out -> writeAll(new DataOutputStream(out), version, cover, spool));
         } catch (UncheckedIOException e) {
             throw e.getCause();
+        } finally {
+            Files.deleteIfExists(spool);
         }
     }
 
-    private static Summary writeAll(DataOutputStream out, Heading heading, Function<Consumer<Image>, Summary> source)
-            throws IOException {
+    private static Summary writeAll(DataOutputStream out, int version, Cover cover, Path volumes) throws IOException {
         out.writeLong(MAGIC);
-        out.writeInt(VERSION);
-        writeFrame(
-                out,
-                frame -> frame.int64(heading.clusterId())
-                        .int64(heading.begun().toEpochMilli())
-                        .list(
-                                heading.servers().entrySet(),
-                                (each, server) -> each.text(server.getKey()).value(server.getValue()))
-                        .list(
-                                heading.exclusions().entrySet(),
-                                (each, setting) -> each.text(setting.getKey()).text(setting.getValue())));
-        Summary summary = source.apply(
-                image -> writeFrame(out, frame -> frame.int8(VOLUME).value(image)));
+        out.writeInt(version);
+        writeFrame(out, frame -> writeHeading(frame, version, cover.heading()));
+        Files.copy(volumes, out);
+        Summary summary = cover.summary();
         writeFrame(
                 out,
                 frame -> frame.int8(END)
@@ -93,6 +105,28 @@ public final class BackupFile {
                         .list(summary.unreadVolumes(), WireWriter::text)
                         .list(summary.unlistedShards(), WireWriter::int32));
         return summary;
+    }
+
+    private static void writeHeading(WireWriter out, int version, Heading heading) {
+        out.int64(heading.clusterId()).int64(heading.begun().toEpochMilli());
+        writeMap(out, heading.servers(), WireWriter::value);
+        writeMap(out, heading.shutOuts().settings(), WireWriter::text);
+        if (version > 2) {
+            writeMap(out, heading.shutOuts().barVersions(), WireWriter::varint);
+            writeMap(out, heading.shutOuts().removals(), WireWriter::varint);
+            out.varint(heading.firstEpoch());
+        }
+    }
+
+    private static <V> void writeMap(WireWriter out, Map<String, V> map, BiConsumer<WireWriter, V> value) {
+        out.list(map.entrySet(), (each, entry) -> value.accept(each.text(entry.getKey()), entry.getValue()));
+    }
+
+    private static <V> Map<String, V> readMap(WireReader in, Function<WireReader, V> value) {
+        var map = new TreeMap<String, V>();
+        in.list(each -> Map.entry(each.text(), value.apply(each)))
+                .forEach(entry -> map.put(entry.getKey(), entry.getValue()));
+        return map;
     }
 
     /** Damage shows only when it is reached, so read the file once to the end before acting on any of it. */
@@ -130,14 +164,18 @@ public final class BackupFile {
     }
 
     private static Heading readHeading(WireReader in, int version) {
-        var heading = new Heading(in.int64(), Instant.ofEpochMilli(in.int64()), new TreeMap<>(), new TreeMap<>());
-        in.list(each -> Map.entry(each.text(), Site.read(each)))
-                .forEach(server -> heading.servers().put(server.getKey(), server.getValue()));
-        if (version > 1) {
-            in.list(each -> Map.entry(each.text(), each.text()))
-                    .forEach(setting -> heading.exclusions().put(setting.getKey(), setting.getValue()));
-        }
-        return heading;
+        long clusterId = in.int64();
+        Instant begun = Instant.ofEpochMilli(in.int64());
+        Map<String, Site> servers = readMap(in, Site::read);
+        Map<String, String> settings = version > 1 ? readMap(in, WireReader::text) : Map.of();
+        Map<String, Long> barVersions = version > 2 ? readMap(in, WireReader::varint) : Map.of();
+        Map<String, Long> removals = version > 2 ? readMap(in, WireReader::varint) : Map.of();
+        return new Heading(
+                clusterId,
+                begun,
+                servers,
+                new ShutOuts(settings, barVersions, removals),
+                version > 2 ? in.varint() : 0);
     }
 
     private static void writeFrame(DataOutputStream out, Writable content) {

@@ -1,6 +1,5 @@
 package dev.tidepool.cli.admin;
 
-import dev.tidepool.access.Revocations;
 import dev.tidepool.catalog.Page;
 import dev.tidepool.catalog.Shards;
 import dev.tidepool.cell.Location;
@@ -11,13 +10,13 @@ import dev.tidepool.recovery.Image;
 import dev.tidepool.recovery.Sweep;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterView;
+import dev.tidepool.roster.ShutOuts;
 import dev.tidepool.topology.Site;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -38,6 +37,7 @@ public final class Harvester {
         operator.fetchRoster();
     }
 
+    /** By the roster as it was last fetched. */
     public Map<String, Site> servers() {
         return operator.fromRoster(roster -> {
             var servers = new TreeMap<String, Site>();
@@ -46,17 +46,8 @@ public final class Harvester {
         });
     }
 
-    /** The settings that bar servers and revoke credentials. */
-    public Map<String, String> exclusions() {
-        return operator.fromRoster(roster -> {
-            var settings = new TreeMap<String, String>();
-            roster.forEachSetting(name -> {
-                if (name.startsWith(RosterView.BAR_PREFIX) || name.startsWith(Revocations.PREFIX)) {
-                    settings.put(name, Objects.requireNonNull(roster.setting(name)));
-                }
-            });
-            return settings;
-        });
+    public ShutOuts shutOuts() {
+        return operator.fromRoster(ShutOuts::of);
     }
 
     /** {@code images} runs on the calling thread. The timeout is for each read. */

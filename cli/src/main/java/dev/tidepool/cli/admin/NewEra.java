@@ -16,12 +16,37 @@ import java.util.OptionalLong;
  * 1970. A volume's epoch rises far more slowly than that, also since an earlier restore.
  */
 public record NewEra(long nowUs, long firstEpoch) {
+    private static final long TOLERANCE_US = AgreedTime.TOLERANCE_SECONDS * 1_000_000L;
+    private static final long POLL_MS = 500;
+
     /**
      * Also makes every later volume start in this era, as the last epochs of lost names are unknown.
      *
      * @param past a time that is known to have passed: that of the backup, if there is one
+     * @param lastEpoch the highest that the backup or a survivor shows
      */
-    public static NewEra begin(Operator operator, Instant past) {
+    public static NewEra begin(Operator operator, Instant past, long lastEpoch) throws InterruptedException {
+        // Before the clocks, or a run that overlaps this one would seem to be ahead of them.
+        long lastEra = operator.setting(RosterView.FIRST_EPOCH, 1);
+        long nowUs = agreedUs(operator, past);
+        // Clocks that are a little off are waited for. An epoch ahead of true time would be above a later cluster's.
+        while (isJustAhead(lastEra, nowUs) || isJustAhead(lastEpoch, nowUs)) {
+            Thread.sleep(POLL_MS);
+            nowUs = agreedUs(operator, past);
+        }
+        long first = above(lastEpoch, nowUs);
+        var era = new NewEra(nowUs, first > lastEra ? first : lastEra + nowUs);
+        if (operator.setting(RosterView.FIRST_EPOCH, 1) < era.firstEpoch) {
+            operator.change(new RosterChange().raiseFirstEpoch(era.firstEpoch));
+        }
+        return era;
+    }
+
+    private static boolean isJustAhead(long epoch, long nowUs) {
+        return epoch >= nowUs && epoch - nowUs <= 2 * TOLERANCE_US;
+    }
+
+    private static long agreedUs(Operator operator, Instant past) {
         List<Long> clocksUs = clocksUs(operator);
         long nowUs = AgreedTime.of(clocksUs)
                 .orElseThrow(() -> new CommandFailure(
@@ -35,9 +60,7 @@ public record NewEra(long nowUs, long firstEpoch) {
                     "new epochs come from the nodes' clocks, which say " + now + ", but the backup was made at " + past
                             + "; set the clocks, or give --ignore-backup-date if they are right and that date is wrong");
         }
-        var era = new NewEra(nowUs, above(operator.setting(RosterView.FIRST_EPOCH, 1), nowUs));
-        operator.change(new RosterChange().raiseFirstEpoch(era.firstEpoch));
-        return era;
+        return nowUs;
     }
 
     /** The nodes' time if they agree, and else this machine's. A backup dated ahead could not be restored until then. */
@@ -50,10 +73,6 @@ public record NewEra(long nowUs, long firstEpoch) {
         return operator.askAll(operator.members().nodes(), TimeOfDay.METHOD, Operator.SURVEY_PATIENCE).values().stream()
                 .map(TimeOfDay::sinceEpochUs)
                 .toList();
-    }
-
-    long epochAfter(long lastKnown) {
-        return above(lastKnown, firstEpoch);
     }
 
     /** An epoch that is ahead of the clock shows that the clock is wrong, or was, so nothing bounds the lost ones. */

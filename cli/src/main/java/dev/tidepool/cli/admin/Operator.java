@@ -82,6 +82,11 @@ public final class Operator implements AutoCloseable {
         });
     }
 
+    /** By the roster as it was last fetched. */
+    public List<String> removedNodes() {
+        return fromRoster(RosterView::removedNodes);
+    }
+
     /** Where the nodes serve HTTP and gRPC, by the roster as it was last fetched. */
     public List<String> apiAddresses() {
         return fromRoster(view -> List.copyOf(view.apiAddresses().values()));
@@ -96,6 +101,12 @@ public final class Operator implements AutoCloseable {
     public long generationOf(String holder) {
         fetchRoster();
         return fromRoster(view -> view.generationOf(holder));
+    }
+
+    /** Fetches the roster, and returns whether enough nodes answered to prove that it has every confirmed change. */
+    public boolean fetchFreshRoster() {
+        fetchRoster();
+        return connection.await(done -> editor.reader().fetchFresh(SURVEY_PATIENCE.toNanos(), done));
     }
 
     /** The protocol level that is on. */

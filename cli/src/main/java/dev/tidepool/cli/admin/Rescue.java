@@ -153,18 +153,21 @@ public final class Rescue implements AutoCloseable {
 
     public void seal(List<Wreck> wrecks) {
         requireTurn();
-        this.<Boolean>unanimous(done -> salvage.seal(wrecks, () -> done.accept(true)));
+        if (!this.<Boolean>unanimous(done -> salvage.seal(wrecks, heldTurn().installer(), done))) {
+            throw stopped("a node has restarted, or another recovery has taken over");
+        }
     }
 
     /** Gives each of the shards a new cell, with the entries that the nodes' replicas call for. Returns its doubts. */
-    public List<String> rebuild(NavigableMap<Integer, Wreck> lost, LongConsumer progress) {
+    public List<String> rebuild(NavigableMap<Integer, Wreck> lost, LongConsumer progress) throws InterruptedException {
         requireNodes();
-        NewEra era = NewEra.begin(operator, Instant.EPOCH);
+        NewEra era = NewEra.begin(operator, Instant.EPOCH, 0);
         int shards = operator.fromRoster(Shards::count);
         List<Wreck> volumes = unanimous(done -> salvage.volumesOf(List.copyOf(lost.keySet()), done));
         Map<Integer, List<Wreck>> byShard =
                 volumes.stream().collect(Collectors.groupingBy(cell -> Shards.keyOf(cell.name()) % shards));
-        Refounder refounder = operator.equip(Refounder::new);
+        Refounder refounder = operator.equip(
+                (rpc, roster) -> new Refounder(rpc, roster, heldTurn().installer()));
         var change = new RosterChange();
         var doubts = new ArrayList<String>();
         lost.forEach((shard, wreck) -> {
@@ -186,7 +189,9 @@ public final class Rescue implements AutoCloseable {
             change.setShard(
                     shard,
                     made.orElseThrow(() -> new CommandFailure(
-                            Exit.UNKNOWN, "the new nodes of shard " + shard + " did not answer; run this again")));
+                            Exit.UNKNOWN,
+                            "the new nodes of shard " + shard
+                                    + " did not answer, or another recovery has taken over; run this again")));
             progress.accept(lost.headMap(shard, true).size());
         });
         operator.change(change);
@@ -201,11 +206,18 @@ public final class Rescue implements AutoCloseable {
         }
     }
 
+    private Turn heldTurn() {
+        return Objects.requireNonNull(turn, "a recovery that only looks was about to change something");
+    }
+
     private void requireTurn() {
-        Turn held = Objects.requireNonNull(turn, "a recovery that only looks was about to change something");
-        unanimous(held::confirm).ifPresent(objection -> {
-            throw new CommandFailure(Exit.UNKNOWN, "this recovery has stopped midway, because " + objection);
+        unanimous(heldTurn()::confirm).ifPresent(objection -> {
+            throw stopped(objection);
         });
+    }
+
+    private static CommandFailure stopped(String why) {
+        return new CommandFailure(Exit.UNKNOWN, "this recovery has stopped midway, because " + why);
     }
 
     private <T> T unanimous(Consumer<Consumer<T>> step) {

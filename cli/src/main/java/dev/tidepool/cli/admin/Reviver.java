@@ -1,24 +1,30 @@
 package dev.tidepool.cli.admin;
 
+import dev.tidepool.catalog.ShardMap;
+import dev.tidepool.cell.Transaction;
+import dev.tidepool.cli.console.CommandFailure;
+import dev.tidepool.cli.console.Exit;
 import dev.tidepool.creation.Creation;
 import dev.tidepool.creation.Creator;
 import dev.tidepool.creation.Heritage;
 import dev.tidepool.creation.NewVolume;
-import dev.tidepool.csv.BadInputException;
+import dev.tidepool.driver.Outcome;
+import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
+import dev.tidepool.env.Scheduler;
 import dev.tidepool.recovery.Image;
 import dev.tidepool.recovery.Wreck;
-import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.topology.Names;
-import dev.tidepool.topology.Words;
+import dev.tidepool.volumes.Volumes;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.BiFunction;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Makes volumes anew from their images, in a {@link NewEra}. */
@@ -26,11 +32,15 @@ public final class Reviver {
     /** Enough to keep the nodes' messages full, at no more than 32 MiB of keys. */
     private static final int BATCH = 4_096;
 
+    private static final long READ_TIMEOUT_NS = 5 * Scheduler.SECOND;
+
     private final Operator operator;
     private final NewEra era;
     private final Creator creator;
+    private final Volumes volumes;
     private final List<NewVolume> batch = new ArrayList<>();
     private final Map<String, String> problems = new TreeMap<>();
+    private final List<String> notes = new ArrayList<>();
     private long revived;
     private long existed;
 
@@ -38,8 +48,20 @@ public final class Reviver {
      * How the volumes ended.
      *
      * @param problems by name, why a volume is not known to be back
+     * @param notes what else the operator must know
      */
-    public record Tally(long revived, long existed, long epoch, Map<String, String> problems) {}
+    public record Tally(long revived, long existed, long epoch, Map<String, String> problems, List<String> notes) {}
+
+    /** What all the volumes need of the cluster, to be checked before the first is made. */
+    public static final class Needs {
+        private final Set<String> servers = new TreeSet<>();
+        private long lastEpoch;
+
+        public void add(Image image, Copies copies) {
+            servers.addAll(copies.servers());
+            lastEpoch = Math.max(lastEpoch, image.record().epoch());
+        }
+    }
 
     /** Who holds a volume from now on. */
     public record Copies(String primary, @Nullable String secondary) {
@@ -52,54 +74,60 @@ public final class Reviver {
         this.operator = operator;
         this.era = era;
         creator = operator.equip(Creator::new);
+        volumes = operator.equip((rpc, roster) -> new Volumes(rpc, new ShardMap(roster, null)));
     }
 
     /**
      * Changes nothing unless the servers are known and the clocks are good. Then it begins the era, and takes over what
      * the backup says of servers.
      *
-     * @param servers all that the volumes will name
      * @param past see {@link NewEra#begin}
+     * @param rosterMayBeOlder than the backup, as in a recovery
      */
     public static Reviver begin(
-            Operator operator, BackupFile.@Nullable Heading backup, Collection<String> servers, Instant past) {
-        operator.fetchRoster();
-        List<String> unknown = operator.fromRoster(roster -> roster.missingServers(servers).stream()
-                .filter(server -> !Names.isStandIn(server) && !roster.removed(server))
-                .filter(server -> backup == null || !backup.servers().containsKey(server))
-                .map(server -> "'" + server + "'")
-                .toList());
-        if (!unknown.isEmpty()) {
-            throw new BadInputException("there is no storage server named " + Words.some(unknown)
-                    + ". Nothing was changed. Correct the plan, or run `tidepool add-servers` first");
+            Operator operator, BackupFile.@Nullable Heading backup, Needs needs, Instant past, boolean rosterMayBeOlder)
+            throws InterruptedException {
+        if (!operator.fetchFreshRoster()) {
+            throw new CommandFailure(
+                    Exit.NOT_APPLIED,
+                    "too many nodes are silent to know which servers are barred; nothing was changed");
         }
-        var reviver = new Reviver(operator, NewEra.begin(operator, past));
+        BackupFile.Heading heading = backup != null ? backup : BackupFile.Heading.EMPTY;
+        var introduction = new Introduction(operator, heading);
+        introduction.check(needs.servers);
+        var reviver =
+                new Reviver(operator, NewEra.begin(operator, past, Math.max(needs.lastEpoch, heading.firstEpoch())));
         if (backup != null) {
-            reviver.introduce(backup);
+            reviver.notes.addAll(introduction.make(rosterMayBeOlder));
         }
         return reviver;
     }
 
-    /** Adds the servers, bars and revocations that the cluster has never heard of. Its own word is the later one. */
-    private void introduce(BackupFile.Heading backup) {
-        // First and apart, as a change is not atomic, and a barred server must at no moment be merely known.
-        addMissing(backup.exclusions(), RosterView::setting, RosterChange::enforce);
-        addMissing(backup.servers(), RosterView::server, RosterChange::addServer);
-    }
-
-    private <V> void addMissing(
-            Map<String, V> wanted, BiFunction<RosterView, String, @Nullable V> find, Addition<V> addition) {
-        var missing = new TreeMap<>(wanted);
-        operator.fromRoster(roster -> missing.keySet().removeIf(name -> find.apply(roster, name) != null));
-        if (!missing.isEmpty()) {
-            var change = new RosterChange();
-            missing.forEach((name, value) -> addition.add(change, name, value));
-            operator.change(change);
+    /**
+     * False for a volume whose named copies are all shut out, while its last record has one that is not. Only the
+     * operator can know whether that has every write, and a stand-in would hand the volume to an empty server at `unbar`.
+     */
+    public boolean admits(Image image, Copies copies, boolean lost) {
+        String other = image.record().secondary();
+        boolean undecided = other != null
+                && copies.primary().equals(image.record().primary())
+                && operator.fromRoster(
+                        roster -> copies.servers().stream().allMatch(roster::shutOut) && !roster.shutOut(other));
+        if (undecided && (lost || !isAlive(image.name()))) {
+            problems.put(
+                    image.name(),
+                    "its primary " + copies.primary() + " is barred or removed. With --copies, name " + other
+                            + " if that has every write, or else " + Names.standInFor(copies.primary()));
         }
+        return !undecided;
     }
 
-    private interface Addition<V> {
-        void add(RosterChange change, String name, V value);
+    /** Counts it as existing if it is. */
+    private boolean isAlive(String name) {
+        Outcome read = operator.connection.await(
+                done -> volumes.submit(name, Request.of(Transaction.READ, READ_TIMEOUT_NS), done));
+        existed += read instanceof Outcome.Answered ? 1 : 0;
+        return read instanceof Outcome.Answered;
     }
 
     /** {@code replaces} is the sealed cell that has the name, or null to revive the volume only if the name is free. */
@@ -107,8 +135,7 @@ public final class Reviver {
         Heritage heritage = replaces == null
                 ? new Heritage(image.keys(), era.nowUs(), 0)
                 : replaces.heritage(image.keys(), era.nowUs());
-        long first = era.epochAfter(image.record().epoch());
-        batch.add(new NewVolume(image.name(), copies.primary(), copies.secondary(), first, heritage));
+        batch.add(new NewVolume(image.name(), copies.primary(), copies.secondary(), era.firstEpoch(), heritage));
         if (batch.size() >= (replaces == null ? BATCH : Heritage.MAX_REPLACEMENTS)) {
             flush();
         }
@@ -116,13 +143,13 @@ public final class Reviver {
 
     public Tally finish() {
         flush();
-        return new Tally(revived, existed, era.firstEpoch(), problems);
+        return new Tally(revived, existed, era.firstEpoch(), problems, notes);
     }
 
     /** As `bar` would have left it: with its other copy, or else with a stand-in. */
     private static NewVolume withoutBarred(NewVolume volume, RosterView roster) {
         List<String> left = volume.servers().stream()
-                .filter(server -> !roster.barred(server) && !roster.removed(server))
+                .filter(server -> !roster.shutOut(server))
                 .toList();
         String primary = left.isEmpty() ? Names.standInFor(volume.primary()) : left.get(0);
         return new NewVolume(
@@ -146,6 +173,13 @@ public final class Reviver {
             problems.put(volume.name(), "the catalog still names its old cell");
         } else if (creation.status() == Creation.Status.CREATED) {
             revived++;
+            String primary = Objects.requireNonNull(route.record()).primary();
+            if (!primary.equals(volume.primary()) && Names.isStandIn(primary)) {
+                notes.add("no copy: " + volume.name() + " waits for " + volume.primary()
+                        + ", which is shut out; delete it before an `unbar`, unless its blocks are back");
+            }
+        } else if (!creation.problem().isEmpty()) {
+            problems.put(volume.name(), creation.problem());
         } else {
             existed++;
         }

@@ -11,6 +11,7 @@ import dev.tidepool.server.disk.DiskStore;
 import dev.tidepool.server.drill.WarmUp;
 import dev.tidepool.server.gateway.Gateway;
 import dev.tidepool.server.log.LogQueue;
+import dev.tidepool.transport.ClusterFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -90,7 +91,11 @@ public final class NodeCommand implements Callable<Integer> {
         Node row = place.rowOf(name);
         String address = row.address();
         Topology.additionOf(List.of(row), List.of());
-        var seeds = cluster.read().seeds();
+        ClusterFile file = cluster.read();
+        if (file.removed().contains(name)) {
+            throw new BadInputException(name + " must not run: it was removed, as " + cluster.path() + " says");
+        }
+        var seeds = file.seeds();
         String listenOn = BadInput.guard(() -> ListenAddress.choose(address, bind, seeds));
         requireMarksInMemory();
         Gateway.Config serving = api.config(cluster.path(), address, listenOn);

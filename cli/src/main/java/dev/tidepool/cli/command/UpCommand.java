@@ -12,6 +12,7 @@ import dev.tidepool.cli.local.UnfinishedFounding;
 import dev.tidepool.csv.BadInputException;
 import dev.tidepool.csv.Node;
 import dev.tidepool.csv.Server;
+import dev.tidepool.topology.Words;
 import dev.tidepool.transport.ClusterFile;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -91,7 +92,7 @@ public final class UpCommand extends ClusterCommand {
         }
         var unfinished = new UnfinishedFounding(folder, cluster.read().clusterId());
         boolean founds = unfinished.exists() && machines.isEmpty();
-        List<Node> nodes = founds ? unfinished.nodes() : nodesToRun(folder);
+        List<Node> nodes = founds ? unfinished.nodes() : withoutRemoved(nodesToRun(folder));
         var local = new LocalNodes(cluster.path(), cluster.read().clusterId(), folder);
         local.requireOwnCluster();
         int started =
@@ -149,7 +150,7 @@ public final class UpCommand extends ClusterCommand {
     }
 
     private List<Node> nodesToRun(Path folder) {
-        List<Node> before = LocalNodes.listedIn(folder);
+        List<Node> before = LocalNodes.currentIn(folder);
         boolean sameAsBefore = topology == null
                 || Node.read(topology)
                         .equals(before.stream().map(UpCommand::withoutAddress).toList());
@@ -166,6 +167,20 @@ public final class UpCommand extends ClusterCommand {
         return all.stream()
                 .filter(node -> machines.isEmpty() || machines.contains(node.machine()))
                 .toList();
+    }
+
+    private List<Node> withoutRemoved(List<Node> nodes) {
+        List<String> removed = nodes.stream()
+                .map(Node::name)
+                .filter(cluster.read().removed()::contains)
+                .toList();
+        if (removed.size() == nodes.size()) {
+            throw new BadInputException(Words.some(removed) + " must not run: they were removed");
+        }
+        if (!removed.isEmpty()) {
+            console.note("not started, as they were removed: " + Words.some(removed));
+        }
+        return nodes.stream().filter(node -> !removed.contains(node.name())).toList();
     }
 
     private static Node withoutAddress(Node node) {

@@ -21,7 +21,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /**
  * The nodes that {@code up} runs on this machine. They outlive the command. Their folder holds the list of them, and
@@ -46,7 +45,14 @@ public final class LocalNodes {
     /** The nodes that have been started from this folder. */
     public static List<Node> listedIn(Path folder) {
         Path list = folder.resolve(LIST_FILE);
-        return Files.exists(list) ? Node.read(list) : List.of();
+        return Files.exists(list) ? Node.readHistory(list) : List.of();
+    }
+
+    /** The same, without those whose address a successor has taken. */
+    public static List<Node> currentIn(Path folder) {
+        var byAddress = new LinkedHashMap<String, Node>();
+        listedIn(folder).forEach(node -> byAddress.put(node.address(), node));
+        return List.copyOf(byAddress.values());
     }
 
     /** Refuses a folder of another cluster. Node names prove nothing, as every local cluster has the same. */
@@ -77,7 +83,14 @@ public final class LocalNodes {
     /** Starts those of the nodes that are not running, and returns how many. */
     public int start(List<Node> nodes, NodeJvm jvm, boolean api) throws IOException {
         var all = new LinkedHashMap<String, Node>();
-        Stream.concat(listedIn(folder).stream(), nodes.stream()).forEach(node -> all.put(node.name(), node));
+        listedIn(folder).forEach(node -> all.put(node.name(), node));
+        for (Node node : nodes) {
+            // The last row with an address is its holder.
+            if (!node.equals(all.get(node.name()))) {
+                all.remove(node.name());
+            }
+            all.put(node.name(), node);
+        }
         Folders.writeWhole(folder.resolve(LIST_FILE), draft -> Node.write(draft, List.copyOf(all.values())));
         for (Node node : nodes) {
             NodeLaunch launch = launchOf(node, jvm, api);

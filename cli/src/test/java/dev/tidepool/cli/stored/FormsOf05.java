@@ -97,7 +97,7 @@ final class FormsOf05 {
         BackupFile.Cover cover =
                 BackupFile.read(folder.resolve(BACKUP), image -> records.put(image.name(), image.record()));
         assertThat(records).containsEntry(VOLUME, WITH_STAND_IN);
-        assertThat(cover.heading().exclusions())
+        assertThat(cover.heading().shutOuts().settings())
                 .hasSize(3)
                 .containsEntry(RosterView.BAR_PREFIX + Long.toHexString(Names.hash(BARRED)), "true")
                 .containsKey(Revocations.PREFIX + Long.toHexString(Names.hash(REVOKED_ONCE.name())));

@@ -8,11 +8,16 @@ import dev.tidepool.cli.admin.Operator;
 import dev.tidepool.cli.command.ClusterCommand;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.csv.BadInputException;
+import dev.tidepool.roster.RosterView;
+import dev.tidepool.topology.Site;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -39,19 +44,32 @@ public final class BackupCommand extends ClusterCommand {
         }
         try (Operator operator = cluster.operator()) {
             var harvester = new Harvester(operator, console);
-            var heading = new BackupFile.Heading(
-                    cluster.read().clusterId(),
-                    NewEra.timeForBackup(operator),
-                    harvester.servers(),
-                    harvester.exclusions());
-            BackupFile.Summary summary = BackupFile.write(file, heading, images -> {
+            long clusterId = cluster.read().clusterId();
+            Instant begun = NewEra.timeForBackup(operator);
+            // A volume may name a server that is removed before the end, or one that is added after the start.
+            Map<String, Site> servers = harvester.servers();
+            var fresh = new AtomicBoolean();
+            BackupFile.Summary summary = BackupFile.write(file, operator.protocol(), images -> {
                 Harvester.Gaps gaps = harvester.readAll(Duration.ofSeconds(timeoutSeconds), images);
                 List<String> unread =
                         gaps.unread().stream().map(Page.Volume::name).sorted().toList();
-                return new BackupFile.Summary(gaps.read(), unread, gaps.unlistedShards());
+                fresh.set(operator.fetchFreshRoster());
+                servers.putAll(harvester.servers());
+                return new BackupFile.Cover(
+                        new BackupFile.Heading(
+                                clusterId,
+                                begun,
+                                servers,
+                                harvester.shutOuts(),
+                                operator.setting(RosterView.FIRST_EPOCH, 0)),
+                        new BackupFile.Summary(gaps.read(), unread, gaps.unlistedShards()));
             });
-            console.result("saved " + summary.volumes() + " volumes to " + file + "\n" + gapsOf(summary), summary);
-            return summary.isComplete() ? Exit.OK : Exit.UNHEALTHY;
+            String doubt = fresh.get()
+                    ? ""
+                    : "perhaps not in the backup: the latest servers, bars and revocations, as 4 or more nodes are silent\n";
+            console.result(
+                    "saved " + summary.volumes() + " volumes to " + file + "\n" + gapsOf(summary) + doubt, summary);
+            return summary.isComplete() && fresh.get() ? Exit.OK : Exit.UNHEALTHY;
         }
     }
 

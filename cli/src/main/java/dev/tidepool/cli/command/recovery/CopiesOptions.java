@@ -96,6 +96,7 @@ final class CopiesOptions {
         var text = new StringBuilder(tally.revived() + " volumes " + verb + ", in epoch " + tally.epoch()
                 + " or above; " + tally.existed() + " exist and were left alone\n");
         tally.problems().forEach((name, problem) -> text.append("not " + verb + ": " + name + ": " + problem + "\n"));
+        tally.notes().forEach(note -> text.append(note + "\n"));
         return text.toString();
     }
 }

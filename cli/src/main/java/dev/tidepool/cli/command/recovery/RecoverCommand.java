@@ -21,7 +21,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -99,7 +98,7 @@ public final class RecoverCommand extends ClusterCommand {
         }
     }
 
-    private int recoverCatalog(Rescue rescue, NavigableMap<Integer, Wreck> lost) {
+    private int recoverCatalog(Rescue rescue, NavigableMap<Integer, Wreck> lost) throws InterruptedException {
         boolean acts = acceptLoss && !lost.isEmpty();
         List<String> doubts = List.of();
         if (acts) {
@@ -119,7 +118,8 @@ public final class RecoverCommand extends ClusterCommand {
         return acts || lost.isEmpty() ? Exit.OK : Exit.UNHEALTHY;
     }
 
-    private int recoverVolumes(Operator operator, Rescue rescue, boolean acts, BackupFile.@Nullable Heading saved) {
+    private int recoverVolumes(Operator operator, Rescue rescue, boolean acts, BackupFile.@Nullable Heading saved)
+            throws InterruptedException {
         Harvester.Gaps gaps =
                 new Harvester(operator, console).findSilent(READ_TIMEOUT, image -> copies.excuse(image.name()));
         gaps.unread().forEach(volume -> copies.excuse(volume.name()));
@@ -165,17 +165,20 @@ public final class RecoverCommand extends ClusterCommand {
     }
 
     private Reviver.Tally replace(
-            Operator operator, Rescue rescue, List<Loss> chosen, BackupFile.@Nullable Heading saved) {
+            Operator operator, Rescue rescue, List<Loss> chosen, BackupFile.@Nullable Heading saved)
+            throws InterruptedException {
         Function<Loss, Reviver.Copies> holders = loss -> Objects.requireNonNull(copies.of(loss.image()));
-        List<Wreck> wrecks = chosen.stream().map(Loss::wreck).toList();
-        var servers = new TreeSet<String>();
-        chosen.forEach(loss -> servers.addAll(holders.apply(loss).servers()));
-        rescue.requireRoomFor(wrecks);
-        var reviver = Reviver.begin(operator, saved, servers, copies.past(saved));
-        rescue.seal(wrecks);
-        try (Progress progress = console.progress("volumes recovered", chosen.size())) {
-            for (int i = 0; i < chosen.size(); i++) {
-                Loss loss = chosen.get(i);
+        var needs = new Reviver.Needs();
+        chosen.forEach(loss -> needs.add(loss.image(), holders.apply(loss)));
+        rescue.requireRoomFor(chosen.stream().map(Loss::wreck).toList());
+        var reviver = Reviver.begin(operator, saved, needs, copies.past(saved), /* rosterMayBeOlder= */ true);
+        List<Loss> admitted = chosen.stream()
+                .filter(loss -> reviver.admits(loss.image(), holders.apply(loss), /* lost= */ true))
+                .toList();
+        rescue.seal(admitted.stream().map(Loss::wreck).toList());
+        try (Progress progress = console.progress("volumes recovered", admitted.size())) {
+            for (int i = 0; i < admitted.size(); i++) {
+                Loss loss = admitted.get(i);
                 reviver.add(loss.image(), holders.apply(loss), loss.wreck());
                 progress.reach(i + 1L);
             }

@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Map;
-import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -32,16 +31,16 @@ public final class RestoreCommand extends ClusterCommand {
     private Path file = Path.of("");
 
     @Override
-    public Integer call() throws IOException {
+    public Integer call() throws IOException, InterruptedException {
         boolean acts = copies.decide();
-        var servers = new TreeSet<String>();
+        var needs = new Reviver.Needs();
         var leftOut = new AtomicLong();
         BackupFile.Cover cover = BackupFile.read(file, image -> {
             Reviver.Copies holders = copies.of(image);
             if (holders == null) {
                 leftOut.incrementAndGet();
             } else {
-                servers.addAll(holders.servers());
+                needs.add(image, holders);
             }
         });
         copies.requireAllRowsIn("the backup");
@@ -60,11 +59,12 @@ public final class RestoreCommand extends ClusterCommand {
         try (Operator operator = cluster.operator();
                 Progress progress =
                         console.progress("volumes restored", cover.summary().volumes())) {
-            var reviver = Reviver.begin(operator, cover.heading(), servers, copies.past(cover.heading()));
+            var reviver = Reviver.begin(
+                    operator, cover.heading(), needs, copies.past(cover.heading()), /* rosterMayBeOlder= */ false);
             var seen = new AtomicLong();
             BackupFile.read(file, image -> {
                 Reviver.Copies holders = copies.of(image);
-                if (holders != null) {
+                if (holders != null && reviver.admits(image, holders, /* lost= */ false)) {
                     reviver.add(image, holders, null);
                 }
                 progress.reach(seen.incrementAndGet());

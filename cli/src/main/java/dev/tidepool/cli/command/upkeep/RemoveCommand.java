@@ -74,11 +74,22 @@ public final class RemoveCommand extends ClusterCommand {
             }
             operator.setRole(nodes, NodeRole.REMOVED);
         }
+        noteInClusterFile();
         if (cluster.read().seeds().stream().anyMatch(seed -> names.contains(seed.name()))) {
             console.note("the cluster file still names a removed node; `tidepool seeds` mends it");
         }
         console.result("removed " + String.join(", ", names), Map.of("nodes", names));
         return Exit.OK;
+    }
+
+    /** Removed nodes that start together would otherwise vote until they hear of it. */
+    private void noteInClusterFile() {
+        try {
+            cluster.read().withRemoved(names).write(cluster.path());
+            console.note("copy " + cluster.path() + " to every machine, so that these nodes cannot start again");
+        } catch (IOException e) {
+            console.note("cannot write the removal into the cluster file (" + e + "); `tidepool seeds` does that too");
+        }
     }
 
     private void weighLoss(RemovalCost cost) {

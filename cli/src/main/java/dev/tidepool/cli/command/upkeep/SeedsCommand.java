@@ -13,9 +13,9 @@ import picocli.CommandLine.Command;
 
 @Command(
         name = "seeds",
-        header = "Write the present nodes' addresses into the cluster file.",
+        header = "Write the present nodes' addresses, and the removed nodes' names, into the cluster file.",
         description =
-                "Run it after nodes were removed or changed their addresses, and copy the file to every node and Java client. They need one seed that answers when they next start.")
+                "Run it after nodes were removed or changed their addresses, and copy the file to every node and Java client. They need one seed that answers when they next start. A node that the file names as removed does not start.")
 public final class SeedsCommand extends ClusterCommand {
     @Override
     public Integer call() throws IOException {
@@ -24,7 +24,7 @@ public final class SeedsCommand extends ClusterCommand {
                     .map(node -> new Node(
                             node.name(), node.site().zone(), node.site().rack(), node.machine(), node.address()))
                     .toList());
-            cluster.read().withSeeds(seeds).write(cluster.path());
+            cluster.read().withSeeds(seeds).withRemoved(operator.removedNodes()).write(cluster.path());
             console.result(
                     "wrote " + seeds.size() + " seeds; copy " + cluster.path() + " to every node and Java client",
                     Map.of("seeds", seeds));

@@ -1,0 +1,76 @@
+package dev.tidepool.cli.admin;
+
+import dev.tidepool.csv.BadInputException;
+import dev.tidepool.roster.RosterChange;
+import dev.tidepool.roster.ShutOuts;
+import dev.tidepool.topology.Names;
+import dev.tidepool.topology.Words;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+
+/** Brings a backup's servers, bars and revocations into a cluster. It never lets in a server that either shuts out. */
+final class Introduction {
+    private final Operator operator;
+    private final BackupFile.Heading backup;
+    private final RosterChange additions = new RosterChange().keepingKnownServers();
+
+    Introduction(Operator operator, BackupFile.Heading backup) {
+        this.operator = operator;
+        this.backup = backup;
+        backup.servers().forEach(additions::addServer);
+    }
+
+    /** Refuses what {@link #make} could not finish, and volumes' servers that would be unknown even then. */
+    void check(Collection<String> servers) {
+        String refusal = operator.fromRoster(additions::refusal);
+        if (refusal != null) {
+            throw new BadInputException("the backup's servers do not fit this cluster: " + refusal
+                    + ". Nothing was changed. Add them first, with their new labels, by `tidepool add-servers`");
+        }
+        List<String> unknown = operator.fromRoster(roster -> roster.missingServers(servers).stream()
+                .filter(server -> !Names.isStandIn(server) && !roster.removed(server))
+                .filter(server -> !backup.servers().containsKey(server))
+                .map(server -> "'" + server + "'")
+                .toList());
+        if (!unknown.isEmpty()) {
+            throw new BadInputException("there is no storage server named " + Words.some(unknown)
+                    + ". Nothing was changed. Correct the plan, or run `tidepool add-servers` first");
+        }
+    }
+
+    /** Returns what the operator must know of it. See {@link ShutOuts#missedBy} for the flag. */
+    List<String> make(boolean rosterMayBeOlder) {
+        ShutOuts saved = backup.shutOuts();
+        boolean sameCluster = backup.clusterId() == operator.connection.cluster.clusterId();
+        var open = new ArrayList<String>();
+        RosterChange missed = operator.fromRoster(roster -> {
+            roster.forEachServer((name, site) -> open.add(name));
+            open.removeIf(roster::shutOut);
+            return saved.missedBy(roster, sameCluster, rosterMayBeOlder);
+        });
+        // First and apart, as a change is not atomic, and a barred server must at no moment be merely known.
+        List<String> unreached = operator.change(missed);
+        operator.change(additions);
+
+        var notes = new ArrayList<String>();
+        operator.fromRoster(roster -> {
+            for (String server : open) {
+                if (roster.shutOut(server)) {
+                    notes.add("shut out, as in the backup: " + server
+                            + "; `tidepool bar` hands over any volumes that it had before this run");
+                } else if (saved.bars(server)) {
+                    notes.add("not barred, though the backup has a bar: " + server + ", which was unbarred here");
+                }
+            }
+            backup.servers().keySet().stream()
+                    .filter(roster::removed)
+                    .forEach(server -> notes.add("not added: " + server + ", which was removed"));
+            return notes;
+        });
+        if (!unreached.isEmpty()) {
+            notes.add(Words.some(unreached) + " will hear of the backup's bars and revocations only when they return");
+        }
+        return notes;
+    }
+}

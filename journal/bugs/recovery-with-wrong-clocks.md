@@ -1,0 +1,19 @@
+# A recovery trusts the clocks, and the operator's word on the copies
+
+**Found by** reasoning, when recovery was built. It is only narrowed.
+
+**How it shows.** If most nodes' clocks are slow together, a `restore` or `recover` can give out an epoch that a lost cell had granted.
+If the plan is not checked, it can name a copy that was dropped after the last state that is left.
+
+**What was fixed.** Every trace of a later time or epoch now counts. `recover --backup` checks the backup's date. Backups keep the cluster's
+first epoch. The new epoch is above every one in the backup and the survivors. The plan marks a record that is only a vote.
+
+**What cannot be fixed: epochs.** Take a backup made at time T, and a new cluster whose clocks all say T + 1 hour. In one history they are right, and
+this is the first restore. In the other, another cluster restored the same backup at T + 1 hour, ran for a day and was destroyed, and these clocks are a day slow.
+The backup, the disks and the clocks are the same. Any epoch that is a function of them is used twice in the second history. Refusing leaves no way to restore in the first.
+A random part could make a repeat unlikely, but the epoch would fall half of the time.
+
+**What cannot be fixed: copies.** Three survivors hold "epoch 1, primary s1, secondary s2". In one history the four lost members granted s1's promote, and in the other s2's.
+The survivors were cut off, and hold the same in both. Either choice loses blocks in one history. Only the storage servers know, so nothing changes until the operator names the copies.
+
+**Test.** `LimitsOfRecoveryTest` has the dropped copy as an expected failure, and `AgreedTimeTest` the clocks.

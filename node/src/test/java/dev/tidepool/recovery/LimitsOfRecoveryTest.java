@@ -1,0 +1,80 @@
+package dev.tidepool.recovery;
+
+import static dev.tidepool.env.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidepool.catalog.Page;
+import dev.tidepool.cell.Action;
+import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Seat;
+import dev.tidepool.cell.Transaction;
+import dev.tidepool.driver.Outcome;
+import dev.tidepool.node.Node;
+import dev.tidepool.repair.Pool;
+import dev.tidepool.roster.NodeRole;
+import dev.tidepool.roster.RosterChange;
+import dev.tidepool.testing.KnownBug;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+
+/** What no recovery can get right. See journal/bugs/up-starts-removed-nodes.md and recovery-with-wrong-clocks.md. */
+class LimitsOfRecoveryTest {
+    private final Pool pool = new Pool(1, 14, 7, 1, 1);
+    private final List<Integer> lost = pool.members(0).subList(0, Seat.MAJORITY);
+    private final List<Integer> survivors = pool.members(0).subList(Seat.MAJORITY, Seat.PER_CELL);
+    private final Node survivor = pool.at(survivors.get(0)).node();
+    private final CellState first = pool.answer(0, Transaction.READ).state();
+
+    @Test
+    void removedNodesThatHearNobodyGrantNothing() {
+        pool.change(new RosterChange().stopRepair(true));
+        removeLost();
+        pool.network.cut(lost::contains, node -> node > 0 && !lost.contains(node));
+        pool.network.cut(node -> node > 0 && !lost.contains(node), lost::contains);
+        pool.network.cut(node -> node < 0, survivors::contains);
+        lost.forEach(pool::start);
+        pool.clock.runFor(3 * SECOND);
+
+        Outcome promote = pool.run(0, new Action.Promote("s1", 1));
+        KnownBug.expect(
+                "up-starts-removed-nodes",
+                "a promote by removed nodes",
+                () -> assertThat(promote).as("a promote by removed nodes").isNotInstanceOf(Outcome.Answered.class));
+    }
+
+    @Test
+    void theSurvivorsNameTheLastPrimary() {
+        pool.change(new RosterChange().stopRepair(true));
+        pool.network.cut(node -> true, survivors::contains);
+        assertThat(pool.answer(0, new Action.Promote("s1", 1)).state().record().primary())
+                .isEqualTo("s1");
+        lost.forEach(pool::kill);
+        pool.clock.runFor(30 * SECOND);
+        pool.network.heal();
+        removeLost();
+
+        var salvage = new Salvage(new RollCall(survivor.rpc(), survivor.roster().view()), new CopiedSeats());
+        List<Wreck> wrecks =
+                pool.await(done -> salvage.examine(List.of(new Page.Volume("v0", first.location())), done));
+        KnownBug.expect(
+                "recovery-with-wrong-clocks",
+                "the plan's primary",
+                () -> assertThat(wrecks.get(0).image().record().primary())
+                        .as("the plan's primary")
+                        .isEqualTo("s1"));
+    }
+
+    private void removeLost() {
+        var removal = new RosterChange();
+        for (int node : lost) {
+            if (pool.running.containsKey(node)) {
+                pool.kill(node);
+            }
+            removal.setRole(
+                    Objects.requireNonNull(survivor.roster().view().node(node)).name(), NodeRole.REMOVED);
+        }
+        pool.change(removal);
+        pool.clock.runFor(SECOND);
+    }
+}

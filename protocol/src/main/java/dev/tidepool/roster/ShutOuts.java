@@ -1,0 +1,79 @@
+package dev.tidepool.roster;
+
+import dev.tidepool.gossip.Entry;
+import dev.tidepool.roster.Kind.Server;
+import dev.tidepool.roster.Kind.Setting;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/**
+ * A roster's bars, revocations and removed servers, as a backup keeps them. Their versions tell whether a cluster has
+ * lifted one since, or has gone back to before it, as after a restore from files.
+ *
+ * @param settings the bars and revocations
+ * @param barVersions by setting; an older backup has none
+ * @param removals the version of each removed server's entry
+ */
+public record ShutOuts(Map<String, String> settings, Map<String, Long> barVersions, Map<String, Long> removals) {
+    public static ShutOuts none() {
+        return new ShutOuts(new TreeMap<>(), new TreeMap<>(), new TreeMap<>());
+    }
+
+    public static ShutOuts of(RosterView view) {
+        ShutOuts found = none();
+        view.forEachSetting(name -> {
+            if (name.startsWith(RosterView.BAR_PREFIX)) {
+                found.barVersions.put(name, view.ledger.version(Kind.SETTING.key(name)));
+            } else if (!name.startsWith(RosterView.REVOKED_PREFIX)) {
+                return;
+            }
+            found.settings.put(name, Objects.requireNonNull(view.setting(name)));
+        });
+        Kind.SERVER.forEach(view.ledger, entry -> {
+            Server server = Server.read(entry.value().reader());
+            if (server.site() == null) {
+                found.removals.put(server.name(), entry.version());
+            }
+        });
+        return found;
+    }
+
+    public boolean bars(String server) {
+        return Boolean.parseBoolean(settings.get(RosterView.barSetting(server)));
+    }
+
+    /**
+     * What that roster has missed of these. It lifts nothing.
+     *
+     * @param sameCluster another cluster's server of the same name is not removed
+     * @param rosterMayBeOlder decides for a bar that has no version, where the roster has lifted one
+     */
+    public RosterChange missedBy(RosterView view, boolean sameCluster, boolean rosterMayBeOlder) {
+        var change = new RosterChange();
+        settings.forEach((name, value) -> {
+            long key = Kind.SETTING.key(name);
+            long own = view.ledger.version(key);
+            long version;
+            if (name.startsWith(RosterView.REVOKED_PREFIX)) {
+                version = Long.parseLong(value);
+                if (version <= view.number(name, 0)) {
+                    return;
+                }
+            } else {
+                version = barVersions.getOrDefault(name, rosterMayBeOlder ? own : 0);
+                if (!Boolean.parseBoolean(value) || value.equals(view.setting(name)) || version < own) {
+                    return;
+                }
+            }
+            change.adopt(new Entry(key, Math.max(version, own + 1), Kind.encode(new Setting(name, value))));
+        });
+        removals.forEach((name, version) -> {
+            long key = Kind.SERVER.key(name);
+            if (sameCluster && version > view.ledger.version(key)) {
+                change.adopt(new Entry(key, version, Kind.encode(new Server(name, null))));
+            }
+        });
+        return change;
+    }
+}

@@ -148,8 +148,10 @@ final class ShardService {
         shards.drive(shard, action, responder.priority(), outcome -> {
             if (outcome instanceof Outcome.Answered answered) {
                 responder.answer(Routed.of(answer.apply(answered)));
+            } else if (outcome.reason() == Outcome.Reason.OVERLOADED) {
+                responder.busy(hintMs());
             } else {
-                hint(responder);
+                responder.unable(hintMs());
             }
         });
     }
@@ -166,7 +168,7 @@ final class ShardService {
     private <R extends Writable> @Nullable Shard ownShard(int shardKey, Responder<Routed<R>> responder) {
         Shard shard = shards.find(shardKey);
         if (shard == null) {
-            hint(responder);
+            responder.unable(hintMs());
         } else if (shard.state() == null) {
             responder.answer(new Routed<>(null, map.inOrder(shard.location(), random)));
             return null;
@@ -174,7 +176,7 @@ final class ShardService {
         return shard;
     }
 
-    private void hint(Responder<?> responder) {
-        responder.busy(HINT_MS + random.nextInt(HINT_MS));
+    private int hintMs() {
+        return HINT_MS + random.nextInt(HINT_MS);
     }
 }

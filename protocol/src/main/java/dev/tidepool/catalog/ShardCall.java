@@ -110,9 +110,14 @@ final class ShardCall<Q extends Writable, R extends Writable> implements Rpc.Lis
 
     @Override
     public void busy(int node, long retryAfterNs) {
-        quietUntilNs.put(node, rpc.scheduler().nowNs() + retryAfterNs);
+        unable(node, retryAfterNs);
         lastHintNs = retryAfterNs;
         hints++;
+    }
+
+    @Override
+    public void unable(int node, long retryAfterNs) {
+        quietUntilNs.put(node, rpc.scheduler().nowNs() + retryAfterNs);
     }
 
     @Override

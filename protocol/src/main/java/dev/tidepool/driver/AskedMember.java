@@ -7,7 +7,12 @@ final class AskedMember extends MemberReply {
 
     long carriedSlot = -1;
 
+    /** It has said that it is overloaded. */
     boolean hinted;
+
+    /** It has asked to be left alone until {@link #quietUntilNs}, for whatever cause. */
+    boolean putOff;
+
     boolean refusesCredential;
     long quietUntilNs;
 

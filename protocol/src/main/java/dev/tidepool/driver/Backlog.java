@@ -357,6 +357,7 @@ final class Backlog {
 
     private void expire(Operation operation) {
         waiting.remove(operation);
+        proposer.onExpiry();
         long hintNs = proposer.overloadHintNs();
         if (hintNs > 0) {
             hintAlone(operation, hintNs);

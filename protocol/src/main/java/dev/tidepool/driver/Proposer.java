@@ -442,6 +442,13 @@ final class Proposer {
                 && (accept.heardMajority() || pressure() == Pressure.EXHAUSTED);
     }
 
+    /** A caller whose timeout is shorter than a call's patience must still find a moved cell, by its next try. */
+    void onExpiry() {
+        if (priority != Priority.BACKGROUND && phase != null && !phase.call().heardMajority()) {
+            onLost();
+        }
+    }
+
     /** The members may not be where the route says. */
     void onLost() {
         long nowNs = rpc.scheduler().nowNs();

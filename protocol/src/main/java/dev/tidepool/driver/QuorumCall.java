@@ -40,6 +40,9 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
     /** Client work with no reply at all is repeated to only this many members, in turn, until one of them is heard. */
     private static final int PROBED = 2;
 
+    /** Hints and queues may explain a silence, but prove nothing. So the route is doubted at this age, and at each doubling. */
+    private static final long FIRST_DOUBT_NS = 2 * Scheduler.SECOND;
+
     /** Builds the request. */
     interface Question<Q> {
         Q with(@Nullable CellState carried);
@@ -67,6 +70,7 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
     private boolean passesQueues;
 
     private long silenceNs = SILENCE_NS;
+    private long doubtAtAgeNs = FIRST_DOUBT_NS;
     private @Nullable AttestationRelay relay;
 
     QuorumCall(
@@ -271,9 +275,18 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
         AskedMember member = member(node);
         if (member != null) {
             member.hinted = true;
-            member.quietUntilNs = rpc.scheduler().nowNs() + retryAfterNs;
         }
         proposer.onHint(retryAfterNs);
+        unable(node, retryAfterNs);
+    }
+
+    @Override
+    public void unable(int node, long retryAfterNs) {
+        AskedMember member = member(node);
+        if (member != null) {
+            member.putOff = true;
+            member.quietUntilNs = rpc.scheduler().nowNs() + retryAfterNs;
+        }
         proposer.guard(this::askSpared);
     }
 
@@ -315,6 +328,10 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
     }
 
     private void askAgain() {
+        if (priority != Priority.BACKGROUND && ageNs() >= doubtAtAgeNs) {
+            doubtAtAgeNs = 2 * ageNs();
+            proposer.onLost();
+        }
         long dueNs = Math.max(passesQueues ? 0 : QUEUE_MARGIN * likelyDelayNs(), patienceNs());
         if (priority == Priority.FAILOVER) {
             dueNs = Math.max(dueNs, Math.min(SLOWER_THAN_OTHERS * slowestReplyNs(), 2 * SILENCE_NS));
@@ -367,7 +384,7 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
     }
 
     private void repeatTo(AskedMember member) {
-        if (!member.hinted || member.quietUntilNs - rpc.scheduler().nowNs() <= 0) {
+        if (!member.putOff || member.quietUntilNs - rpc.scheduler().nowNs() <= 0) {
             ask(member);
         }
     }

@@ -25,6 +25,9 @@ public final class ClientLimiter {
     /** A shorter silence is most likely a queue, and is waited out in the line. */
     private static final long LONG_SILENCE_NS = 500 * Scheduler.MS;
 
+    /** A flood also loses requests, and makes them wait for sockets and cores, which no node reports. */
+    private static final long UNREPORTED_NS = 3 * Scheduler.SECOND;
+
     /** Bounds memory. It is as many operations as a client admits, so only a node's driver can reach it. */
     private static final int MAX_HELD = 16_384;
 
@@ -234,8 +237,14 @@ public final class ClientLimiter {
          */
         public long hintNs() {
             long nowNs = scheduler.nowNs();
-            boolean overloaded = (queued && isHeld()) || retries.wasRecent(nowNs) || congestion.hasHeardOfAQueue();
+            boolean overloaded = (queued && isHeld()) || retries.wasRecent(nowNs) || queuesMayExplain(nowNs);
             return overloaded ? retries.bookRetryNs(1, nowNs) : 0;
+        }
+
+        /** A short queue somewhere does not explain why a round has been out for seconds. */
+        private boolean queuesMayExplain(long nowNs) {
+            long explainedNs = UNREPORTED_NS + MAX_GROWTH * congestion.longestRecentNs();
+            return congestion.hasHeardOfAQueue() && (isHeld() || nowNs - sinceNs < explainedNs);
         }
 
         /** Whether the round needs a new place to go on to these members, where its cell has turned out to be. */

@@ -29,6 +29,7 @@ public final class Congestion {
     private int lastNode;
     private int queuedInARow;
     private long anyQueueUntilNs;
+    private long longestQueueNs;
 
     Congestion(Scheduler scheduler) {
         this.scheduler = scheduler;
@@ -43,6 +44,7 @@ public final class Congestion {
         }
         if (priority == Priority.CLIENT) {
             lastNode = node;
+            longestQueueNs = Math.max(delayNs, longestRecentNs());
             anyQueueUntilNs = delayNs > 0 ? scheduler.nowNs() + MEMORY_NS + delayNs : anyQueueUntilNs;
             queuedInARow = report == null ? 0 : Math.min(queuedInARow + 1, WIDESPREAD);
         }
@@ -73,6 +75,11 @@ public final class Congestion {
     /** Whether any node has lately reported a queue of clients' requests. */
     public boolean hasHeardOfAQueue() {
         return anyQueueUntilNs - scheduler.nowNs() > 0;
+    }
+
+    /** The longest queue of clients' requests since there last was none to be heard of. */
+    public long longestRecentNs() {
+        return hasHeardOfAQueue() ? longestQueueNs : 0;
     }
 
     /** How long a client's request is likely to queue, if it needs only so many of these nodes. */

@@ -23,6 +23,9 @@ final class Envelope {
     /** Holds a {@link Denial}. Only a caller with a credential gets it. */
     static final int DENIED = 5;
 
+    /** Like {@link #BUSY}, for a cause other than overload. A party that cannot read it takes it for silence. */
+    static final int UNABLE = 6;
+
     private Envelope() {}
 
     static byte[] request(Method<?, ?> method, Priority priority, long exchange, Writable body) {

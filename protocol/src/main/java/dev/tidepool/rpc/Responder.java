@@ -72,10 +72,19 @@ public final class Responder<R extends Writable> {
         }
     }
 
-    /** Says that nothing was done, and when to try again. */
+    /** Says that nothing was done for overload, and when to try again. */
     public void busy(int retryAfterMs) {
+        putOff(Envelope.BUSY, retryAfterMs);
+    }
+
+    /** The same for any other cause, such as a failed disk or a shard without a quorum. */
+    public void unable(int retryAfterMs) {
+        putOff(Envelope.UNABLE, retryAfterMs);
+    }
+
+    private void putOff(int kind, int retryAfterMs) {
         counter.refused++;
-        send(Envelope.BUSY, out -> out.varint(Math.min(retryAfterMs, Dispatcher.MAX_HINT_MS)));
+        send(kind, out -> out.varint(Math.min(retryAfterMs, Dispatcher.MAX_HINT_MS)));
     }
 
     long exchange() {

@@ -189,9 +189,11 @@ public final class Rpc implements Network.ReplyListener {
         if (denial != null) {
             return () -> exchange.listener.denied(node, denial);
         }
-        if (kind == Envelope.BUSY) {
+        if (kind == Envelope.BUSY || kind == Envelope.UNABLE) {
             long retryAfterNs = in.upTo(Dispatcher.MAX_HINT_MS) * Scheduler.MS;
-            return () -> exchange.listener.busy(node, retryAfterNs);
+            return kind == Envelope.BUSY
+                    ? () -> exchange.listener.busy(node, retryAfterNs)
+                    : () -> exchange.listener.unable(node, retryAfterNs);
         }
         WireReader.require(kind == Envelope.NOT_UNDERSTOOD, "a reply is of an unknown kind");
         return () -> exchange.listener.notUnderstood(node);
@@ -203,6 +205,11 @@ public final class Rpc implements Network.ReplyListener {
 
         /** The node did nothing, and asks to be left alone for a while. */
         default void busy(int node, long retryAfterNs) {}
+
+        /** The same, and overload is not the cause. */
+        default void unable(int node, long retryAfterNs) {
+            busy(node, retryAfterNs);
+        }
 
         /** The node did nothing, as its release lacks the method or cannot read the request. */
         default void notUnderstood(int node) {}

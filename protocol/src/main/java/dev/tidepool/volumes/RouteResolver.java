@@ -26,6 +26,9 @@ final class RouteResolver implements Driver.Locator {
     /** The driver asks again twice a second, for as long as a cell stays lost. */
     private static final long LOCATE_TIMEOUT_NS = 450 * Scheduler.MS;
 
+    /** One for a redirect and one for the answer, and the waits for a few nodes that are gone. */
+    private static final int QUEUES_IN_A_LOOK_UP = 8;
+
     /** A member that knows no later location is usually right, and checking its word takes a quorum. */
     private static final int DOUBT_ONE_IN = 4;
 
@@ -88,7 +91,9 @@ final class RouteResolver implements Driver.Locator {
 
     /** Any member's word will do for a later location. If it has none, or names another cell, it may be behind. */
     private void locate(Route route, Priority priority, boolean fresh) {
-        catalog.relocate(route.name(), fresh, priority, LOCATE_TIMEOUT_NS, reply -> {
+        long timeoutNs =
+                LOCATE_TIMEOUT_NS + QUEUES_IN_A_LOOK_UP * rpc.congestion().latestNs();
+        catalog.relocate(route.name(), fresh, priority, timeoutNs, reply -> {
             Entries entries = reply.answer();
             if (entries == null) {
                 return;

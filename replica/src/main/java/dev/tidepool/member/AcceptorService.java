@@ -104,7 +104,7 @@ final class AcceptorService {
             case NEVER_FOR_DISK -> responder.busy(SLOW_DISK_HINT_MS);
             case NEVER_FOR_BAR -> responder.veto(Denial.VETOED);
             case NEVER_FOR_ROSTER -> responder.veto(Denial.DEFERRED);
-            case NEVER_FOR_FAULT -> responder.busy(Replicas.FAULTY_RETRY_MS);
+            case NEVER_FOR_FAULT -> responder.unable(Replicas.FAULTY_RETRY_MS);
         }
     }
 

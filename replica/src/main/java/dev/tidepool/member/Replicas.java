@@ -232,7 +232,7 @@ public final class Replicas {
             if (store.fault() == null) {
                 handler.accept(request, responder);
             } else {
-                responder.busy(FAULTY_RETRY_MS);
+                responder.unable(FAULTY_RETRY_MS);
             }
         };
     }

@@ -3,6 +3,7 @@ package dev.tidepool.catalog;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Location;
+import dev.tidepool.cell.Transaction;
 import dev.tidepool.driver.Driver;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
@@ -62,6 +63,11 @@ final class LocalShards {
             location = state.location();
         }
         return new Shard(shardKey % map.count(), location, location.nodes().contains(replicas.node()) ? state : null);
+    }
+
+    /** Reads a volume's cell. */
+    void read(Route volume, Priority priority, Consumer<Outcome> done) {
+        driver.submit(volume, new Request(Transaction.READ, priority, DRIVE_TIMEOUT_NS), done);
     }
 
     /** Starts from the local state, so that the members' replies carry none. */

@@ -9,9 +9,11 @@ import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Amend;
 import dev.tidepool.cell.Amendment;
 import dev.tidepool.cell.CatalogEntry;
+import dev.tidepool.cell.Location;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.Verdict;
 import dev.tidepool.driver.Outcome;
+import dev.tidepool.driver.Route;
 import dev.tidepool.roster.Protocol;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Responder;
@@ -19,6 +21,7 @@ import dev.tidepool.wire.Writable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +49,7 @@ final class ShardService {
     void serve(Dispatcher dispatcher) {
         dispatcher.serve(CatalogMethods.LOOK_UP, this::onLookUp);
         dispatcher.serve(CatalogMethods.AMEND, this::onAmend);
+        dispatcher.serve(CatalogMethods.BURY, this::onBury);
         dispatcher.serve(CatalogMethods.PUBLISH, this::onPublish);
         dispatcher.serve(CatalogMethods.LIST, this::onList);
     }
@@ -94,6 +98,28 @@ final class ShardService {
                                 ? new Amendment.Dismiss(disown.name(), disown.cell())
                                 : each)
                         .toList());
+    }
+
+    private void onBury(LookUp request, Responder<Routed<Entries>> responder) {
+        List<String> name = request.names().subList(0, 1);
+        Shard shard = ownShardOf(name, responder);
+        if (shard == null) {
+            return;
+        }
+        Consumer<Action> finish = action -> drive(shard, action, responder, driven -> entriesAfter(driven, name));
+        Location location = localEntries(shard, name).get(0).location();
+        if (location == null) {
+            finish.accept(Transaction.READ);
+            return;
+        }
+        shards.read(
+                new Route(name.get(0), location, null),
+                responder.priority(),
+                read -> finish.accept(
+                        read instanceof Outcome.Answered answered
+                                        && answered.state().deleted()
+                                ? new Amend(List.of(Amendment.Bury.of(answered.state())))
+                                : Transaction.READ));
     }
 
     private void onPublish(Amendments request, Responder<Routed<Entries>> responder) {

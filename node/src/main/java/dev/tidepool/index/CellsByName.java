@@ -29,11 +29,11 @@ final class CellsByName {
         return found.build().toArray();
     }
 
-    void add(String name, long cell) {
+    void add(int hash, long cell) {
         if (taken >= hashes.length / 4 * 3) {
             rebuild();
         }
-        put(hashOf(name), cell);
+        put(hash, cell);
     }
 
     void remove(String name, long cell) {
@@ -85,7 +85,8 @@ final class CellsByName {
         return slot + 1 == hashes.length ? 0 : slot + 1;
     }
 
-    private static int hashOf(String name) {
+    /** It is stored, so it never changes. */
+    static int hashOf(String name) {
         return (int) Names.hash(name) | 1;
     }
 }

@@ -9,17 +9,20 @@ import dev.tidepool.env.Scheduler;
 import dev.tidepool.member.PassPace;
 import dev.tidepool.member.Replica;
 import dev.tidepool.member.Replicas;
+import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.store.Store;
 import dev.tidepool.store.Table;
+import dev.tidepool.wire.WireReader;
+import dev.tidepool.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Asks the catalog about each of a node's cells once, in the background, and remembers those that it names. */
+/** Asks the catalog about each of a node's cells once, in the background, and saves those that it names. */
 public final class NameIndex implements Replicas.Listener {
     private static final int NAMES_PER_LOOK_UP = 64;
 
@@ -36,6 +39,8 @@ public final class NameIndex implements Replicas.Listener {
 
     private static final int MAX_DOUBLINGS = 7;
 
+    private static final long SAVE_AGAIN_NS = 10 * Scheduler.SECOND;
+
     private final Store store;
     private final Replicas replicas;
     private final RosterView roster;
@@ -45,6 +50,7 @@ public final class NameIndex implements Replicas.Listener {
     private final CellsByName named = new CellsByName();
     private final Map<Integer, List<Unconfirmed>> byShard = new LinkedHashMap<>();
     private boolean scanning = true;
+    private boolean unsaved;
     private int lookUps;
 
     private record Unconfirmed(long cell, int tries) {}
@@ -63,6 +69,20 @@ public final class NameIndex implements Replicas.Listener {
         this.scheduler = scheduler;
         this.pace = pace;
         replicas.listen(this);
+        load();
+    }
+
+    /** At once, as a node that starts behind a cut may never settle. */
+    private void load() {
+        var dropped = new ArrayList<Long>();
+        store.scan(Table.NAMED, 0, Integer.MAX_VALUE, (cell, row) -> {
+            if (store.get(Table.REPLICAS, cell) == null) {
+                dropped.add(cell);
+            } else {
+                named.add(new WireReader(row).int32(), cell);
+            }
+        });
+        dropped.forEach(cell -> store.remove(Table.NAMED, cell));
     }
 
     /** Where a cell is that has had this name. Like any cached location, it may be stale. */
@@ -94,6 +114,7 @@ public final class NameIndex implements Replicas.Listener {
         if (state != null) {
             named.remove(state.name(), cell);
         }
+        store.remove(Table.NAMED, cell);
     }
 
     /** Begins its work. Nothing is asked until the end of the scan, so that each shard is asked about all its cells at once. */
@@ -119,7 +140,10 @@ public final class NameIndex implements Replicas.Listener {
     private void enqueue(Unconfirmed each) {
         CellState state = replicas.state(each.cell());
         int shards = Shards.count(roster);
-        if (state != null && isInUse(state) && shards > 0) {
+        byte[] saved = store.get(Table.NAMED, each.cell());
+        if (saved != null) {
+            named.add(new WireReader(saved).int32(), each.cell());
+        } else if (state != null && isInUse(state) && shards > 0) {
             byShard.computeIfAbsent(Shards.keyOf(state.name()) % shards, shard -> new ArrayList<>())
                     .add(each);
         }
@@ -170,10 +194,37 @@ public final class NameIndex implements Replicas.Listener {
                 again.computeIfAbsent(each.tries(), tries -> new ArrayList<>())
                         .add(new Unconfirmed(each.cell(), each.tries() + 1));
             } else if (store.get(Table.REPLICAS, each.cell()) != null) {
-                named.add(names.get(i), each.cell());
+                remember(CellsByName.hashOf(names.get(i)), each.cell());
             }
         }
         again.values().forEach(this::confirmLater);
+    }
+
+    private void remember(int hash, long cell) {
+        named.add(hash, cell);
+        if (canSave()) {
+            store.put(Table.NAMED, cell, new WireWriter().int32(hash).toArray());
+        } else if (!unsaved) {
+            unsaved = true;
+            scanOnceAbleToSave();
+        }
+    }
+
+    /** These rows must never be what fills a node. */
+    private boolean canSave() {
+        return roster.protocol() >= Protocol.V4
+                && store.fault() == null
+                && replicas.limits().shortage() == null;
+    }
+
+    private void scanOnceAbleToSave() {
+        if (canSave() && !scanning) {
+            unsaved = false;
+            scanning = true;
+            scan();
+        } else {
+            scheduler.after(SAVE_AGAIN_NS, this::scanOnceAbleToSave);
+        }
     }
 
     private static boolean isInUse(CellState state) {

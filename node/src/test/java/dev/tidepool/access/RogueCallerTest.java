@@ -75,7 +75,7 @@ class RogueCallerTest {
     }
 
     /** Prepare, accept, decide, the node list, look-up, refresh, watch, echo, the time, attest, relay and a server's standing. */
-    private static final Integer[] READERS = {1, 2, 3, 21, 22, 40, 44, 46, 94, 99, 111, 112, 119};
+    private static final Integer[] READERS = {1, 2, 3, 21, 22, 40, 44, 46, 70, 94, 99, 111, 112, 119};
 
     /** Listing, reports of waits, finding a server, and receipts. */
     private static final Integer[] SERVERS = {45, 47, 86, 95, 110};

@@ -4,8 +4,10 @@ import static dev.tidepool.access.Guarded.batchOf;
 import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidepool.catalog.CatalogClient;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Batch;
+import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Command;
 import dev.tidepool.cell.Condition;
 import dev.tidepool.cell.Membership;
@@ -28,6 +30,7 @@ import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Denial;
 import dev.tidepool.rpc.Priority;
+import dev.tidepool.testing.KnownBug;
 import dev.tidepool.volumes.Volumes;
 import dev.tidepool.wire.Bytes;
 import java.util.List;
@@ -155,6 +158,23 @@ class SoundCallersTest {
 
     @Test
     void membersFinishASlotForAReaderThatWouldNeedABallot() {
+        leaveASlotThatNeedsABallot();
+        assertThat(cluster.reader().answer(Transaction.READ).record().secondary())
+                .isEqualTo("s3");
+    }
+
+    @Test
+    void readerThatWouldNeedABallotIsAnsweredWithNoWordBetweenNodes() {
+        cluster.cutNodesFromEachOther();
+        leaveASlotThatNeedsABallot();
+        Outcome read = cluster.reader().run(Transaction.READ);
+        KnownBug.expect(
+                "reader-needs-members-to-meet",
+                "NO_MAJORITY",
+                () -> assertThat(read).isInstanceOf(Outcome.Answered.class));
+    }
+
+    private void leaveASlotThatNeedsABallot() {
         cluster.plant(
                 members.subList(0, 3), Consensus.ACCEPT, new Accept(cluster.cell, 1, new Vote(DEAD, ATTACH_S3), null));
         cluster.plant(
@@ -162,8 +182,6 @@ class SoundCallersTest {
                 Consensus.ACCEPT,
                 new Accept(cluster.cell, 1, new Vote(new Ballot(6, 2), ATTACH_S3), null));
         cluster.plant(members, Consensus.PREPARE, new Prepare(cluster.cell, 0, new Ballot(9, 2), 1, null, null));
-        assertThat(cluster.reader().answer(Transaction.READ).record().secondary())
-                .isEqualTo("s3");
     }
 
     @Test
@@ -187,6 +205,34 @@ class SoundCallersTest {
         cluster.pool.clock.after(
                 SECOND, () -> operator.submit("v0", Request.of(Transaction.READ, SECOND), outcome -> {}));
         assertThat(reasonOf(cluster.reader().run(Transaction.READ))).isEqualTo(Outcome.Reason.GONE);
+    }
+
+    @Test
+    void credentialHasADeadDeletersWorkFinished() {
+        cluster.pool.change(new RosterChange().stopRepair(true));
+        cluster.pool.answer(0, new Action.Delete());
+        assertThat(reasonOf(cluster.reader().run(Transaction.READ))).isEqualTo(Outcome.Reason.GONE);
+        assertThat(reasonOf(cluster.server("s1").run(new Action.Promote("s1", 1))))
+                .isEqualTo(Outcome.Reason.GONE);
+    }
+
+    @Test
+    void credentialCannotHaveALiveVolumeBuried() {
+        CellState live = cluster.pool.newest(cluster.cell);
+        var forged = new CellState(
+                live.cell(),
+                live.slot() + 1,
+                live.membership(),
+                live.name(),
+                live.record(),
+                0,
+                true,
+                live.keys(),
+                live.receipts());
+        CatalogClient catalog = cluster.server("s0").volumes.catalog();
+        assertThat(cluster.pool.<CatalogClient.Fate>await(
+                        done -> catalog.settle(forged, Priority.CLIENT, SECOND, done)))
+                .isEqualTo(CatalogClient.Fate.NAMED);
     }
 
     @Test

@@ -15,7 +15,9 @@ import dev.tidepool.creation.Creator;
 import dev.tidepool.creation.NewVolume;
 import dev.tidepool.node.Node;
 import dev.tidepool.repair.Pool;
+import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.RosterChange;
+import dev.tidepool.store.Table;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -66,6 +68,34 @@ class NameIndexTest {
         pool.clock.runFor(5 * SECOND);
         pool.network.heal();
         pool.within(30 * SECOND, () -> late.size() == VOLUMES);
+    }
+
+    @Test
+    void findsItsCellsAfterARestartBehindACut() {
+        pool.within(30 * SECOND, () -> index.size() == VOLUMES);
+        node.replicas().drop(pool.routes.get(0).cell());
+        assertThat(pool.at(pool.id(0)).store().size(Table.NAMED)).isEqualTo(VOLUMES - 1);
+        pool.network.isolate(id -> id == pool.id(0));
+        pool.clock.runFor(5 * SECOND);
+        pool.kill(pool.id(0));
+        pool.start(pool.id(0));
+
+        NameIndex restarted = pool.at(pool.id(0)).node().indexNames();
+        IntStream.range(1, VOLUMES)
+                .forEach(i -> assertThat(restarted.find("v" + i))
+                        .isEqualTo(pool.routes.get(i).location()));
+    }
+
+    @Test
+    void savesNothingUntilAnUpgradeIsFinished() {
+        Pool held = Pool.heldAtV2(1, 7, 7, 20);
+        Pool.Running first = held.at(held.id(0));
+        NameIndex early = first.node().indexNames();
+        held.within(30 * SECOND, () -> early.size() == 20);
+        assertThat(first.store().size(Table.NAMED)).isZero();
+
+        held.change(new RosterChange().raiseProtocol(Protocol.V4));
+        held.within(30 * SECOND, () -> first.store().size(Table.NAMED) == 20);
     }
 
     /** Its look-ups are a datagram for each shard, which after a zone's power cut would crowd out the renewal. */

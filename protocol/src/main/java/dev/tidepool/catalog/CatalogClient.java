@@ -32,6 +32,9 @@ public final class CatalogClient {
     /** Also for every write, since two members that drive the same one only get in each other's way. */
     private static final long PATIENT_HEDGE_NS = 250 * Scheduler.MS;
 
+    /** Nodes of 0.5.0 lack the method. Their caller needs time left to see that another has freed the name. */
+    private static final long BURIAL_NS = Scheduler.SECOND;
+
     private final Rpc rpc;
     private final Contacts contacts;
 
@@ -97,7 +100,7 @@ public final class CatalogClient {
             List<Amendment> amendments, Priority priority, long timeoutNs, Consumer<CatalogReply<Entries>> done) {
         int key = Shards.keyOf(amendments.get(0).name());
         if (rpc.claims() != null) {
-            // No credential may. Whoever deleted the volume frees its name, or else repair does.
+            // No credential may.
             rpc.scheduler().soon(() -> done.accept(new CatalogReply<>(null, Effort.NONE, 0)));
             return;
         }
@@ -112,7 +115,7 @@ public final class CatalogClient {
         Invariant.check(!state.isSystem(), "the catalog does not list system cells");
         Amendment amendment =
                 state.deleted() ? Amendment.Bury.of(state) : new Amendment.Disown(state.name(), state.cell());
-        amend(List.of(amendment), priority, timeoutNs, reply -> {
+        Consumer<CatalogReply<Entries>> judge = reply -> {
             Entries entries = reply.answer();
             if (entries == null || entries.full()) {
                 done.accept(Fate.UNKNOWN);
@@ -121,7 +124,14 @@ public final class CatalogClient {
             } else {
                 done.accept(entries.first().location() == null || state.deleted() ? Fate.DISOWNED : Fate.RIVALLED);
             }
-        });
+        };
+        if (state.deleted() && rpc.claims() != null) {
+            var request = new LookUp(List.of(state.name()), true);
+            int key = Shards.keyOf(state.name());
+            askPatiently(CatalogMethods.BURY, request, key, priority, Math.min(timeoutNs, BURIAL_NS), judge);
+        } else {
+            amend(List.of(amendment), priority, timeoutNs, judge);
+        }
     }
 
     /** Lists a shard's volumes whose names come after the given one. Start with shard 0 and the empty name. */

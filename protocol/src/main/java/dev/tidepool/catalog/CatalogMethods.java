@@ -30,6 +30,10 @@ final class CatalogMethods {
     static final Method<LookUp, Routed<Found>> REFRESH =
             new Method<>(44, "catalog.refresh", LookUp::read, Routed.reader(Found::read)).openTo(Role.READER);
 
+    /** Frees the first name if its cell is deleted. The shard's member reads that for itself, so any caller may ask. */
+    static final Method<LookUp, Routed<Entries>> BURY =
+            new Method<>(70, "catalog.bury", LookUp::read, Routed.reader(Entries::read)).openTo(Role.READER);
+
     private CatalogMethods() {}
 
     record LookUp(List<String> names, boolean fresh) implements Writable {

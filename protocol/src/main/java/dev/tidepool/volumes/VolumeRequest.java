@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One request for a volume by name. It takes effect at most once, however many cells the name goes through. */
 final class VolumeRequest {
-    /** For a party that may not finish a deletion, and waits for another to. */
+    /** For a party that could not have a deletion finished. */
     private static final long BURIAL_POLL_NS = 100 * Scheduler.MS;
 
     private final Scheduler scheduler;

@@ -13,7 +13,9 @@ public enum Table {
     /** By node: the last ticks heard from each node of which this one is a witness. */
     WITNESSED(5),
     /** The protocol level, once it is above the first. */
-    PROTOCOL(6);
+    PROTOCOL(6),
+    /** By cell: the hash of its name, once the catalog has named it. It needs level 4. */
+    NAMED(7);
 
     private final int code;
 

@@ -14,11 +14,13 @@ import dev.tidepool.topology.Names;
 import dev.tidepool.topology.Site;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Creates volumes, one or millions. Callbacks run on the loop, never from within the call. */
 public final class Creator {
-    private static final long DEFAULT_TIMEOUT_NS = 10 * Scheduler.SECOND;
+    /** For each question to the catalog, where a creation has no deadline. */
+    private static final long QUESTION_TIMEOUT_NS = 5 * Scheduler.SECOND;
 
     /** Open volumes for each node, among all creators: enough to fill its messages while others wait for the catalog. */
     private static final int WINDOW_PER_NODE = 128;
@@ -77,16 +79,20 @@ public final class Creator {
     }
 
     public void create(NewVolume volume, Request.@Nullable Key key, Consumer<Creation> done) {
-        create(volume, key, DEFAULT_TIMEOUT_NS, done);
+        start(volume, key, () -> QUESTION_TIMEOUT_NS, done);
     }
 
     /** With a key, a late try never brings back a volume that an earlier one created. */
     public void create(NewVolume volume, Request.@Nullable Key key, long timeoutNs, Consumer<Creation> done) {
         var deadline = new Deadline<>(scheduler, timeoutNs, Creation.LATE, done);
+        start(volume, key, deadline::leftNs, deadline);
+    }
+
+    private void start(NewVolume volume, Request.@Nullable Key key, LongSupplier timeoutNs, Consumer<Creation> done) {
         scheduler.soon(() -> {
-            ShardJob.Order order = order(volume, key, deadline);
+            ShardJob.Order order = order(volume, key, done);
             if (order != null) {
-                new ShardJob(single, List.of(order), deadline::leftNs, served -> {}).run();
+                new ShardJob(single, List.of(order), timeoutNs, served -> {}).run();
             }
         });
     }

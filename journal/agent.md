@@ -62,4 +62,4 @@ With 16 real nodes and the uplink of a 4-node rack cut, a gateway in that rack g
 the index. An agent that was killed, and started behind that cut, granted 200 too. The look-ups cost something: 100,000 volumes on
 9 nodes were created in 3.8 s twice, against 3.0 and 3.5 s with no gateways at all.
 
-The index is in memory, so a node that restarts behind a cut needs the catalog again. Only nodes with a gateway keep one.
+The index was in memory only, until [a restart behind a cut](bugs/restarted-node-forgets-its-cells.md) was mended. Only nodes with a gateway keep one.

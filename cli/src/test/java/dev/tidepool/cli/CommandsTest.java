@@ -102,7 +102,9 @@ class CommandsTest {
         assertThat(expiryOf("token server s1 --days 90"))
                 .isCloseTo(Instant.now().plus(90, DAYS), within(1, HOURS));
         run("token server s1").exitsWith(Exit.BAD_INPUT);
-        assertThat(run("up").exitsWith(Exit.OK)).contains("/#token=tp1.monitor.");
+        assertThat(run("up").exitsWith(Exit.OK))
+                .containsPattern("https://\\S+/#token=tp1.monitor.")
+                .doesNotContain("http://");
     }
 
     private static Instant expiryOf(String command) {

@@ -44,6 +44,14 @@ class CredentialsTest {
             }
             yard.run("credential issue reader hosts --days 90 --renew").exitsWith(Exit.BAD_INPUT);
             yard.ok("credential issue server --all --days 30 --out", folder);
+            Path ofLongNames = folder.resolve("long");
+            String longName = "服".repeat(40);
+            yard.ok("credential issue reader " + longName + "1 " + longName + "2 --days 30 --out", ofLongNames);
+            try (Stream<Path> files = Files.list(ofLongNames)) {
+                assertThat(files)
+                        .hasSize(2)
+                        .allSatisfy(file -> as(file, "read v0").exitsWith(Exit.OK));
+            }
             yard.ok("credential issue reader ../hosts --days 30 --out", folder);
             Path s1 = folder.resolve("s1.credential");
             Path s2 = folder.resolve("s2.credential");
@@ -137,13 +145,19 @@ class CredentialsTest {
             yard.ok("down --node n4,n5,n6,n7");
             assertThat(yard.run("credential revoke server s1").exitsWith(Exit.UNKNOWN))
                     .contains("revoke them again");
+            for (String issue :
+                    List.of("token server s1 --days 1", "credential issue server s1 --days 1 --out " + folder)) {
+                Run doubtful = yard.run(issue);
+                doubtful.exitsWith(Exit.UNKNOWN);
+                assertThat(doubtful.err()).contains("earlier revocation");
+            }
             Run off = yard.run("vouch --standing off");
             off.exitsWith(Exit.UNKNOWN);
             assertThat(off.err()).contains("restored disk");
             yard.start(4, 5);
             yard.awaitOk("read v0");
-            assertThat(yard.run("credential revoke server s1").exitsWith(Exit.UNKNOWN))
-                    .contains("take the tokens");
+            assertThat(yard.ok("credential revoke server s1")).contains("so are the tokens");
+            yard.ok("token server s1 --days 1");
             yard.ok("credential revoke reader hosts");
             yard.ok("vouch --standing off");
             yard.start(6, 7);

@@ -36,6 +36,8 @@ final class CredentialKeeper implements UnaryOperator<AccessFile> {
 
     private static final long RENEW_AGAIN_NS = 10 * Scheduler.SECOND;
 
+    private static final long WEIGH_AGAIN_NS = 10 * Scheduler.SECOND;
+
     private final ClientLoop home;
     private final Refusals refusals;
     private final @Nullable KeptCredential copy;
@@ -46,7 +48,11 @@ final class CredentialKeeper implements UnaryOperator<AccessFile> {
     /** The other one that is at hand. It is tried while it is new, and whenever the one in use is refused. */
     private @Nullable Credential spare;
 
+    /** The one that was last in use, while some nodes still take it. */
+    private @Nullable Credential givenUp;
+
     private boolean spareIsNew;
+    private long weighedNs;
     private long reviewedNs;
     private long renewAtNs;
     private long retryPauseNs = RENEW_AGAIN_NS;
@@ -77,30 +83,73 @@ final class CredentialKeeper implements UnaryOperator<AccessFile> {
         }
         long sinceNs = reviewedNs;
         reviewedNs = home.eventLoop().nowNs();
-        if (spare != null && (spareIsNew || home.eventLoop().call(() -> refusals.since(sinceNs) != null))) {
+        if (spare != null && spareIsNew) {
             tryOut(spare);
-        } else if (copy != null && reviewedNs - renewAtNs >= 0) {
+            return inUse;
+        }
+        if (spare != null && (awaitsGiven() || home.eventLoop().call(() -> refusals.since(sinceNs) != null))) {
+            weigh(spare);
+        }
+        if (copy != null && reviewedNs - renewAtNs >= 0) {
             renew(copy);
         }
         return inUse;
     }
 
     private void tryOut(Credential candidate) {
-        Ending<PathProbe.Echo> ending = ask(candidate, PathProbe.ECHO, PathProbe.Echo.EMPTY);
+        Ending<PathProbe.Echo> ending = ask(someNodes(), candidate, PathProbe.ECHO, PathProbe.Echo.EMPTY)
+                .join();
         if (ending.reply != null) {
-            spare = inUse.credential();
-            inUse = inUse.with(candidate);
-            renewAtNs = reviewedNs;
-        } else if (ending.refusal != null && spareIsNew) {
+            changeOver(candidate);
+        } else if (ending.refusal != null) {
             ClientLog.log(
                     Level.WARNING,
                     "Keeping the old keys: nodes refuse " + candidate + ", as " + ending.refusal.because());
         }
-        spareIsNew &= ending.reply == null && ending.refusal == null;
+        spareIsNew = ending.reply == null && ending.refusal == null;
+    }
+
+    /** Whether the file's credential was given up, and it is time to try it again. */
+    private boolean awaitsGiven() {
+        return given.equals(givenUp) && given.equals(spare) && reviewedNs - weighedNs >= WEIGH_AGAIN_NS;
+    }
+
+    /** One node's refusal says little, as its own keys may be wrong. So it takes a majority to leave a credential, or to return. */
+    private void weigh(Credential candidate) {
+        weighedNs = reviewedNs;
+        List<Integer> nodes = someNodes();
+        var ofInUse = probe(nodes, inUse.credential());
+        long taking = taking(probe(nodes, candidate));
+        long keeping = taking(ofInUse);
+        boolean returning = candidate.equals(givenUp) && candidate.equals(given);
+        if (returning ? 2 * taking > keeping : taking > 2 * keeping) {
+            givenUp = keeping > 0 ? inUse.credential() : null;
+            changeOver(candidate);
+        } else if (taking == 0 && keeping > 0) {
+            givenUp = null; // Further probes would show as a lockout.
+        }
+    }
+
+    private List<CompletableFuture<Ending<PathProbe.Echo>>> probe(List<Integer> nodes, Credential as) {
+        return nodes.stream()
+                .map(node -> ask(List.of(node), as, PathProbe.ECHO, PathProbe.Echo.EMPTY))
+                .toList();
+    }
+
+    private static long taking(List<CompletableFuture<Ending<PathProbe.Echo>>> probes) {
+        return probes.stream().filter(probe -> probe.join().reply != null).count();
+    }
+
+    private void changeOver(Credential candidate) {
+        spare = inUse.credential();
+        inUse = inUse.with(candidate);
+        renewAtNs = reviewedNs;
     }
 
     private void renew(KeptCredential into) {
-        Renewal.Offer offer = ask(inUse.credential(), Renewal.METHOD, Renewal.Proof.of(inUse.credential())).reply;
+        Renewal.Offer offer = ask(someNodes(), inUse.credential(), Renewal.METHOD, Renewal.Proof.of(inUse.credential()))
+                .join()
+                .reply;
         if (offer != null) {
             inUse = inUse.with(offer.appliedTo(inUse.credential()));
             saved = inUse.credential().equals(saved) || into.save(inUse) ? inUse.credential() : saved;
@@ -110,28 +159,29 @@ final class CredentialKeeper implements UnaryOperator<AccessFile> {
         retryPauseNs = offer != null ? RENEW_AGAIN_NS : Math.min(2 * retryPauseNs, RENEW_EVERY_NS);
     }
 
-    /** Asks a few nodes as a party of its own, so that a refusal is not taken for one of the credential in use. */
-    private <Q extends Writable, R extends Writable> Ending<R> ask(Credential as, Method<Q, R> method, Q request) {
+    /** Asks the nodes in turn as a party of its own, so that a refusal is not taken for one of the credential in use. */
+    private <Q extends Writable, R extends Writable> CompletableFuture<Ending<R>> ask(
+            List<Integer> nodes, Credential as, Method<Q, R> method, Q request) {
         var ending = new CompletableFuture<Ending<R>>();
         home.run(() -> {
             Party party = home.transport().client(null, as);
             var rpc = new Rpc(party, home.eventLoop(), home.rpc().random());
             long startNs = home.eventLoop().nowNs();
-            rpc.ask(someNodes(), method, Priority.CLIENT, request, PATIENCE_NS, reply -> {
+            rpc.ask(nodes, method, Priority.CLIENT, request, PATIENCE_NS, reply -> {
                 party.close();
                 ending.complete(new Ending<>(reply, rpc.refusals().since(startNs)));
             });
         });
         // The loop may be closed meanwhile.
-        return ending.completeOnTimeout(new Ending<>(null, null), 2 * PATIENCE_NS, TimeUnit.NANOSECONDS)
-                .join();
+        return ending.completeOnTimeout(new Ending<>(null, null), 2 * PATIENCE_NS, TimeUnit.NANOSECONDS);
     }
 
     private List<Integer> someNodes() {
-        var nodes = new ArrayList<>(
-                home.directory().loaded()
-                        ? home.directory().nodeIds()
-                        : home.cluster().seedIds());
+        List<Integer> nodes = home.eventLoop()
+                .call(() -> new ArrayList<>(
+                        home.directory().loaded()
+                                ? home.directory().nodeIds()
+                                : home.cluster().seedIds()));
         Collections.shuffle(nodes);
         return nodes.subList(0, Math.min(Seat.PER_CELL, nodes.size()));
     }

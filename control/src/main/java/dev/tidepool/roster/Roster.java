@@ -11,8 +11,10 @@ import dev.tidepool.rpc.Rpc;
 import dev.tidepool.store.Store;
 import dev.tidepool.store.Trust;
 import dev.tidepool.topology.NodeInfo;
+import dev.tidepool.wire.Writable;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A node's own copy of the roster: stored, gossiped, and kept truthful about the node itself. */
@@ -29,6 +31,7 @@ public final class Roster {
     private final Freshness freshness;
     private final ServerLookUp servers;
     private final OwnEntries own;
+    private final Introduction introduction;
 
     /** Loads the stored copy. The network must know the addresses of the seeds, which may include this node. */
     public Roster(NodeInfo self, List<Integer> seeds, Store store, Trust trust, Rpc rpc, Dispatcher dispatcher) {
@@ -53,10 +56,19 @@ public final class Roster {
         var peers = new Members(self.id(), this.seeds, view);
         gossip = new Gossip(rpc, dispatcher, RosterMethods.TOPIC, ledger, peers);
         freshness = new Freshness(self.id(), view);
-        freshness.onCurrent(rows::markCurrent);
+        freshness.onCurrent(this::markIfCurrent);
         gossip.onLevel(freshness::levelWith);
         gossip.hurryWith(freshness::awaits);
-        dispatcher.serve(RosterMethods.SAVE, this::save);
+        dispatcher.serve(RosterMethods.SAVE, (page, responder) -> save(page, responder, RosterMethods.Saved::new));
+        dispatcher.serve(
+                Introduction.METHOD,
+                (page, responder) -> save(page, responder, newer -> new Introduction.Held(rows.known())));
+        introduction = new Introduction(self.id(), view, rpc, this::markKnown);
+        dispatcher.serve(TokenFacts.METHOD, (query, responder) -> {
+            if (whole()) {
+                responder.answer(TokenFacts.of(query.server(), view));
+            }
+        });
         Charter.serve(store, dispatcher);
         servers = new ServerLookUp(this, seeds, rpc, dispatcher);
         own = new OwnEntries(self, trust, rpc.scheduler(), view);
@@ -65,12 +77,31 @@ public final class Roster {
     /** Begins to gossip. The address book must follow {@link #view} before the loop next runs. */
     public void start() {
         gossip.start(rows.whole(), () -> {
-            rows.markWhole();
-            own.rosterIsWhole();
+            // Listed before it ever ran: an operator's change has saved it on four nodes.
+            rows.markWhole(view.node(self.id()) != null && view.incarnation(self.id()) == 0);
+            announce();
             view.tell(RosterListener::becameReady);
         });
         if (rows.whole()) {
-            own.rosterIsWhole(); // Only now, since gossip passes on nothing before it knows that the copy is whole.
+            announce(); // Only now, since gossip passes on nothing before it knows that the copy is whole.
+        }
+    }
+
+    private void announce() {
+        own.rosterIsWhole();
+        if (!rows.known()) {
+            introduction.start();
+        }
+    }
+
+    private void markKnown() {
+        rows.markKnown();
+        markIfCurrent();
+    }
+
+    private void markIfCurrent() {
+        if (rows.known() && freshness.isCurrent()) {
+            rows.markCurrent();
         }
     }
 
@@ -99,7 +130,7 @@ public final class Roster {
         return freshness;
     }
 
-    /** Whether the copy has whatever all nodes have saved, such as a bar. After a reboot only peers can show that. */
+    /** Whether the copy has whatever all nodes have saved, such as a bar. After a reboot or a join only peers can show that. */
     public boolean hasAllSaved() {
         return rows.hasBeenCurrent();
     }
@@ -144,7 +175,8 @@ public final class Roster {
         }
     }
 
-    private void save(RosterMethods.Save page, Responder<RosterMethods.Saved> responder) {
+    private <R extends Writable> void save(
+            RosterMethods.Save page, Responder<R> responder, Function<List<Entry>, R> reply) {
         var newer = new ArrayList<Entry>();
         for (Entry entry : page.entries()) {
             Entry held = ledger.get(entry.key());
@@ -157,7 +189,7 @@ public final class Roster {
             gossip.becomeWhole();
         }
         if (rows.save()) {
-            store.whenDurable(() -> responder.answer(new RosterMethods.Saved(newer)));
+            store.whenDurable(() -> responder.answer(reply.apply(newer)));
         } else {
             responder.busy(DISK_FAULT_HINT_MS);
         }

@@ -16,6 +16,9 @@ final class RosterRows {
     /** The store's incarnation in which the copy became {@linkplain Freshness current}. Also written after the buckets. */
     private static final long CURRENT_ROW = WHOLE_ROW + 1;
 
+    /** There while the node has yet to finish its {@link Introduction}. Removed after the buckets are written. */
+    private static final long STRANGER_ROW = WHOLE_ROW + 2;
+
     /** A burst of changes rewrites each bucket once. What a crash loses is pulled again. */
     private static final long SAVE_DELAY_NS = 200 * Scheduler.MS;
 
@@ -25,6 +28,7 @@ final class RosterRows {
     private final BitSet unsaved = new BitSet();
     private boolean whole;
     private boolean current;
+    private boolean known;
     private boolean saveDue;
 
     RosterRows(Store store, Scheduler scheduler) {
@@ -37,6 +41,7 @@ final class RosterRows {
             }
         }
         whole = store.get(Table.ROSTER, WHOLE_ROW) != null;
+        known = whole && store.get(Table.ROSTER, STRANGER_ROW) == null;
         byte[] since = store.get(Table.ROSTER, CURRENT_ROW);
         current = since != null && store.standing(new WireReader(since).int32()).isProven();
         if (since != null && !current) {
@@ -52,7 +57,8 @@ final class RosterRows {
         return whole;
     }
 
-    void markWhole() {
+    void markWhole(boolean isKnown) {
+        known = isKnown;
         whole = true;
         save();
     }
@@ -60,6 +66,15 @@ final class RosterRows {
     /** Whether the copy has been current in this run, or in an earlier one of which the mark proves nothing lost. */
     boolean hasBeenCurrent() {
         return current;
+    }
+
+    boolean known() {
+        return known;
+    }
+
+    void markKnown() {
+        known = true;
+        save();
     }
 
     void markCurrent() {
@@ -75,6 +90,12 @@ final class RosterRows {
         }
         unsaved.stream().forEach(bucket -> store.put(Table.ROSTER, bucket, ledger.packed(bucket)));
         unsaved.clear();
+        boolean stranger = store.get(Table.ROSTER, STRANGER_ROW) != null;
+        if (known && stranger) {
+            store.remove(Table.ROSTER, STRANGER_ROW);
+        } else if (whole && !known && !stranger) {
+            store.put(Table.ROSTER, STRANGER_ROW, new byte[] {1});
+        }
         if (whole && store.get(Table.ROSTER, WHOLE_ROW) == null) {
             store.put(Table.ROSTER, WHOLE_ROW, new byte[] {1});
         }

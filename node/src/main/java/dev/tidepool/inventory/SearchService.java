@@ -17,11 +17,15 @@ import dev.tidepool.rpc.Denial;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Responder;
 import dev.tidepool.rpc.Rpc;
+import dev.tidepool.store.Store;
 import dev.tidepool.store.Trust;
+import dev.tidepool.wire.Bytes;
 import java.nio.charset.StandardCharsets;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 
@@ -40,6 +44,9 @@ public final class SearchService {
     private final ProvenSeats provenSeats;
     private final CatalogCheck catalogCheck;
     private final Map<Long, Pass> waiting = new LinkedHashMap<>();
+
+    /** Rows too damaged to name their volumes. While it has one, the node cannot speak for its seats, and is silent. */
+    private final Set<Long> nameless = new HashSet<>();
 
     public SearchService(Replicas replicas, Roster roster, Health health, Rpc rpc) {
         this.replicas = replicas;
@@ -83,7 +90,8 @@ public final class SearchService {
             responder.deny(Denial.FORBIDDEN);
             return;
         }
-        if (!roster.own().holdsName()) {
+        nameless.removeIf(cell -> !replicas.quarantine().holds(cell));
+        if (!roster.own().holdsName() || !nameless.isEmpty()) {
             return;
         }
         boolean hasOwnWaiting =
@@ -132,12 +140,31 @@ public final class SearchService {
 
         void start() {
             replicas.passOverPledges(
-                    PassPace.steady(scheduler, VOTES_PER_SLICE, 0), (cell, row) -> visitVote(cell), this::visitStates);
+                    PassPace.steady(scheduler, VOTES_PER_SLICE, 0),
+                    orDoubt((cell, row) -> visitVote(cell)),
+                    this::visitStates);
+        }
+
+        /** A row that cannot be read may be the one that matches. The pass quarantines it. */
+        private Store.Visitor orDoubt(Store.Visitor visitor) {
+            return (cell, row) -> {
+                try {
+                    visitor.visit(cell, row);
+                } catch (RuntimeException | AssertionError fault) {
+                    String name = replicas.quarantine().readableName(cell);
+                    if (name == null) {
+                        nameless.add(cell);
+                    } else if (!name.startsWith(CellState.SYSTEM_PREFIX)) {
+                        coverage.doubt(Bytes.utf8(name));
+                    }
+                    throw fault;
+                }
+            };
         }
 
         /** A change that was granted may be no more than a vote on every member. */
         private void visitVote(long cell) {
-            Replica replica = replicas.get(cell);
+            Replica replica = replicas.read(cell);
             CellState state = replica == null ? null : replica.state();
             if (replica == null || state == null) {
                 return;
@@ -155,12 +182,14 @@ public final class SearchService {
         private void visitStates() {
             replicas.pass(
                     PassPace.steady(scheduler, ROWS_PER_SLICE, 0),
-                    filter::visit,
+                    orDoubt(filter::visit),
                     () -> catalogCheck.run(filter.shardCells(), coverage, this::end));
         }
 
         private void end() {
-            answer.accept(filter.findings(ownSeats()));
+            if (nameless.isEmpty()) {
+                answer.accept(filter.findings(ownSeats()));
+            }
             waiting.remove(id);
             waiting.values().stream().findFirst().ifPresent(Pass::start);
         }

@@ -11,6 +11,7 @@ import dev.tidepool.driver.Driver;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.ProtocolMode;
 import dev.tidepool.driver.Request;
+import dev.tidepool.driver.Route;
 import dev.tidepool.env.FaultHandler;
 import dev.tidepool.env.Network;
 import dev.tidepool.env.Scheduler;
@@ -238,11 +239,18 @@ public final class Node {
 
     /** Runs a thin client's request. With {@link #indexNames}, one for a cell of this node needs no catalog. */
     public void submit(String volume, Request request, Consumer<Outcome> done) {
+        route(volume);
+        volumes.submit(volume, request, done);
+    }
+
+    /** The cached route, or else that of this node's own cell of that name, which is then cached. It asks nobody. */
+    @Nullable
+    Route route(String volume) {
         Location own = names != null && volumes.route(volume) == null ? names.find(volume) : null;
         if (own != null) {
             volumes.adopt(volume, own);
         }
-        volumes.submit(volume, request, done);
+        return volumes.route(volume);
     }
 
     public Volumes volumes() {

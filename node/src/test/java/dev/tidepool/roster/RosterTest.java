@@ -12,9 +12,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RosterTest {
     private final SimCluster cluster = new SimCluster(1, 36, 9, 3);
@@ -128,6 +130,38 @@ class RosterTest {
         cluster.founded(100, 8);
         Member joined = cluster.startEmpty(new NodeInfo("extra", new Site("z0", "r0"), "m", "127.0.0.1:2"));
         assertThat(cluster.timeUntilAll(node -> node.view().node(joined.id()) != null, 3 * SECOND))
+                .isNotNegative();
+    }
+
+    /** A bar could pass over them: the three disks may be lost, and then nobody has heard of the newcomers. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 5})
+    void newcomersThatOnlyThreeNodesKnowOfCannotTellThatTheyHaveEveryBar(int count) {
+        var cluster = new SimCluster(1, 9, 9, 3).founded(0, 0);
+        List<Integer> three = cluster.seeds.subList(0, 3);
+        List<Integer> others = cluster.infos.stream()
+                .map(NodeInfo::id)
+                .filter(node -> !three.contains(node))
+                .toList();
+        cluster.network.isolate(others::contains);
+        List<Member> joined = IntStream.range(0, count)
+                .mapToObj(i -> new NodeInfo("extra" + i, new Site("z0", "r0"), "m" + i, "127.0.0.1:" + (2 + i)))
+                .map(cluster::startEmpty)
+                .toList();
+        cluster.clock.runFor(120 * SECOND);
+        assertThat(joined).allMatch(node -> node.roster().freshness().isCurrent());
+        assertThat(joined).noneMatch(node -> node.roster().hasAllSaved());
+
+        cluster.network.heal();
+        cluster.clock.runFor(5 * SECOND);
+        assertThat(joined).allMatch(node -> node.roster().hasAllSaved());
+    }
+
+    @Test
+    void nodesThatRejoinAfterMostDisksAreLostBecomeCurrent() {
+        cluster.founded(0, 0);
+        cluster.infos.subList(1, 36).forEach(cluster::startEmpty);
+        assertThat(cluster.timeUntilAll(node -> node.roster().hasAllSaved(), 120 * SECOND))
                 .isNotNegative();
     }
 
@@ -253,6 +287,33 @@ class RosterTest {
                         .map(active -> new Entry(active.key(), 2, active.value()))
                         .toList());
         assertThat(view.role(removed)).isEqualTo(NodeRole.REMOVED);
+    }
+
+    @Test
+    void anEarlierRevocationThatWasRepeatedBeyondACutDoesNotLowerTheGeneration() {
+        cluster.founded(0, 0);
+        Member away = cluster.node(20);
+        cluster.network.isolate(node -> node == away.id());
+        for (long now = 100; now < 103; now++) {
+            away.view().ledger.merge(new RosterChange().revoke("hosts", now).entries(away.view()));
+        }
+        assertThat(cluster.apply(new RosterChange().revoke("hosts", 200))).isNull();
+        cluster.network.heal();
+        assertThat(cluster.timeUntilAlike(30 * SECOND)).isNotNegative();
+        assertThat(away.view().generationOf("hosts")).isEqualTo(200);
+    }
+
+    @Test
+    void aBarThatReachesEveryNodeBeatsAnEarlierUnbarThatFewHaveHeardOf() {
+        cluster.founded(10, 0);
+        cluster.network.cut(node -> node > 0, node -> node > 0); // No gossip.
+        RosterView informed = cluster.node(20).view();
+        informed.ledger.merge(new RosterChange().barServer("server-1", false).entries(informed));
+        assertThat(cluster.apply(new RosterChange().barServer("server-1", true)))
+                .isNull();
+        cluster.network.heal();
+        assertThat(cluster.timeUntilAlike(30 * SECOND)).isNotNegative();
+        assertThat(cluster.running()).allMatch(node -> node.view().barred("server-1"));
     }
 
     @Test

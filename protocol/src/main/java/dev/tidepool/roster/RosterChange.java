@@ -200,7 +200,10 @@ public final class RosterChange {
         revoked.forEach((holder, least) -> {
             String name = RosterView.revokedSetting(holder);
             long next = Math.max(view.generationOf(holder) + 1, least);
-            put.accept(Kind.SETTING.key(name), new Setting(name, Long.toString(next)));
+            long key = Kind.SETTING.key(name);
+            // The generation is the version too, so that no merge lowers it.
+            long version = Math.max(next, view.ledger.version(key) + 1);
+            entries.put(key, new Entry(key, version, Kind.encode(new Setting(name, Long.toString(next)))));
         });
         shards.forEach(shard -> entries.merge(shard.key(), shard, (one, other) -> one.beats(other) ? one : other));
         if (protocol > view.protocol()) {

@@ -25,6 +25,8 @@ public final class RosterEditor {
     /** A change is sent again, with higher versions, if a node knows a later one. Only a rival makes that repeat. */
     private static final int MAX_ROUNDS = 5;
 
+    private static final String CONTESTED = "someone else keeps changing the same entries of the roster";
+
     /** A dead zone of the largest cluster then costs two timeouts. */
     private static final int NODES_AT_ONCE = 512;
 
@@ -67,34 +69,50 @@ public final class RosterEditor {
                         Set.of()));
                 return;
             }
-            Set<Long> enforced = change.enforcedKeys(reader.view());
-            write(change, false, 1, problem -> {
-                if (problem == null && !enforced.isEmpty()) {
-                    saveOnEveryNode(enforced, done);
+            writeEverywhere(change, change.enforcedKeys(reader.view()), 1, done);
+        });
+    }
+
+    private void writeEverywhere(RosterChange change, Set<Long> enforced, int round, Consumer<Applied> done) {
+        write(change, false, 1, problem -> {
+            if (problem != null || enforced.isEmpty()) {
+                done.accept(new Applied(problem, Set.of()));
+                return;
+            }
+            saveOnEveryNode(enforced, (unreached, newer) -> {
+                // An earlier change that the first four nodes have not heard of would undo this one.
+                reader.view().ledger.merge(newer);
+                if (newer.isEmpty()) {
+                    done.accept(new Applied(null, unreached));
+                } else if (round < MAX_ROUNDS) {
+                    writeEverywhere(change, enforced, round + 1, done);
                 } else {
-                    done.accept(new Applied(problem, Set.of()));
+                    done.accept(new Applied(CONTESTED, Set.of()));
                 }
             });
         });
     }
 
-    private void saveOnEveryNode(Set<Long> keys, Consumer<Applied> done) {
+    /** {@code done} hears of the nodes that were not reached, and of the entries that others preferred. */
+    private void saveOnEveryNode(Set<Long> keys, BiConsumer<Set<Integer>, List<Entry>> done) {
         RosterView view = reader.view();
         List<Entry> entries = keys.stream()
                 .sorted()
                 .map(key -> Objects.requireNonNull(view.ledger.get(key)))
                 .toList();
         var unreached = new TreeSet<Integer>();
+        var newer = new ArrayList<Entry>();
         BiConsumer<Integer, Runnable> save = (node, next) -> {
             var upload = new Upload(rpc, entries, false, List.of(node));
             upload.start(() -> {
                 if (upload.shortfall() != null) {
                     unreached.add(node);
                 }
+                newer.addAll(upload.newer());
                 next.run();
             });
         };
-        BoundedWork.over(view.nodeIds(), NODES_AT_ONCE, save, () -> done.accept(new Applied(null, unreached)));
+        BoundedWork.over(view.nodeIds(), NODES_AT_ONCE, save, () -> done.accept(unreached, newer));
     }
 
     /**
@@ -141,7 +159,7 @@ public final class RosterEditor {
             } else if (round < MAX_ROUNDS) {
                 write(change, false, round + 1, done);
             } else {
-                done.accept("someone else keeps changing the same entries of the roster");
+                done.accept(CONTESTED);
             }
         });
     }

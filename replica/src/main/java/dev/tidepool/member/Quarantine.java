@@ -104,13 +104,17 @@ public final class Quarantine {
         }
     }
 
-    private String nameOf(long cell) {
-        String name;
+    /** The name in the cell's row, or null if it has none that can be read. */
+    public @Nullable String readableName(long cell) {
         try {
-            name = names.apply(cell);
+            return names.apply(cell);
         } catch (RuntimeException | AssertionError unreadable) {
-            name = null;
+            return null;
         }
+    }
+
+    private String nameOf(long cell) {
+        String name = readableName(cell);
         return name != null ? name : "cell " + HexFormat.of().toHexDigits(cell);
     }
 }

@@ -15,6 +15,9 @@ import java.util.List;
 
 /** Issues and revokes credentials, by the roster as it is when this is made and by the nodes' time of day. */
 public final class Issuer {
+    public static final String MAY_BE_REVOKED =
+            "too many nodes are silent to rule out an earlier revocation, which would end this too; issue it again when they are back";
+
     private static final int CLOCKS_ASKED = 15;
 
     private final Operator operator;

@@ -8,7 +8,7 @@ import dev.tidepool.transport.ClusterFile;
 import java.time.Duration;
 import java.time.Instant;
 
-/** The address of the status page of a node that was started with the default options. */
+/** The address of the status page of a node that was started with the default options. It uses TLS on loopback too. */
 public final class StatusLink {
     private static final Duration TOKEN_LIFE = Duration.ofDays(1);
 
@@ -16,12 +16,13 @@ public final class StatusLink {
 
     /** On loopback it holds a monitor's token. Elsewhere it does not, as that output tends to end up in logs. */
     public static String of(ClusterFile cluster, String address) {
+        String page = "https://" + address + "/";
         if (!Gateway.isLoopback(AddressBook.parse(address).getHostString())) {
-            return "https://" + address + "/";
+            return page;
         }
         var viewer = new Caller(Caller.Role.MONITOR, "page");
         String token = new Tokens(cluster.clusterId(), cluster::keys)
                 .mint(viewer, Instant.now().plus(TOKEN_LIFE));
-        return "http://" + address + "/#token=" + token;
+        return page + "#token=" + token;
     }
 }

@@ -1,5 +1,6 @@
 package dev.tidepool.cli.local;
 
+import dev.tidepool.server.gateway.access.Authority;
 import dev.tidepool.catalog.Shards;
 import dev.tidepool.cli.admin.Founding;
 import dev.tidepool.cli.admin.Operator;
@@ -51,6 +52,7 @@ public final class TestCluster implements AutoCloseable {
         warden = new Warden(List.of(folder, memory));
         filePath = Files.createDirectory(folder).resolve("cluster");
         file.write(filePath);
+        Authority.create(filePath, file.clusterId(), List.of("127.0.0.1"), null);
         Path boardPath = Files.createDirectory(memory).resolve("faults");
         board = FaultBoard.create(boardPath, topology.stream().map(NodeInfo::id).toList());
         var zonesServed = new HashSet<String>();

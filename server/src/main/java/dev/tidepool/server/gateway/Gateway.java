@@ -94,7 +94,7 @@ public final class Gateway implements AutoCloseable {
                                     ? NetUtil.toSocketAddressString(host, server.port())
                                     : roster.self().address());
         });
-        LOG.info("Serving HTTP and gRPC at {}", url);
+        LOG.info("Serving HTTP and gRPC at {}", tls == null ? url : url.replace("http://", "https://"));
     }
 
     private static @Nullable Tls tlsFor(Config config, String host, long clusterId) throws IOException {

@@ -10,7 +10,9 @@ import dev.tidepool.driver.Request;
 import dev.tidepool.index.NameIndex;
 import dev.tidepool.inventory.Inventory;
 import dev.tidepool.node.Node;
+import dev.tidepool.node.TokenCheck;
 import dev.tidepool.roster.RosterView;
+import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.server.NodeProcess;
 import dev.tidepool.server.gateway.api.Backend;
@@ -71,6 +73,16 @@ final class NodeBackend implements Backend {
     @Override
     public void create(NewVolume volume, Request.@Nullable Key key, Consumer<Creation> done) {
         node.roster().servers().learn(volume.servers(), () -> creator.create(volume, key, done));
+    }
+
+    @Override
+    public void check(
+            TokenCheck.Token token,
+            @Nullable String volume,
+            Priority priority,
+            long timeoutNs,
+            Consumer<Outcome.@Nullable NotApplied> done) {
+        new TokenCheck(node, token, volume, priority, timeoutNs, done).start();
     }
 
     @Override

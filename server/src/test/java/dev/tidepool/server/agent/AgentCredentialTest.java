@@ -168,6 +168,36 @@ class AgentCredentialTest extends AgentRig {
     }
 
     @Test
+    void oneNodeThatLacksTheNewKeyDoesNotSendItBackToTheOldOne() throws Exception {
+        Path stale = folder.resolve("stale");
+        cluster.cluster.write(stale);
+        give(issue(Role.SERVER, "west", YEAR));
+        try (var agent = startWithCredential()) {
+            await(() -> Files.exists(keptFile()));
+            ClusterFile both = cluster.cluster.withKeys(
+                    cluster.cluster.keys().withNewKey(2).activating(2));
+            both.write(cluster.file);
+            for (int i = 0; i < cluster.nodes.size(); i++) {
+                NodeProcess node = cluster.process(i);
+                await(() -> node.keys().equals(both.keys()));
+            }
+            give(Credential.issue(both, Role.SERVER, "west", 0, Instant.now().plus(YEAR)));
+            await(() -> kept().keyId() == 2);
+
+            cluster.stop(cluster.nodes.get(6));
+            cluster.start(cluster.nodes.get(6), stale);
+            Instant end = Instant.now().plusSeconds(4 * KeyWatcher.EVERY_SECONDS);
+            while (Instant.now().isBefore(end)) {
+                get("/v1/read?volume=v");
+                Thread.sleep(100);
+            }
+            cluster.stop(cluster.nodes.get(6));
+            Thread.sleep((2 * KeyWatcher.EVERY_SECONDS + 1) * 1_000L);
+            assertThat(kept().keyId()).isEqualTo(2);
+        }
+    }
+
+    @Test
     void aRenewalCannotCrossToAnotherKey() {
         ClusterFile both =
                 cluster.cluster.withKeys(cluster.cluster.keys().withNewKey(2).activating(2));

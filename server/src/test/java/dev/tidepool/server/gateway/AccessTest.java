@@ -228,6 +228,17 @@ class AccessTest extends ServedCluster {
     }
 
     @Test
+    void aGatewayThatHearsNoMajorityActsOnNoServersToken() {
+        Http west = first.token(mint(Caller.Role.SERVER, "west"));
+        String list = "/v1/list?server=west&partial=true";
+        assertThat(west.get(list).at("/volumes/0/volume")).isEqualTo("v");
+        loseTheMajority();
+        assertThat(west.with("Tidepool-Timeout-Ms", "1000").get(list).at("/volumes/0/volume"))
+                .isEmpty();
+        assertThat(west.get("/v1/whoami").status()).isEqualTo(200);
+    }
+
+    @Test
     void anExpiryOfZeroDoesNotMeanNever() {
         String endless = new Tokens(cluster.cluster.clusterId(), cluster.cluster::keys)
                 .mint(new Caller(Caller.Role.SERVER, "west"), Instant.EPOCH);

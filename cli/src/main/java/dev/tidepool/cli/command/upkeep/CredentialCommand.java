@@ -1,5 +1,6 @@
 package dev.tidepool.cli.command.upkeep;
 
+import dev.tidepool.cell.Seat;
 import dev.tidepool.cli.admin.Holders;
 import dev.tidepool.cli.admin.Issuer;
 import dev.tidepool.cli.admin.Operator;
@@ -41,9 +42,12 @@ import picocli.CommandLine.Parameters;
                     + "A server's reads any volume, and changes those of which that server has a copy. A reader's only reads.",
             "`list` shows those that nodes have lately heard, the first to expire first.",
             "An agent renews its own, if `--renew` applies. To renew any other, issue it again and replace the file, which is reread within 2 s. "
-                    + "Revoking ends all that were issued under a name so far, and no later ones. For a server it ends its tokens too."
+                    + "Revoking ends all that were issued under a name so far, and no later ones. For a server it ends its tokens too.",
+            "`issue` exits with 4 if too many nodes are silent to rule out a revocation that it has not heard of."
         })
 public final class CredentialCommand extends ClusterCommand {
+    private static final String SUFFIX = ".credential";
+    private static final int MAX_FILE_NAME = 255;
     private static final int MAX_DAYS = 3_650;
     private static final int RENEWED_FROM_DAYS = 30;
     private static final int MINUTES_PER_DAY = 24 * 60;
@@ -99,26 +103,32 @@ public final class CredentialCommand extends ClusterCommand {
         Duration life = verb == Verb.ISSUE ? life() : Duration.ZERO;
         ClusterFile file = cluster.read();
         try (var operator = new Operator(file)) {
+            boolean fresh = verb == Verb.REVOKE || operator.fetchFreshRoster();
             var issuer = new Issuer(operator);
             names.forEach(name -> checkRole(role, name, issuer));
             if (verb == Verb.REVOKE) {
                 return revoke(operator, issuer, role == Role.SERVER);
             }
             issue(role, all ? issuer.servers() : names, life, issuer, file);
+            if (!fresh) {
+                console.note(Issuer.MAY_BE_REVOKED);
+            }
+            return fresh ? Exit.OK : Exit.UNKNOWN;
         }
-        return Exit.OK;
     }
 
-    /** A credential is checked by a cell's majority, but a token by the one node that it is shown to. */
+    /** A cell's majority checks a credential. Until level 4, a token may need only the word of the node that it is shown to. */
     private int revoke(Operator operator, Issuer issuer, boolean haveTokens) {
-        boolean upgraded = operator.protocol() >= Protocol.V3;
+        int protocol = operator.protocol();
+        boolean upgraded = protocol >= Protocol.V3;
         List<String> unreached = issuer.revoke(names);
         if (!unreached.isEmpty()) {
             console.note("these nodes did not answer, and learn of it when they next hear from another: "
                     + Words.some(unreached));
         }
         boolean inEveryCell = operator.holdsWithout(unreached);
-        boolean tokensMayWork = haveTokens && !(upgraded && unreached.isEmpty());
+        boolean tokensMayWork =
+                haveTokens && !(upgraded && unreached.size() < (protocol >= Protocol.V4 ? Seat.MAJORITY : 1));
         String doubt = "";
         if (!inEveryCell) {
             doubt = "; some cells did not answer, and may still let them in, so revoke them again";
@@ -130,8 +140,11 @@ public final class CredentialCommand extends ClusterCommand {
                     : "; nodes of 0.4.0 refuse the credentials, but still take the tokens."
                             + " Finish the upgrade, or retire the tokens' key";
         }
+        String done = doubt.isEmpty() && !unreached.isEmpty()
+                ? "; the credentials are refused by every cell" + (haveTokens ? ", and so are the tokens" : "")
+                : "";
         console.result(
-                "revoked " + String.join(", ", names) + doubt,
+                "revoked " + String.join(", ", names) + done + doubt,
                 Map.of(
                         "revoked",
                         names,
@@ -185,8 +198,7 @@ public final class CredentialCommand extends ClusterCommand {
         String expires = "";
         for (Credential ending : issuer.issue(role, holders, life)) {
             Credential credential = renews ? ending.renewableFor(life, file) : ending;
-            // A name is any text, and must not reach outside the folder.
-            String name = URLEncoder.encode(credential.name(), StandardCharsets.UTF_8) + ".credential";
+            String name = fileName(credential.name());
             contents.put(name, CredentialFile.of(file, credential)::encode);
             files.put(credential.name(), folder.resolve(name).toString());
             expires = credential.expiry().toString();
@@ -197,6 +209,16 @@ public final class CredentialCommand extends ClusterCommand {
                 "wrote " + written + (files.isEmpty() ? "" : ", good until " + expires)
                         + (renews ? "; an agent renews its own until it is revoked" : ""),
                 Map.of("files", files, "key", file.keys().activeId(), "expires", expires, "renews", renews));
+    }
+
+    /** A name is any text, and must not reach outside the folder. The encoder leaves no '~', so no two names meet. */
+    private static String fileName(String holder) {
+        String whole = URLEncoder.encode(holder, StandardCharsets.UTF_8);
+        if (whole.length() + SUFFIX.length() <= MAX_FILE_NAME) {
+            return whole + SUFFIX;
+        }
+        String end = "~" + Long.toHexString(Names.hash(holder)) + SUFFIX;
+        return whole.substring(0, MAX_FILE_NAME - end.length()) + end;
     }
 
     private int list() throws IOException {

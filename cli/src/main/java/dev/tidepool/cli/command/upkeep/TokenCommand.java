@@ -1,5 +1,6 @@
 package dev.tidepool.cli.command.upkeep;
 
+import dev.tidepool.cli.admin.Issuer;
 import dev.tidepool.cli.admin.Operator;
 import dev.tidepool.cli.command.ClusterCommand;
 import dev.tidepool.cli.console.BadInput;
@@ -27,7 +28,8 @@ import picocli.CommandLine.Parameters;
             "An operator's token allows everything. A server's reads any volume, and changes one only as that server. "
                     + "A monitor's sees status and metrics.",
             "The token lasts until it expires, or until the key that is active now leaves the ring. "
-                    + "A server's also ends with `credential revoke`, so for one of those the nodes are asked about earlier revocations."
+                    + "A server's also ends with `credential revoke`, so for one of those the nodes are asked about earlier revocations. "
+                    + "If too few answer, the token is printed and the exit code is 4."
         })
 public final class TokenCommand extends ClusterCommand {
     private static final List<Caller.Role> ROLES =
@@ -60,20 +62,25 @@ public final class TokenCommand extends ClusterCommand {
         ClusterFile file = cluster.read();
         Instant expiry = Instant.now().plus(Duration.ofDays(lifeDays)).truncatedTo(ChronoUnit.SECONDS);
         Caller caller = BadInput.guard(() -> new Caller(chosen, name));
-        long generation = chosen == Caller.Role.SERVER ? generationOfServer(file) : 0;
-        String token = new Tokens(file.clusterId(), file::keys).mint(caller, expiry, generation);
+        Generation generation = chosen == Caller.Role.SERVER ? generationOfServer(file) : new Generation(0, true);
+        String token = new Tokens(file.clusterId(), file::keys).mint(caller, expiry, generation.number());
         console.note("it expires at " + expiry);
         console.result(token, Map.of("token", token, "key", file.keys().activeId(), "expires", expiry.toString()));
-        return Exit.OK;
+        if (!generation.proven()) {
+            console.note(Issuer.MAY_BE_REVOKED);
+        }
+        return generation.proven() ? Exit.OK : Exit.UNKNOWN;
     }
 
+    private record Generation(long number, boolean proven) {}
+
     /** Any revocation ends generation 0, so it is safe to give out unasked. */
-    private long generationOfServer(ClusterFile file) throws IOException {
+    private Generation generationOfServer(ClusterFile file) throws IOException {
         try (var operator = new Operator(file)) {
-            return operator.generationOf(name);
+            boolean fresh = operator.fetchFreshRoster();
+            return new Generation(operator.generationOf(name), fresh);
         } catch (CommandFailure silence) {
-            console.note("no node answered, so this token is refused if " + name + " was ever revoked");
-            return 0;
+            return new Generation(0, false);
         }
     }
 

@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * earlier generations. Generation 0 is left out, as in 0.4.0.
  */
 public final class Tokens {
+    public static final String REVOKED = "the token has been revoked; `tidepool token` makes a new one";
+
     private static final Pattern FORM = Pattern.compile(
             "(tp1\\.(monitor|server|operator)\\.([\\w-]{1,171})\\.(\\d{1,12})\\.(\\d{1,3})(?:\\.(\\d{1,10}))?)\\.([\\w-]{43})");
     private static final Base64.Encoder BASE64 = Base64.getUrlEncoder().withoutPadding();
@@ -99,17 +101,27 @@ public final class Tokens {
             observer.refused(role, caller.name(), Denial.EXPIRED);
             throw new IllegalArgumentException("the token expired at " + expiry);
         }
-        long generation = parts.group(6) == null ? 0 : Long.parseLong(parts.group(6));
+        long generation = generationOf(parts);
         Denial objection = caller.role() == Caller.Role.SERVER ? servers.objectionTo(caller.name(), generation) : null;
         if (objection == Denial.REVOKED) {
             observer.refused(role, caller.name(), objection);
-            throw new IllegalArgumentException("the token has been revoked; `tidepool token` makes a new one");
+            throw new IllegalArgumentException(REVOKED);
         }
         if (objection != null) {
             throw new UndecidedException();
         }
         observer.accepted(caller, keyId, expiry);
         return caller;
+    }
+
+    /** The generation of the token in a header that has been verified. */
+    public static long generationIn(String header) {
+        Matcher parts = FORM.matcher(header);
+        return parts.find() ? generationOf(parts) : 0;
+    }
+
+    private static long generationOf(Matcher parts) {
+        return parts.group(6) == null ? 0 : Long.parseLong(parts.group(6));
     }
 
     /** When the token in a header ends, if it has one. This checks no signature. */

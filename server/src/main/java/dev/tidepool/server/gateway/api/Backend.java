@@ -1,8 +1,13 @@
 package dev.tidepool.server.gateway.api;
 
+import dev.tidepool.driver.Outcome;
 import dev.tidepool.inventory.Inventory;
+import dev.tidepool.node.TokenCheck;
 import dev.tidepool.retry.KeyedRequests;
+import dev.tidepool.rpc.Priority;
 import dev.tidepool.transport.EventLoop;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** What drives rounds for the API: a node, or an agent's client. All but the loop and the time are used only on the loop. */
 public interface Backend extends KeyedRequests.Means {
@@ -12,4 +17,14 @@ public interface Backend extends KeyedRequests.Means {
     boolean isGateway();
 
     Inventory newInventory();
+
+    /** Runs a {@link TokenCheck}. An agent has no need, as members judge the credential that its requests carry. */
+    default void check(
+            TokenCheck.Token token,
+            @Nullable String volume,
+            Priority priority,
+            long timeoutNs,
+            Consumer<Outcome.@Nullable NotApplied> done) {
+        done.accept(null);
+    }
 }

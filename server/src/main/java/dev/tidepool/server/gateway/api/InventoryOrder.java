@@ -23,6 +23,11 @@ sealed interface InventoryOrder extends Order {
     /** Only on the backend's loop. */
     void run(Inventory inventory, long timeoutNs, Consumer<Answer> done);
 
+    /** The answer in the form that the caller asked for, even if the order never ran. */
+    default Answer asAsked(Answer answer) {
+        return answer;
+    }
+
     @Override
     default void authorize(Caller caller) {
         if (caller.role() != Caller.Role.OPERATOR) {
@@ -53,6 +58,13 @@ sealed interface InventoryOrder extends Order {
 
     /** A page that may lack volumes is a failure, unless the caller has said that it will look at {@code complete}. */
     record ListVolumes(VolumeQuery query, boolean partial) implements InventoryOrder {
+        @Override
+        public Answer asAsked(Answer answer) {
+            return partial && answer.code() == Code.UNAVAILABLE
+                    ? paged(Answer.reply(Code.OK).setComplete(false), null)
+                    : answer;
+        }
+
         @Override
         public void authorize(Caller caller) {
             if (!caller.name().equals(query.server())) {

@@ -8,6 +8,7 @@ import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.clock.ClusterClock;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
+import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.server.gateway.access.Caller;
 import dev.tidepool.server.gateway.access.Tokens;
@@ -45,6 +46,7 @@ public final class VolumeApi {
 
     private final EventLoop loop;
     private final Desk desk;
+    private final TokenGate gate;
     private final ClusterClock clock;
     private final Quota quota;
 
@@ -53,6 +55,7 @@ public final class VolumeApi {
         clock = backend.clock();
         loop = backend.loop();
         desk = new Desk(backend);
+        gate = new TokenGate(backend);
         rehearse();
     }
 
@@ -116,7 +119,15 @@ public final class VolumeApi {
                     urgent ? loop::executeFirst : loop,
                     exchange,
                     leave,
-                    done -> desk.submit(act.volume(), request, done),
+                    gate.guard(
+                            exchange,
+                            act.volume(),
+                            request.priority(),
+                            request.timeoutNs(),
+                            (leftNs, done) -> desk.submit(
+                                    act.volume(),
+                                    request.within(leftNs),
+                                    done)),
                     reply);
         } else if (order instanceof Order.Create create) {
             String header = exchange.header(RequestKeys.HEADER);
@@ -127,15 +138,25 @@ public final class VolumeApi {
             long timeoutNs = timeoutOf(exchange).toNanos();
             Runnable leave = quota.takeWatch(exchange.caller());
             CompletionStage<?> hungUp = exchange.hungUp();
-            onLoop(loop, exchange, leave, done -> desk.watch(watch, timeoutNs, hungUp, done), reply);
+            onLoop(
+                    loop,
+                    exchange,
+                    leave,
+                    gate.guard(
+                            exchange,
+                            watch.volume(),
+                            Priority.CLIENT,
+                            timeoutNs,
+                            (leftNs, done) -> desk.watch(watch, leftNs, hungUp, done)),
+                    reply);
         } else if (order instanceof InventoryOrder inventory) {
             long timeoutNs = timeoutOf(exchange).toNanos();
             onLoop(
                     loop,
                     exchange,
                     quota.takeListing(exchange.caller()),
-                    done -> desk.run(inventory, timeoutNs, done),
-                    reply);
+                    gate.guard(exchange, null, Priority.CLIENT, timeoutNs, (leftNs, done) -> desk.run(inventory, leftNs, done)),
+                    answer -> reply.accept(inventory.asAsked(answer)));
         }
     }
 
@@ -191,6 +212,17 @@ public final class VolumeApi {
         Tokens.expiryIn(String.valueOf(exchange.header("authorization")))
                 .ifPresent(expiry -> answer.put(
                         "expires_in_s", expiry.getEpochSecond() - TimeUnit.MICROSECONDS.toSeconds(clock.nowUs())));
-        exchange.json(Code.OK, answer);
+        if (caller.role() != Caller.Role.SERVER) {
+            exchange.json(Code.OK, answer);
+            return;
+        }
+        // It tells nothing of any volume, so it goes by this node's word if no other answers.
+        TokenGate.Work nothing = (leftNs, done) -> done.accept(Answer.plain(Code.OK, "", ""));
+        exchange.askLater(loop, gate.guard(exchange, null, Priority.CLIENT, Scheduler.SECOND, nothing), checked -> {
+            if (checked.code() == Code.UNAUTHENTICATED) {
+                throw new Problem(Code.UNAUTHENTICATED, Tokens.REVOKED);
+            }
+            exchange.json(Code.OK, answer);
+        });
     }
 }

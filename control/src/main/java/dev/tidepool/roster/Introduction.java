@@ -1,0 +1,116 @@
+package dev.tidepool.roster;
+
+import dev.tidepool.env.Scheduler;
+import dev.tidepool.gossip.Entry;
+import dev.tidepool.gossip.Pull;
+import dev.tidepool.rpc.BoundedWork;
+import dev.tidepool.rpc.Method;
+import dev.tidepool.rpc.Priority;
+import dev.tidepool.rpc.Rpc;
+import dev.tidepool.wire.WireWriter;
+import dev.tidepool.wire.Writable;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes sure that no bar can pass over a node that entered itself into the roster. Four known nodes save its entry, and it
+ * then pulls from each. Whichever three disks are lost, one of them names it to a bar, or has given it that bar. See
+ * journal/bugs/unheard-node-defeats-bar.md.
+ */
+final class Introduction {
+    /** Answered once the entries are synced. */
+    static final Method<RosterMethods.Save, Held> METHOD =
+            new Method<>(36, "roster.introduce", RosterMethods.SAVE.request(), in -> new Held(in.bool()));
+
+    private static final long TIMEOUT_NS = Scheduler.SECOND;
+    private static final long FIRST_PAUSE_NS = 20 * Scheduler.MS;
+    private static final long MAX_PAUSE_NS = 2 * Scheduler.SECOND;
+    private static final int ASKED_AT_ONCE = 2 * Upload.COPIES;
+
+    private final int self;
+    private final RosterView view;
+    private final Rpc rpc;
+    private final Pull pull;
+    private final Runnable done;
+    private final Set<Integer> holders = new HashSet<>();
+    private final Set<Integer> knownHolders = new HashSet<>();
+    private long pauseNs = FIRST_PAUSE_NS;
+    private boolean ended;
+
+    /** @param known whether the node that saved the entry is past its own introduction */
+    record Held(boolean known) implements Writable {
+        @Override
+        public void write(WireWriter out) {
+            out.bool(known);
+        }
+    }
+
+    Introduction(int self, RosterView view, Rpc rpc, Runnable done) {
+        this.self = self;
+        this.view = view;
+        this.rpc = rpc;
+        this.pull = new Pull(rpc, RosterMethods.TOPIC, view.ledger, Kind.GROUPS, Priority.BACKGROUND);
+        this.done = done;
+    }
+
+    void start() {
+        if (ended) {
+            return;
+        }
+        var others = new ArrayList<>(view.nodeIds());
+        others.removeIf(node -> node == self || knownHolders.contains(node));
+        var asked = new ArrayList<Integer>();
+        while (view.node(self) != null && asked.size() < ASKED_AT_ONCE && !others.isEmpty()) {
+            asked.add(others.remove(rpc.random().nextInt(others.size())));
+        }
+        BoundedWork.over(asked, ASKED_AT_ONCE, this::ask, () -> {
+            rpc.scheduler().after(pauseNs, this::start);
+            pauseNs = Math.min(2 * pauseNs, MAX_PAUSE_NS);
+        });
+    }
+
+    private void ask(int node, Runnable next) {
+        Entry own = Objects.requireNonNull(view.ledger.get(Kind.NODE.key(self)));
+        var save = new RosterMethods.Save(false, List.of(own));
+        // A node of 0.5.0 cannot say whether it is known.
+        Runnable askOlder = () -> rpc.ask(
+                List.of(node),
+                RosterMethods.SAVE,
+                Priority.BACKGROUND,
+                save,
+                TIMEOUT_NS,
+                saved -> pullFrom(node, saved == null ? null : new Held(true), next));
+        rpc.askOrElse(
+                node, METHOD, Priority.BACKGROUND, save, TIMEOUT_NS, held -> pullFrom(node, held, next), askOlder);
+    }
+
+    private void pullFrom(int node, @Nullable Held held, Runnable next) {
+        if (held == null || ended) {
+            next.run();
+            return;
+        }
+        pull.from(node, false, result -> {
+            if (result == Pull.Result.LEVEL) {
+                holders.add(node);
+                if (held.known()) {
+                    knownHolders.add(node);
+                }
+                endIfKnown();
+            }
+            next.run();
+        });
+    }
+
+    /** After most disks are lost, fewer than four nodes may be known. It is then enough that all have the entry. */
+    private void endIfKnown() {
+        boolean allHold = view.nodeIds().stream().allMatch(node -> node == self || holders.contains(node));
+        if (!ended && (knownHolders.size() >= Upload.COPIES || allHold)) {
+            ended = true;
+            done.run();
+        }
+    }
+}

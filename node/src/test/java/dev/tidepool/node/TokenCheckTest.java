@@ -1,0 +1,79 @@
+package dev.tidepool.node;
+
+import static dev.tidepool.env.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidepool.cell.Transaction;
+import dev.tidepool.driver.Outcome;
+import dev.tidepool.driver.Request;
+import dev.tidepool.repair.Pool;
+import dev.tidepool.roster.RosterChange;
+import dev.tidepool.rpc.Priority;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.NullSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The gateway is no member of the one volume's cell. */
+class TokenCheckTest {
+    private final Pool pool = new Pool(1, 30, 6, 1, 1);
+    private final List<Integer> members = pool.members(0);
+    private final int gatewayId = pool.running.keySet().stream()
+            .filter(id -> !members.contains(id))
+            .reduce((first, second) -> second)
+            .orElseThrow();
+    private final Node gateway = pool.at(gatewayId).node();
+
+    @ParameterizedTest
+    @NullSource
+    @ValueSource(strings = {"v0", "no such volume"})
+    void aGatewayThatMissedARemovalRefusesTheOldTokenThoughTheNameIsBack(@Nullable String volume) {
+        assertThat(check(volume, 0)).isEqualTo("good");
+        pool.network.isolate(node -> node == gatewayId);
+        pool.change(new RosterChange().removeServer("s3"));
+        pool.change(new RosterChange().addServer("s3", pool.infos.get(0).site()));
+        pool.network.heal();
+        assertThat(gateway.access().objectionToToken("s3", 0)).isNull();
+
+        assertThat(check(volume, 0)).isEqualTo("CREDENTIAL_REVOKED");
+        assertThat(check(volume, 1)).isEqualTo("good");
+    }
+
+    @Test
+    void fourMembersAreEnoughAndOtherNodesAreNot() {
+        pool.change(new RosterChange().stopRepair(true));
+        pool.<Outcome>await(done -> gateway.submit("v0", Request.of(Transaction.READ, SECOND), done));
+        List<Integer> four = members.subList(0, 4);
+        pool.network.cut(from -> from == gatewayId, to -> !four.contains(to));
+        assertThat(check("v0", 0)).isEqualTo("good");
+
+        pool.network.heal();
+        pool.network.cut(from -> from == gatewayId, four::contains);
+        assertThat(check("v0", 0)).isEqualTo("NO_MAJORITY");
+    }
+
+    @Test
+    void itFollowsACellThatHasLeftAllItsMembers() {
+        assertThat(check("v0", 0)).isEqualTo("good");
+        for (int member : members) {
+            pool.kill(member);
+            pool.within(120 * SECOND, () -> !pool.members(0).contains(member));
+        }
+        pool.clock.runFor(30 * SECOND);
+        assertThat(check("v0", 0)).isEqualTo("good");
+    }
+
+    private String check(@Nullable String volume, long generation) {
+        return pool.await(done -> new TokenCheck(
+                        gateway,
+                        new TokenCheck.Token("s3", generation),
+                        volume,
+                        Priority.FAILOVER,
+                        5 * SECOND,
+                        objection -> done.accept(
+                                objection == null ? "good" : objection.reason().name()))
+                .start());
+    }
+}

@@ -1,0 +1,47 @@
+package dev.tidepool.server.gateway.api;
+
+import dev.tidepool.driver.Outcome;
+import dev.tidepool.env.Scheduler;
+import dev.tidepool.node.TokenCheck;
+import dev.tidepool.rpc.Priority;
+import dev.tidepool.server.gateway.access.Caller;
+import dev.tidepool.server.gateway.access.Tokens;
+import dev.tidepool.server.gateway.http.Code;
+import dev.tidepool.server.gateway.http.Exchange;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Holds back the work of a server's token until other nodes have said that it is not revoked. */
+record TokenGate(Backend backend) {
+    /** A watch that cannot hear its cell fails within this time, however long its caller would wait. */
+    private static final long MAX_CHECK_NS = 30 * Scheduler.SECOND;
+
+    /** Work that is given the time that is left for it. */
+    interface Work {
+        void run(long timeoutNs, Consumer<Answer> done);
+    }
+
+    /** The result is to be run on the backend's loop. */
+    Consumer<Consumer<Answer>> guard(
+            Exchange exchange, @Nullable String volume, Priority priority, long timeoutNs, Work work) {
+        Caller caller = exchange.caller();
+        if (caller.role() != Caller.Role.SERVER) {
+            return done -> work.run(timeoutNs, done);
+        }
+        var token = new TokenCheck.Token(
+                caller.name(), Tokens.generationIn(String.valueOf(exchange.header("authorization"))));
+        return done -> {
+            Scheduler scheduler = backend.rpc().scheduler();
+            long deadlineNs = scheduler.nowNs() + timeoutNs;
+            backend.check(token, volume, priority, Math.min(timeoutNs, MAX_CHECK_NS), objection -> {
+                if (objection == null) {
+                    work.run(Math.max(0, deadlineNs - scheduler.nowNs()), done);
+                } else if (objection.reason() == Outcome.Reason.CREDENTIAL_REVOKED) {
+                    done.accept(Answer.plain(Code.UNAUTHENTICATED, "unauthenticated", Tokens.REVOKED));
+                } else {
+                    done.accept(Answer.of(objection));
+                }
+            });
+        };
+    }
+}

@@ -7,6 +7,7 @@ import dev.tidepool.store.Table;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The time by which credentials expire. It is the cluster's, but follows a jump ahead only after an hour: if all clocks
@@ -30,7 +31,9 @@ public final class ExpiryClock implements ExpiryTime {
     private final Store store;
     private final ElapsedSpan elapsed;
     private volatile long nowSeconds;
+    private final long savedAtStartSeconds;
     private boolean told;
+    private boolean doubting;
     private long savedSeconds;
     private long offsetUs;
     private long agreedNs;
@@ -44,6 +47,7 @@ public final class ExpiryClock implements ExpiryTime {
         elapsed = new ElapsedSpan(store, scheduler.nowNs());
         byte[] row = store.get(Table.NODE, ROW);
         savedSeconds = row == null ? 0 : new WireReader(row).varint();
+        savedAtStartSeconds = savedSeconds;
         offsetUs = savedSeconds * US_PER_SECOND - scheduler.nowNs() / 1_000;
         tick();
     }
@@ -58,6 +62,19 @@ public final class ExpiryClock implements ExpiryTime {
         return seconds <= nowSeconds || elapsed.contains(seconds);
     }
 
+    /** The jump ahead that this node has yet to believe, if any. */
+    SharedDoubt.@Nullable Doubt doubt() {
+        return doubting ? new SharedDoubt.Doubt(nowSeconds, scheduler.nowNs() - agreedNs) : null;
+    }
+
+    /** Takes over the doubt of nodes that saw a jump, which a restarted node cannot tell from its time off. */
+    void share(SharedDoubt.Doubt doubt) {
+        long nowNs = scheduler.nowNs();
+        offsetUs = Math.max(doubt.nowSeconds(), savedAtStartSeconds) * US_PER_SECOND - nowNs / 1_000;
+        agreedNs = nowNs - doubt.lastedNs();
+        told = true;
+    }
+
     private void tick() {
         long nowNs = scheduler.nowNs();
         long toldUs = clusterUs.getAsLong();
@@ -66,7 +83,8 @@ public final class ExpiryClock implements ExpiryTime {
             if (!told || toldOffsetUs <= offsetUs || nowNs - agreedNs >= DOUBT_NS) {
                 offsetUs = toldOffsetUs;
             }
-            if (toldOffsetUs - offsetUs < 2 * US_PER_SECOND) {
+            doubting = toldOffsetUs - offsetUs >= 2 * US_PER_SECOND;
+            if (!doubting) {
                 agreedNs = nowNs;
             }
             told = true;

@@ -153,7 +153,11 @@ public final class WatchService implements Replicas.Listener {
 
     /** Four notices of one vote make it a decision, so a vote that a crash could erase is never sent. */
     private void send(Map<Responder<Notices>, List<Notice>> notices, long subscription) {
-        Runnable send = () -> notices.forEach((responder, list) -> responder.answer(new Notices(subscription, list)));
+        Runnable send = () -> notices.forEach((responder, list) -> {
+            if (!responder.denyIfEnded()) {
+                responder.answer(new Notices(subscription, list));
+            }
+        });
         if (notices.values().stream().flatMap(List::stream).anyMatch(notice -> notice.round() != null)) {
             store.whenDurable(send);
         } else {

@@ -114,19 +114,31 @@ class AttachGuardTest {
                 members.stream().filter(node -> !seeds.contains(node)).limit(4).toList();
         pool.network.isolate(party -> party == CLIENT || reached.contains(party));
         assertThat(run(client, attach("s2")).verdict()).isEqualTo(Verdict.OK);
-
-        // This one may have been added beyond the cut.
-        Request unheardOf = Request.of(new Action.Attach("s0", 2, "new"), 10 * SECOND);
-        assertThat(run(client, unheardOf).verdict()).isEqualTo(Verdict.OK);
     }
 
+    /** It may be mistyped, or have been added beyond the cut. */
+    @Test
+    void aServerThatNoNodeInReachKnowsIsNeitherAttachedNorRefused() {
+        run(client, Transaction.READ);
+        pool.change(new RosterChange().barServer("s2", true));
+        pool.network.cut(from -> from == CLIENT, to -> !members.contains(to) || seeds.contains(to));
+        Outcome outcome = pool.await(done -> client.submit("v0", Request.of(attach("s22"), 5 * SECOND), done));
+        assertThat(outcome).isInstanceOf(Outcome.NotApplied.class);
+        assertThat(run(client, attach("s2"))).isEqualTo(new Result(Verdict.BARRED, FIRST, List.of()));
+    }
+
+    @Test
+    void aPrimaryCannotAttachItsOwnStandIn() {
+        assertThat(run(client, attach("barred:s0"))).isEqualTo(new Result(Verdict.NO_SUCH_SERVER, FIRST, List.of()));
+    }
+
+    /** A client of 0.5.0 goes ahead when in doubt, as a bare driver does. */
     @Test
     void aRetryOfAnAttachThatWentAheadGetsItsFirstAnswer() {
         var keyed = new Request(new Action.Attach("s0", 1, "s22"), Priority.CLIENT, 10 * SECOND, new Request.Key(7, 7));
         run(client, Transaction.READ);
-        pool.network.cut(from -> from == CLIENT, to -> !members.contains(to) || seeds.contains(to));
-        Result first = run(client, keyed);
-        pool.network.heal();
+        Outcome sent = pool.await(done -> client.driver().submit(pool.routes.get(0), keyed, done));
+        Result first = ((Outcome.Answered) sent).result();
 
         assertThat(first.verdict()).isEqualTo(Verdict.OK);
         assertThat(run(client, keyed)).isEqualTo(first);

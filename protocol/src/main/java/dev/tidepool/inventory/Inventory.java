@@ -43,6 +43,7 @@ public final class Inventory {
         // Its own, or a listing would push out the routes that failovers need. Only a server itself may claim a
         // takeover.
         this.volumes = new Volumes(rpc, contacts, ProtocolMode.LIGHT_PROMISES, 0);
+        volumes.admitStandIns();
     }
 
     /** A volume that meets the query from the first page to the last is on one of them, if all are complete. */

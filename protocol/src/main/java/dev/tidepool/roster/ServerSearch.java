@@ -46,10 +46,11 @@ public final class ServerSearch implements Rpc.Listener<ServerReply> {
     private List<Integer> holders = List.of();
     private Scheduler.Timer timer = () -> {};
     private long deadlineNs;
+    private long hintNs;
     private long pauseNs = FIRST_PAUSE_NS;
 
-    /** With no entry, and not {@code absent}, too few nodes could say. */
-    public record Finding(@Nullable Entry entry, boolean absent) {}
+    /** With no entry, and not {@code absent}, too few nodes could say. A hint above 0 says that they were busy. */
+    public record Finding(@Nullable Entry entry, boolean absent, long retryAfterNs) {}
 
     /** {@code contacts} are any nodes, best first. {@code onMet} hears of others that are about to be asked. */
     public ServerSearch(
@@ -71,7 +72,7 @@ public final class ServerSearch implements Rpc.Listener<ServerReply> {
     @Override
     public void answered(int node, ServerReply reply) {
         if (reply.entry() != null) {
-            end(new Finding(reply.entry(), false));
+            end(new Finding(reply.entry(), false, 0));
         } else if (reply.holders().isEmpty()) {
             cannotSay(node);
         } else {
@@ -86,6 +87,7 @@ public final class ServerSearch implements Rpc.Listener<ServerReply> {
 
     @Override
     public void busy(int node, long retryAfterNs) {
+        hintNs = Math.max(hintNs, retryAfterNs);
         cannotSay(node);
     }
 
@@ -152,7 +154,8 @@ public final class ServerSearch implements Rpc.Listener<ServerReply> {
     }
 
     private void conclude() {
-        end(new Finding(null, holders.stream().filter(lacking::contains).count() >= Upload.COPIES));
+        boolean absent = holders.stream().filter(lacking::contains).count() >= Upload.COPIES;
+        end(new Finding(null, absent, absent ? 0 : hintNs));
     }
 
     private void end(Finding finding) {

@@ -38,6 +38,17 @@ public final class Responder<R extends Writable> {
         return caller.claims();
     }
 
+    /** For one that is kept: denies a credential that has expired or been revoked since, and returns whether it did. */
+    public boolean denyIfEnded() {
+        Claims claims = claims();
+        Denial why = claims == null ? null : dispatcher.credentials.objectionTo(claims);
+        if (why == null || !why.isOfCredential()) {
+            return false;
+        }
+        deny(why);
+        return true;
+    }
+
     /** Tells an asker with a credential what it may not do. */
     public void deny(Denial why) {
         dispatcher.credentials.denied(Objects.requireNonNull(claims()), why);

@@ -11,21 +11,26 @@ import dev.tidepool.roster.ServerSearch;
 import dev.tidepool.roster.ServerStanding;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
+import dev.tidepool.topology.Names;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Has an attach refused if its secondary is known not to exist, as it would drop the real one. The cell's own members are
- * asked first, so an attach needs nobody that it did not need anyway. If they cannot say, it goes ahead.
+ * Lets an attach go ahead only if some node knows its secondary, as a mistyped one would drop the real one. The cell's
+ * own members are asked first, so an attach needs nobody else unless its server is news to them all.
  */
 final class AttachGuard {
     private static final long EXPLAIN_NS = Scheduler.SECOND / 2;
+    private static final long ASK_AGAIN_NS = Scheduler.SECOND / 4;
 
     private final Rpc rpc;
     private final Contacts contacts;
     private final RouteCache routes;
+    private boolean admitsStandIns;
 
     AttachGuard(Rpc rpc, Contacts contacts, RouteCache routes) {
         this.rpc = rpc;
@@ -33,34 +38,67 @@ final class AttachGuard {
         this.routes = routes;
     }
 
-    /** Gives the request as it is to be run, perhaps within this call. */
-    void check(String name, Request request, Action.Attach attach, Consumer<Request> checked) {
+    void admitStandIns() {
+        admitsStandIns = true;
+    }
+
+    /**
+     * Gives the request as it is to be run, perhaps within this call. If no node can say, {@code unsent} hears a retry
+     * hint or 0.
+     */
+    void check(String name, Request request, Action.Attach attach, Consumer<Request> checked, LongConsumer unsent) {
         String server = attach.secondary();
-        if (contacts.hasServer(server) || attach.namesStandIn()) {
+        if (contacts.hasServer(server) || (admitsStandIns && attach.namesStandIn())) {
             checked.accept(request);
-            return;
+        } else if (Names.isStandIn(server)) {
+            checked.accept(request.refusedAs(Verdict.NO_SUCH_SERVER));
+        } else {
+            search(
+                    name,
+                    server,
+                    rpc.scheduler().nowNs() + request.timeoutNs(),
+                    why -> checked.accept(why == Verdict.OK ? request : request.refusedAs(why)),
+                    unsent);
         }
-        long deadlineNs = rpc.scheduler().nowNs() + request.timeoutNs();
+    }
+
+    private void search(String name, String server, long deadlineNs, Consumer<Verdict> found, LongConsumer unsent) {
         Consumer<ServerSearch.Finding> decide = finding -> {
-            if (finding.absent()) {
-                explain(name, server, deadlineNs, why -> checked.accept(request.refusedAs(why)));
+            if (finding.entry() != null) {
+                found.accept(Verdict.OK);
+            } else if (finding.retryAfterNs() > 0) {
+                unsent.accept(finding.retryAfterNs());
             } else {
-                checked.accept(request);
+                askStanding(name, server, deadlineNs, standing -> {
+                    if (finding.absent()) {
+                        found.accept(standing == ServerStanding.BARRED ? Verdict.BARRED : Verdict.NO_SUCH_SERVER);
+                    } else if (standing != null && standing != ServerStanding.UNKNOWN) {
+                        found.accept(Verdict.OK); // It exists, and members veto it if it is barred.
+                    } else if (leftNs(deadlineNs) > ASK_AGAIN_NS) {
+                        // It may be mistyped, or have been added beyond a cut.
+                        rpc.scheduler().after(ASK_AGAIN_NS, () -> search(name, server, deadlineNs, found, unsent));
+                    } else {
+                        unsent.accept(0);
+                    }
+                });
             }
         };
-        new ServerSearch(rpc, server, () -> toAsk(name), contacts::met, decide).start(request.timeoutNs());
+        new ServerSearch(rpc, server, () -> toAsk(name), contacts::met, decide).start(leftNs(deadlineNs));
     }
 
     /** A search does not tell a barred server from an unknown one. */
-    private void explain(String name, String server, long deadlineNs, Consumer<Verdict> why) {
-        long leftNs = Math.max(0, deadlineNs - rpc.scheduler().nowNs());
+    private void askStanding(String name, String server, long deadlineNs, Consumer<@Nullable ServerStanding> done) {
         rpc.ask(
                 toAsk(name),
                 ServerStanding.METHOD,
                 Priority.CLIENT,
                 new ServerStanding.Query(server),
-                Math.min(EXPLAIN_NS, leftNs / 2),
-                standing -> why.accept(standing == ServerStanding.BARRED ? Verdict.BARRED : Verdict.NO_SUCH_SERVER));
+                Math.min(EXPLAIN_NS, leftNs(deadlineNs) / 2),
+                done);
+    }
+
+    private long leftNs(long deadlineNs) {
+        return Math.max(0, deadlineNs - rpc.scheduler().nowNs());
     }
 
     private List<Integer> toAsk(String name) {

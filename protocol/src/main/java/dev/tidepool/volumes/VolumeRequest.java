@@ -145,6 +145,12 @@ final class VolumeRequest {
         });
     }
 
+    /** For one that has its place, and whose check got no answer. */
+    void endUnsent(long retryAfterNs) {
+        order.leave(name, this);
+        giveUp(retryAfterNs > 0 ? Outcome.Reason.OVERLOADED : Outcome.Reason.NO_MAJORITY, retryAfterNs);
+    }
+
     /** For one that was never started. */
     void turnAway(long retryAfterNs) {
         spent = new Effort(0, 0, 1);

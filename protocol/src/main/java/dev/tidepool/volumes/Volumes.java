@@ -96,10 +96,15 @@ public final class Volumes {
             volumeRequest.turnAway(Driver.FULL_RETRY_NS);
         } else if (request.action() instanceof Action.Attach attach) {
             volumeRequest.takePlace();
-            attaches.check(name, request, attach, volumeRequest::start);
+            attaches.check(name, request, attach, volumeRequest::start, volumeRequest::endUnsent);
         } else {
             volumeRequest.start(request);
         }
+    }
+
+    /** Lets a primary attach its own stand-in, which only a bar may do. */
+    public void admitStandIns() {
+        attaches.admitStandIns();
     }
 
     public void onFailover(FailoverListener listener) {

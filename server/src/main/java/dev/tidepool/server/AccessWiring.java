@@ -3,6 +3,7 @@ package dev.tidepool.server;
 import dev.tidepool.access.Access;
 import dev.tidepool.clock.ClusterClock;
 import dev.tidepool.clock.ExpiryClock;
+import dev.tidepool.clock.SharedDoubt;
 import dev.tidepool.node.Node;
 import dev.tidepool.rpc.Denial;
 import dev.tidepool.server.gateway.access.TokenLog;
@@ -11,6 +12,7 @@ import dev.tidepool.transport.KeyRing;
 import dev.tidepool.transport.RingSigner;
 import dev.tidepool.transport.Transport;
 import java.time.Instant;
+import java.util.List;
 import java.util.function.Supplier;
 
 /** Gives a node's {@link Access} what only a real process has: the time of day, the keys, and rejected packets. */
@@ -21,10 +23,13 @@ final class AccessWiring {
     static TokenLog connect(Node node, Store store, Transport transport, Supplier<KeyRing> keys) {
         Access access = node.access();
         ClusterClock clock = node.clock();
-        access.use(
-                new ExpiryClock(
-                        transport.loop(), () -> clock.isKnown() ? clock.nowUs() : 0, NodeProcess::wallClockUs, store),
-                new RingSigner(keys));
+        var expiry = new ExpiryClock(
+                transport.loop(), () -> clock.isKnown() ? clock.nowUs() : 0, NodeProcess::wallClockUs, store);
+        access.use(expiry, new RingSigner(keys));
+        int self = node.roster().self().id();
+        Supplier<List<Integer>> others = () ->
+                node.roster().view().nodeIds().stream().filter(id -> id != self).toList();
+        transport.loop().soon(new SharedDoubt(expiry, node.rpc(), node.dispatcher(), others)::start);
         transport.watchCallers(
                 claims -> access.objectionTo(claims) == null,
                 (claims, source) -> access.refusals()
@@ -34,7 +39,8 @@ final class AccessWiring {
                                 () -> (claims == null ? "a cluster file" : access.describe(claims)) + " from "
                                         + source.getHostString()));
         var tokens = new TokenLog(transport.loop(), access.refusals());
-        node.reportTokens(() -> tokens.underOtherKeys(keys.get(), Instant.ofEpochSecond(access.nowSeconds())));
+        node.reportTokens(() -> tokens.underOtherKeys(
+                keys.get(), Instant.ofEpochSecond(access.nowSeconds()), access::objectionToToken));
         return tokens;
     }
 }

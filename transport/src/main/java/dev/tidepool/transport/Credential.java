@@ -50,7 +50,7 @@ public record Credential(String name, Claims claims, int keyId, Bytes secret, Re
         return Bytes.wrap(Hmac.of(clusterKey.toArray(), context(clusterId, claims)));
     }
 
-    /** Whether the other, of the same holder, will be refused no later than this one, whatever happens. New terms of renewal count as later. */
+    /** Whether this one may be a renewal of the other, or is of a later generation, so that the other is no news. */
     public boolean outlasts(Credential other) {
         long newer = claims.generation() - other.claims.generation();
         return claims.holder() == other.claims.holder()
@@ -59,7 +59,9 @@ public record Credential(String name, Claims claims, int keyId, Bytes secret, Re
                         || (newer == 0
                                 && keyId == other.keyId
                                 && permit.lifeSeconds() == other.permit.lifeSeconds()
-                                && !expiry().isBefore(other.expiry())));
+                                && (permit.lifeSeconds() > 0
+                                        ? !expiry().isBefore(other.expiry())
+                                        : expiry().equals(other.expiry()))));
     }
 
     static byte[] context(long clusterId, Claims claims) {

@@ -1,6 +1,5 @@
 package dev.tidepool.cli.local;
 
-import dev.tidepool.server.gateway.access.Authority;
 import dev.tidepool.catalog.Shards;
 import dev.tidepool.cli.admin.Founding;
 import dev.tidepool.cli.admin.Operator;
@@ -9,6 +8,7 @@ import dev.tidepool.cli.console.CommandFailure;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.csv.Node;
 import dev.tidepool.server.faults.FaultBoard;
+import dev.tidepool.server.gateway.access.Authority;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.transport.ClusterFile;
 import dev.tidepool.workload.format.Fleet;

@@ -25,6 +25,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.FutureTask;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
@@ -228,6 +229,32 @@ class AgentCredentialTest extends AgentRig {
             await(() -> !keptUntil(renewedUntil));
         }
         assertThat(kept()).isEqualTo(ending);
+    }
+
+    @Test
+    void aShorterCredentialReplacesOneThatDoesNotRenew() throws Exception {
+        give(Credential.issue(
+                cluster.cluster, Role.SERVER, "west", 0, Instant.now().plus(YEAR)));
+        Credential shorter = Credential.issue(
+                cluster.cluster, Role.SERVER, "west", 0, Instant.now().plus(HOUR));
+        try (var agent = startWithCredential()) {
+            await(() -> Files.exists(keptFile()));
+            give(shorter);
+            await(() -> kept().equals(shorter));
+        }
+    }
+
+    @Test
+    void aWatchIsShownNothingOnceItsCredentialIsRevoked() throws Exception {
+        give(issue(Role.SERVER, "west", YEAR));
+        try (var agent = startWithCredential()) {
+            var watch = new FutureTask<>(() -> get("/v1/watch?volume=v&epoch=1"));
+            new Thread(watch).start();
+            Thread.sleep(2_000); // If it has not subscribed by then, it is refused all the same.
+            revoke();
+            operator.promote("v", "east", 1).join();
+            assertThat(watch.get()).doesNotContain("\"epoch\":2");
+        }
     }
 
     @Test

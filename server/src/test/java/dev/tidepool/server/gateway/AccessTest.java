@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidepool.access.Revocations;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.inspect.TokenUse;
 import dev.tidepool.server.gateway.access.Authority;
 import dev.tidepool.server.gateway.access.Caller;
 import dev.tidepool.server.gateway.access.Tokens;
@@ -20,7 +21,9 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 class AccessTest extends ServedCluster {
@@ -236,6 +239,27 @@ class AccessTest extends ServedCluster {
         assertThat(west.with("Tidepool-Timeout-Ms", "1000").get(list).at("/volumes/0/volume"))
                 .isEmpty();
         assertThat(west.get("/v1/whoami").status()).isEqualTo(200);
+    }
+
+    @Test
+    void aRevokedTokenGetsNoNewsFromItsWatchAndHoldsUpNoKey() throws Exception {
+        Http west = first.token(mint(Caller.Role.SERVER, "west"));
+        KeyRing rotated = cluster.cluster.keys().withNewKey(2).activating(2);
+        Supplier<TokenUse> underOldKey = () -> cluster.process(0)
+                .tokens()
+                .underOtherKeys(
+                        rotated, Instant.now(), cluster.process(0).node().access()::objectionToToken);
+        var watch = new FutureTask<>(() -> west.get("/v1/watch?volume=v&epoch=1"));
+        new Thread(watch).start();
+        while (!underOldKey.get().toString().contains("server west")) {
+            LockSupport.parkNanos(50 * Scheduler.MS);
+        }
+        Thread.sleep(500); // If its first check has not ended by then, that one refuses it.
+        cluster.change(Revocations.revoke(List.of("west"), 1_000));
+        assertThat(second.post("promote", PROMOTE).summary()).isEqualTo("200 ok");
+
+        assertThat(watch.get().summary()).isEqualTo(STRANGER);
+        assertThat(underOldKey.get().toString()).doesNotContain("server west");
     }
 
     @Test

@@ -23,7 +23,7 @@ public final class TokenLog implements Tokens.Observer {
     private final Map<Caller, Use> latest = new LinkedHashMap<>(16, 0.75f, true);
     private final Map<Cause, Refused> unreported = new HashMap<>();
 
-    private record Use(int keyId, Instant expiry, long atNs) {}
+    private record Use(int keyId, Instant expiry, long generation, long atNs) {}
 
     private record Cause(Caller.Role role, Denial why) {}
 
@@ -37,8 +37,8 @@ public final class TokenLog implements Tokens.Observer {
     }
 
     @Override
-    public synchronized void accepted(Caller caller, int keyId, Instant expiry) {
-        latest.put(caller, new Use(keyId, expiry, loop.nowNs()));
+    public synchronized void accepted(Caller caller, int keyId, Instant expiry, long generation) {
+        latest.put(caller, new Use(keyId, expiry, generation, loop.nowNs()));
         if (latest.size() > MAX_HOLDERS) {
             latest.remove(latest.keySet().iterator().next());
         }
@@ -50,10 +50,15 @@ public final class TokenLog implements Tokens.Observer {
                 new Cause(role, why), new Refused(1, name), (old, one) -> new Refused(old.requests + 1, one.lastName));
     }
 
-    public synchronized TokenUse underOtherKeys(KeyRing ring, Instant now) {
+    /** A token that is refused anyway must not hold up the retiring of its key. */
+    public synchronized TokenUse underOtherKeys(KeyRing ring, Instant now, Tokens.ServerCheck servers) {
         var newestFirst = new ArrayDeque<TokenUse.Holder>();
         latest.forEach((caller, use) -> {
-            if (use.keyId != ring.activeId() && ring.keys().containsKey(use.keyId) && use.expiry.isAfter(now)) {
+            if (use.keyId != ring.activeId()
+                    && ring.keys().containsKey(use.keyId)
+                    && use.expiry.isAfter(now)
+                    && !(caller.role() == Caller.Role.SERVER
+                            && servers.objectionTo(caller.name(), use.generation) == Denial.REVOKED)) {
                 newestFirst.addFirst(new TokenUse.Holder(describe(caller), (loop.nowNs() - use.atNs) / Scheduler.MS));
             }
         });

@@ -35,7 +35,7 @@ public final class Tokens {
 
     /** Hears how each token of the right form fared, on the thread that checked it. */
     public interface Observer {
-        default void accepted(Caller caller, int keyId, Instant expiry) {}
+        default void accepted(Caller caller, int keyId, Instant expiry, long generation) {}
 
         /** The name is null unless the signature was good, and the role then only what the token claims. */
         default void refused(Caller.Role role, @Nullable String name, Denial why) {}
@@ -110,7 +110,7 @@ public final class Tokens {
         if (objection != null) {
             throw new UndecidedException();
         }
-        observer.accepted(caller, keyId, expiry);
+        observer.accepted(caller, keyId, expiry, generation);
         return caller;
     }
 

@@ -16,9 +16,24 @@ record TokenGate(Backend backend) {
     /** A watch that cannot hear its cell fails within this time, however long its caller would wait. */
     private static final long MAX_CHECK_NS = 30 * Scheduler.SECOND;
 
+    private static final long RECHECK_NS = 5 * Scheduler.SECOND;
+
     /** Work that is given the time that is left for it. */
     interface Work {
         void run(long timeoutNs, Consumer<Answer> done);
+    }
+
+    /** As {@link #guard}, for a long wait. The token is checked again before a record is shown. */
+    Consumer<Consumer<Answer>> guardWatch(Exchange exchange, String volume, long timeoutNs, Work watch) {
+        Work checked = (leftNs, done) -> watch.run(leftNs, answer -> {
+            if (answer.reply().hasRecord()) {
+                guard(exchange, volume, Priority.CLIENT, RECHECK_NS, (unused, then) -> then.accept(answer))
+                        .accept(done);
+            } else {
+                done.accept(answer);
+            }
+        });
+        return guard(exchange, volume, Priority.CLIENT, timeoutNs, checked);
     }
 
     /** The result is to be run on the backend's loop. */

@@ -124,10 +124,7 @@ public final class VolumeApi {
                             act.volume(),
                             request.priority(),
                             request.timeoutNs(),
-                            (leftNs, done) -> desk.submit(
-                                    act.volume(),
-                                    request.within(leftNs),
-                                    done)),
+                            (leftNs, done) -> desk.submit(act.volume(), request.within(leftNs), done)),
                     reply);
         } else if (order instanceof Order.Create create) {
             String header = exchange.header(RequestKeys.HEADER);
@@ -142,10 +139,9 @@ public final class VolumeApi {
                     loop,
                     exchange,
                     leave,
-                    gate.guard(
+                    gate.guardWatch(
                             exchange,
                             watch.volume(),
-                            Priority.CLIENT,
                             timeoutNs,
                             (leftNs, done) -> desk.watch(watch, leftNs, hungUp, done)),
                     reply);
@@ -155,7 +151,12 @@ public final class VolumeApi {
                     loop,
                     exchange,
                     quota.takeListing(exchange.caller()),
-                    gate.guard(exchange, null, Priority.CLIENT, timeoutNs, (leftNs, done) -> desk.run(inventory, leftNs, done)),
+                    gate.guard(
+                            exchange,
+                            null,
+                            Priority.CLIENT,
+                            timeoutNs,
+                            (leftNs, done) -> desk.run(inventory, leftNs, done)),
                     answer -> reply.accept(inventory.asAsked(answer)));
         }
     }

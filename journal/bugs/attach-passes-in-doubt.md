@@ -1,0 +1,17 @@
+# An attach of an unknown server passed when too few nodes could deny it
+
+**Found by** a model that read the manual's page on the catalog. A test asserted it as the intended behaviour.
+
+**How it showed.** A client reached its cell's members, but not four of the nodes that changes are saved on first. Its attach of a mistyped name was granted, and dropped the real secondary.
+
+**Cause.** `AttachGuard` went ahead unless four nodes said no within 0.5 s. Silence counted as a yes.
+
+**Fix.** It needs one node's yes. Without either answer it asks again, and at its deadline ends as `no_majority`, or at once as `overloaded` if the nodes were busy.
+
+The nodes in reach cannot tell a mistyped name from one that was added beyond the cut. Granting both can drop a good copy. Holding both back delays only the attach of a server that no node in reach has heard of.
+
+**What is left.** Two changes of the roster at one moment are still not checked against each other, so a rack can end up in two zones. That needs consensus on the roster.
+
+**Cost.** That delay, until gossip brings the server.
+
+**Test.** `AttachGuardTest.aServerThatNoNodeInReachKnowsIsNeitherAttachedNorRefused`.

@@ -1,0 +1,95 @@
+package dev.tidepool.clock;
+
+import dev.tidepool.env.Scheduler;
+import dev.tidepool.roster.Freshness;
+import dev.tidepool.rpc.BoundedWork;
+import dev.tidepool.rpc.Dispatcher;
+import dev.tidepool.rpc.Method;
+import dev.tidepool.rpc.Nothing;
+import dev.tidepool.rpc.Priority;
+import dev.tidepool.rpc.Rpc;
+import dev.tidepool.wire.WireWriter;
+import dev.tidepool.wire.Writable;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Asks a few nodes, once after a start, whether they doubt a jump of the clocks. If most do, so does this node. */
+public final class SharedDoubt {
+    private static final Method<Nothing, Reply> METHOD = new Method<>(
+            37,
+            "clock.doubt",
+            Nothing::read,
+            in -> new Reply(in.optional(each -> new Doubt(each.varint(), each.varint()))));
+
+    private static final int ASKED = 7;
+    private static final long PATIENCE_NS = Scheduler.SECOND;
+
+    private final ExpiryClock clock;
+    private final Rpc rpc;
+    private final Supplier<List<Integer>> others;
+    private final long endNs;
+
+    /** The time that a node goes by, and for how long the cluster's has been ahead of it. */
+    record Doubt(long nowSeconds, long lastedNs) {}
+
+    private record Reply(@Nullable Doubt doubt) implements Writable {
+        @Override
+        public void write(WireWriter out) {
+            out.optional(doubt, (each, value) -> each.varint(value.nowSeconds()).varint(value.lastedNs()));
+        }
+    }
+
+    public SharedDoubt(ExpiryClock clock, Rpc rpc, Dispatcher dispatcher, Supplier<List<Integer>> others) {
+        this.clock = clock;
+        this.rpc = rpc;
+        this.others = others;
+        this.endNs = rpc.scheduler().nowNs() + ExpiryClock.DOUBT_NS;
+        dispatcher.serve(METHOD, (nothing, responder) -> responder.answer(new Reply(clock.doubt())));
+    }
+
+    public void start() {
+        var unasked = new ArrayList<>(others.get());
+        var asked = new ArrayList<Integer>();
+        while (asked.size() < ASKED && !unasked.isEmpty()) {
+            asked.add(unasked.remove(rpc.random().nextInt(unasked.size())));
+        }
+        var replies = new ArrayList<Reply>();
+        BiConsumer<Integer, Runnable> ask = (node, next) -> rpc.askOrElse(
+                node,
+                METHOD,
+                Priority.CLIENT,
+                Nothing.NOTHING,
+                PATIENCE_NS,
+                reply -> {
+                    if (reply != null) {
+                        replies.add(reply);
+                    }
+                    next.run();
+                },
+                () -> {
+                    replies.add(new Reply(null)); // A node of 0.5.0 cannot say.
+                    next.run();
+                });
+        BoundedWork.over(asked, ASKED, ask, () -> weigh(replies));
+    }
+
+    private void weigh(List<Reply> replies) {
+        List<Doubt> doubts = replies.stream()
+                .map(Reply::doubt)
+                .filter(Objects::nonNull)
+                .sorted(Comparator.comparingLong(Doubt::nowSeconds))
+                .toList();
+        if (replies.size() < Freshness.PEERS) {
+            if (rpc.scheduler().nowNs() - endNs < 0) {
+                rpc.scheduler().after(2 * PATIENCE_NS, this::start);
+            }
+        } else if (2 * doubts.size() > replies.size()) {
+            clock.share(doubts.get(doubts.size() / 2));
+        }
+    }
+}

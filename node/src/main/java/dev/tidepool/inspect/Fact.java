@@ -12,6 +12,8 @@ public enum Fact {
     DISK(10),
     /** The incarnation that it grants seats in. */
     INCARNATION(12),
+    /** For how many whole seconds it has waited for its disk, if any. */
+    SYNC_WAIT(13),
     /** How many requests it has lately refused to clients for their credential, key or token. */
     REFUSED(60),
     /** Whose was the last of those, and why. */

@@ -96,6 +96,9 @@ public final class InspectService {
 
         report(Fact.DISK, this::diskFinding);
         report(Fact.INCARNATION, replicas.trust()::incarnation);
+        report(
+                Fact.SYNC_WAIT,
+                () -> store.syncLagNs() < Scheduler.SECOND ? null : store.syncLagNs() / Scheduler.SECOND);
         report(Fact.HOLD_LEFT, this::holdLeftSeconds);
         report(Fact.TWIN, roster.own()::recentTwin);
         report(Fact.ASKED, () -> clientRounds(RequestCount::received));

@@ -45,6 +45,7 @@ record Question(List<Scope> stopping, Set<Integer> lost) {
     static boolean provesNothing(Vitals own, boolean mostInTouch) {
         return own.disk() == Finding.ASKING
                 || own.facts().number(Fact.QUARANTINED, 0) > 0
+                || own.facts().number(Fact.SYNC_WAIT, 0) > 0
                 || (own.cutOff() && mostInTouch);
     }
 

@@ -83,6 +83,13 @@ class ProofTest {
     }
 
     @Test
+    void aNodeWhoseDiskHangsIsNoVoter() {
+        pool.storage(pool.id(5)).disk().setSyncNs(() -> 3_600 * SECOND);
+        pool.clock.runFor(2 * SECOND);
+        assertThat(stopOfThree().safe()).isFalse();
+    }
+
+    @Test
     void aVolumeThatNoMemberCountedIsNotSafe() {
         int counter = pool.members(0).get(0);
         pool.at(counter).store().remove(Table.REPLICAS, pool.routes.get(0).cell());

@@ -3,6 +3,7 @@ package dev.tidepool.client;
 import dev.tidepool.creation.Creation;
 import dev.tidepool.creation.Creator;
 import dev.tidepool.creation.NewVolume;
+import dev.tidepool.env.Deadline;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.roster.RosterReader;
 import dev.tidepool.rpc.Denial;
@@ -14,6 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 
 /**
  * Creates volumes for one client. Placement needs the whole roster, which is fetched only once somebody
@@ -39,24 +41,26 @@ final class Creations {
 
     private boolean fetching;
 
-    Creations(Rpc rpc, List<Integer> seeds, Consumer<NodeInfo> addressBook) {
+    Creations(Rpc rpc, List<Integer> seeds, Supplier<List<Integer>> currentNodes, Consumer<NodeInfo> addressBook) {
         this.rpc = rpc;
         allowed = rpc.claims() == null;
         roster = new RosterReader(rpc, seeds);
+        roster.alsoAsk(currentNodes);
         roster.view().followNodes(addressBook);
         creator = new Creator(rpc, roster.view());
     }
 
-    void create(NewVolume volume, Consumer<Creation> done) {
+    void create(NewVolume volume, long timeoutNs, Consumer<Creation> done) {
         if (!allowed) {
             done.accept(NOT_ALLOWED);
             return;
         }
         long startNs = rpc.scheduler().nowNs();
-        Consumer<Creation> explain = creation -> done.accept(explained(creation, startNs));
+        var explain = new Deadline<>(
+                rpc.scheduler(), timeoutNs, Creation.LATE, creation -> done.accept(explained(creation, startNs)));
         afterFetch(fetched -> {
             if (fetched) {
-                roster.seekServers(volume.servers(), () -> creator.create(volume, explain));
+                roster.seekServers(volume.servers(), () -> creator.create(volume, null, explain.leftNs(), explain));
             } else {
                 explain.accept(NO_ROSTER);
             }

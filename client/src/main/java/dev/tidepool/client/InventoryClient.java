@@ -50,24 +50,36 @@ public final class InventoryClient {
     /** One page. Start with the empty name. */
     public CompletableFuture<ServerPage> servers(String after) {
         TidepoolClient.checkPresent(after, "the name to start after");
-        return run(ServerPage.UNANSWERED, ServerPage::explainedBy, null, (made, done) -> made.servers(after, done));
+        return run(
+                ServerPage.UNANSWERED,
+                ServerPage::explainedBy,
+                null,
+                (made, done) -> made.servers(after, timeoutNs, done));
     }
 
     /** For a server that has lost its data: hands each of its volumes to the other copy, and grants it nothing more. */
     public CompletableFuture<ServerChange> bar(String server) {
         Names.check("server", server);
-        return run(ServerChange.UNANSWERED, ServerChange::explainedBy, null, (made, done) -> made.bar(server, done));
+        return change((made, done) -> made.bar(server, done));
     }
 
     public CompletableFuture<ServerChange> unbar(String server) {
         Names.check("server", server);
-        return run(ServerChange.UNANSWERED, ServerChange::explainedBy, null, (made, done) -> made.unbar(server, done));
+        return change((made, done) -> made.unbar(server, done));
     }
 
     /** It also revokes the server's credentials and tokens. It is refused while any volume names the server. */
     public CompletableFuture<ServerChange> removeServer(String server) {
         Names.check("server", server);
-        return run(ServerChange.UNANSWERED, ServerChange::explainedBy, null, (made, done) -> made.remove(server, done));
+        return change((made, done) -> made.remove(server, done));
+    }
+
+    private CompletableFuture<ServerChange> change(BiConsumer<Inventory, Consumer<ServerChange>> change) {
+        return run(
+                ServerChange.UNANSWERED,
+                ServerChange::explainedBy,
+                null,
+                (made, done) -> made.within(timeoutNs, then -> change.accept(made, then), done));
     }
 
     /** Of all credentials only that of {@code openTo} may ask. Nodes would refuse another, and report it to the operator. */

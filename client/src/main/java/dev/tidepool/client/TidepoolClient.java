@@ -129,7 +129,7 @@ public final class TidepoolClient implements Operations<CompletableFuture<Reply>
     /** Creates a volume on storage servers that the cluster knows. It is always safe to try again. */
     public CompletableFuture<Creation> create(NewVolume volume) {
         checkPresent(volume, "the volume");
-        return creating(unanswered -> unanswered, done -> creations().create(volume, done));
+        return creating(unanswered -> unanswered, done -> creations().create(volume, timeoutNs, done));
     }
 
     /**

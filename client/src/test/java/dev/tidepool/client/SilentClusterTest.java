@@ -61,6 +61,15 @@ class SilentClusterTest {
         }
     }
 
+    /** The limit on its first step would end it too, seconds later, as failed. */
+    @Test
+    void aCreationEndsAsUnknownAtTheTimeout() throws Exception {
+        try (var client =
+                TidepoolClient.builder().timeout(Duration.ofMillis(50)).open(cluster)) {
+            assertThat(client.create(new NewVolume("v", "east", "west")).get()).isEqualTo(Creation.LATE);
+        }
+    }
+
     @Test
     void badInputThrowsInTheCallersThread() throws IOException {
         try (var client = TidepoolClient.builder().open(cluster)) {

@@ -9,7 +9,6 @@ import dev.tidepool.creation.NewVolume;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
-import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.topology.Names;
@@ -23,8 +22,6 @@ import org.jspecify.annotations.Nullable;
  * too: by a receipt in the volume's cell, or by the horizon of a name that has no cell. See journal/keyed-refusals.md.
  */
 public final class KeyedRequests {
-    private static final long RECEIPT_TIMEOUT_NS = 5 * Scheduler.SECOND;
-
     private final Means means;
 
     /** What a party has for this. */
@@ -38,7 +35,7 @@ public final class KeyedRequests {
         /** Runs a caller's request, as {@link Volumes#submit} does. */
         void submit(String volume, Request request, Consumer<Outcome> done);
 
-        void create(NewVolume volume, Request.@Nullable Key key, Consumer<Creation> done);
+        void create(NewVolume volume, Request.@Nullable Key key, long timeoutNs, Consumer<Creation> done);
     }
 
     public KeyedRequests(Means means) {
@@ -68,14 +65,15 @@ public final class KeyedRequests {
      * If the name is taken, its cell has the receipt of this key's creation, or else is given one that refuses it. That
      * comes before the input is blamed, as a server may have been barred or removed since the first try.
      */
-    public void create(NewVolume volume, Request.Key key, Consumer<Creation> done) {
-        means.create(volume, key, creation -> {
+    public void create(NewVolume volume, Request.Key key, long timeoutNs, Consumer<Creation> done) {
+        long deadlineNs = nowNs() + timeoutNs;
+        means.create(volume, key, timeoutNs, creation -> {
             boolean mayExist = creation.status() == Creation.Status.BAD_INPUT && isName(volume.name());
             if (creation.status() != Creation.Status.EXISTS && !mayExist) {
                 done.accept(creation);
                 return;
             }
-            var refusal = new Request(Transaction.REFUSAL, Priority.CLIENT, RECEIPT_TIMEOUT_NS, key);
+            var refusal = new Request(Transaction.REFUSAL, Priority.CLIENT, Math.max(0, deadlineNs - nowNs()), key);
             submit(volume.name(), refusal, outcome -> done.accept(byReceipt(creation, outcome)));
         });
     }

@@ -234,7 +234,8 @@ class InventoryTest {
     }
 
     private List<ServerPage.Server> servers() {
-        return pool.<ServerPage>await(done -> inventory.servers("", done)).servers();
+        return pool.<ServerPage>await(done -> inventory.servers("", 10 * SECOND, done))
+                .servers();
     }
 
     private VolumePage page(VolumeQuery query) {

@@ -217,9 +217,9 @@ class KeyedRequestsTest {
         var volume = new NewVolume(name, "s0", secondary);
         Creation creation = pool.await(done -> {
             if (key == null) {
-                gateway.create(volume, null, done);
+                gateway.create(volume, null, 10 * SECOND, done);
             } else {
-                keyed.create(volume, key, done);
+                keyed.create(volume, key, 10 * SECOND, done);
             }
         });
         return creation.status();
@@ -257,8 +257,8 @@ class KeyedRequestsTest {
         }
 
         @Override
-        public void create(NewVolume volume, Request.@Nullable Key key, Consumer<Creation> done) {
-            new Creator(node.rpc(), node.roster().view()).create(volume, key, done);
+        public void create(NewVolume volume, Request.@Nullable Key key, long timeoutNs, Consumer<Creation> done) {
+            new Creator(node.rpc(), node.roster().view()).create(volume, key, timeoutNs, done);
         }
     }
 }

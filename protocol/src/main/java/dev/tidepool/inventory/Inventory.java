@@ -2,6 +2,7 @@ package dev.tidepool.inventory;
 
 import dev.tidepool.catalog.Contacts;
 import dev.tidepool.driver.ProtocolMode;
+import dev.tidepool.env.Deadline;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.RosterChange;
@@ -40,6 +41,7 @@ public final class Inventory {
         this.rpc = rpc;
         this.nodes = nodes;
         this.editor = new RosterEditor(rpc, seeds, addressBook);
+        editor.reader().alsoAsk(() -> nodes.get().stream().map(NodeInfo::id).toList());
         // Its own, or a listing would push out the routes that failovers need. Only a server itself may claim a
         // takeover.
         this.volumes = new Volumes(rpc, contacts, ProtocolMode.LIGHT_PROMISES, 0);
@@ -59,11 +61,25 @@ public final class Inventory {
     }
 
     /** Start with the empty name. */
-    public void servers(String after, Consumer<ServerPage> done) {
-        editor.reader()
-                .fetch(
-                        TIMEOUT_NS,
-                        fetched -> done.accept(fetched ? ServerPage.of(roster(), after) : ServerPage.UNANSWERED));
+    public void servers(String after, long timeoutNs, Consumer<ServerPage> done) {
+        fetch(timeoutNs, fetched -> done.accept(fetched ? ServerPage.of(roster(), after) : ServerPage.UNANSWERED));
+    }
+
+    /** Gives a bar, unbar or removal a deadline. It begins only if a node answers in time, and once begun it runs on. */
+    public void within(long timeoutNs, Consumer<Consumer<ServerChange>> change, Consumer<ServerChange> done) {
+        long deadlineNs = rpc.scheduler().nowNs() + timeoutNs;
+        fetch(timeoutNs, fetched -> {
+            if (fetched) {
+                long leftNs = Math.max(0, deadlineNs - rpc.scheduler().nowNs());
+                change.accept(new Deadline<>(rpc.scheduler(), leftNs, ServerChange.LATE, done));
+            } else {
+                done.accept(ServerChange.UNANSWERED);
+            }
+        });
+    }
+
+    private void fetch(long timeoutNs, Consumer<Boolean> done) {
+        editor.reader().fetch(Math.min(timeoutNs, TIMEOUT_NS), new Deadline<>(rpc.scheduler(), timeoutNs, false, done));
     }
 
     /**

@@ -13,6 +13,8 @@ import java.util.List;
 public record ServerChange(Status status, String message, List<VolumePage.Volume> remaining) {
     public static final ServerChange UNANSWERED = of(Status.UNKNOWN, "the cluster did not answer; try again");
 
+    static final ServerChange LATE = of(Status.UNKNOWN, "its time ran out, and it may still take effect; run it again");
+
     /** What became of it. */
     public enum Status {
         OK,

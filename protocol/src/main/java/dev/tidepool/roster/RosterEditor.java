@@ -167,6 +167,6 @@ public final class RosterEditor {
     private List<Integer> holders(RosterChange change) {
         var nodes = new ArrayList<>(reader.view().nodes());
         nodes.addAll(change.nodes());
-        return Upload.order(reader.seeds(), nodes);
+        return Upload.order(reader.remainingSeeds(), nodes);
     }
 }

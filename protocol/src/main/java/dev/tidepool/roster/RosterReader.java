@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** A client's copy of the roster, which it pulls from any node. A fetch after the first moves only what differs. */
 public final class RosterReader {
@@ -26,6 +27,7 @@ public final class RosterReader {
     private final RosterView view = new RosterView(new Ledger(Kind.GROUPS));
     private final Pull pull;
     private final Pull pullOfNothing;
+    private Supplier<List<Integer>> others = List::of;
 
     /**
      * Reads everything. The network must know the addresses of the seeds; have it learn the others through {@link
@@ -43,6 +45,11 @@ public final class RosterReader {
         this.seeds = List.copyOf(seeds);
         this.pull = new Pull(rpc, RosterMethods.TOPIC, view.ledger, groups, Priority.CLIENT);
         this.pullOfNothing = new Pull(rpc, RosterMethods.TOPIC, view.ledger, 0, Priority.CLIENT);
+    }
+
+    /** For a copy that is seldom fetched. The seeds, and all nodes that it knows of, may be gone by then. */
+    public void alsoAsk(Supplier<List<Integer>> currentNodes) {
+        others = currentNodes;
     }
 
     /** Partial until a fetch has succeeded. */
@@ -78,11 +85,12 @@ public final class RosterReader {
 
     /** After a fetch: a server that the copy lacks may have been added a moment ago, and changes go to the seeds first. */
     public void seekServers(Collection<String> names, Runnable done) {
-        var awaited = new HashSet<>(seeds);
-        if (view.missingServers(names).isEmpty()) {
+        if (view.missingServers(names).isEmpty() || view.nodeIds().isEmpty()) {
             done.run();
             return;
         }
+        var awaited =
+                new HashSet<>(holdersBut(Set.of()).stream().limit(seeds.size()).toList());
         for (int seed : List.copyOf(awaited)) {
             fetchFrom(seed, result -> {
                 if (awaited.remove(seed)
@@ -101,6 +109,13 @@ public final class RosterReader {
 
     List<Integer> seeds() {
         return seeds;
+    }
+
+    /** Without those that the copy shows as removed, each of which would cost a change one timeout. */
+    List<Integer> remainingSeeds() {
+        return seeds.stream()
+                .filter(node -> view.role(node) != NodeRole.REMOVED)
+                .toList();
     }
 
     private void attempt(long deadlineNs, Consumer<Boolean> done) {
@@ -134,17 +149,18 @@ public final class RosterReader {
     }
 
     private List<Integer> holdersBut(Set<Integer> merged) {
-        return Upload.order(seeds, view.nodes()).stream()
+        return Upload.order(remainingSeeds(), view.nodes()).stream()
                 .limit(Upload.MAX_NODES_TRIED)
-                .filter(node -> !merged.contains(node) && view.role(node) != NodeRole.REMOVED)
+                .filter(node -> !merged.contains(node))
                 .toList();
     }
 
     /** A known node goes first, to spare the seeds. Every other is a seed, as the known may all be gone. */
     private List<Integer> contacts() {
         var contacts = new LinkedHashSet<Integer>();
+        List<Integer> current = others.get();
         for (int i = 0; i < CONTACTS_OF_EACH; i++) {
-            addAnother(view.nodeIds(), contacts);
+            addAnother(current.isEmpty() ? view.nodeIds() : current, contacts);
             addAnother(seeds, contacts);
         }
         return List.copyOf(contacts);

@@ -1,6 +1,7 @@
 package dev.tidepool.cli.command;
 
 import dev.tidepool.cli.admin.Operator;
+import dev.tidepool.client.ClientBuilder;
 import dev.tidepool.client.TidepoolClient;
 import dev.tidepool.csv.BadInputException;
 import dev.tidepool.server.gateway.access.Authority;
@@ -59,8 +60,12 @@ public final class ClusterOption {
     }
 
     public TidepoolClient client() throws IOException {
+        return client(TidepoolClient.builder());
+    }
+
+    public TidepoolClient client(ClientBuilder settings) throws IOException {
         readEither(); // For its errors. The client reads the file itself, so as to follow its changes.
-        return TidepoolClient.builder().rehearse(false).open(path());
+        return settings.rehearse(false).open(path());
     }
 
     public Operator operator() throws IOException {

@@ -86,7 +86,7 @@ final class ClientBackend implements Backend {
     }
 
     @Override
-    public void create(NewVolume volume, Request.@Nullable Key key, Consumer<Creation> done) {
+    public void create(NewVolume volume, Request.@Nullable Key key, long timeoutNs, Consumer<Creation> done) {
         done.accept(new Creation(Creation.Status.BAD_INPUT, null, "an agent creates no volumes; ask a node"));
     }
 

@@ -7,6 +7,7 @@ import dev.tidepool.creation.Creator;
 import dev.tidepool.creation.NewVolume;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
+import dev.tidepool.env.Deadline;
 import dev.tidepool.index.NameIndex;
 import dev.tidepool.inventory.Inventory;
 import dev.tidepool.node.Node;
@@ -71,8 +72,9 @@ final class NodeBackend implements Backend {
     }
 
     @Override
-    public void create(NewVolume volume, Request.@Nullable Key key, Consumer<Creation> done) {
-        node.roster().servers().learn(volume.servers(), () -> creator.create(volume, key, done));
+    public void create(NewVolume volume, Request.@Nullable Key key, long timeoutNs, Consumer<Creation> done) {
+        var deadline = new Deadline<>(loop, timeoutNs, Creation.LATE, done);
+        node.roster().servers().learn(volume.servers(), () -> creator.create(volume, key, deadline.leftNs(), deadline));
     }
 
     @Override

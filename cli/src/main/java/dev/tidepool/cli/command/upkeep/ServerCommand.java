@@ -9,6 +9,7 @@ import dev.tidepool.client.TidepoolClient;
 import dev.tidepool.csv.BadInputException;
 import dev.tidepool.inventory.ServerChange;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
@@ -16,6 +17,9 @@ import picocli.CommandLine.Parameters;
 
 /** A command that changes what one storage server may do. */
 public abstract class ServerCommand extends ClusterCommand {
+    /** Each step has a limit of its own, and a server with many volumes takes many steps. */
+    private static final Duration TIMEOUT = Duration.ofHours(1);
+
     @Parameters(paramLabel = "SERVER", description = "The storage server's name.")
     private String server = "";
 
@@ -24,7 +28,7 @@ public abstract class ServerCommand extends ClusterCommand {
     @Override
     public Integer call() throws IOException {
         cluster.read(); // No credential allows this.
-        try (TidepoolClient client = cluster.client()) {
+        try (TidepoolClient client = cluster.client(TidepoolClient.builder().timeout(TIMEOUT))) {
             ServerChange change =
                     BadInput.guard(() -> change(client.inventory(), server)).join();
             if (change.status() == ServerChange.Status.NO_SUCH_SERVER) {

@@ -44,12 +44,15 @@ final class Desk {
         };
     }
 
-    void create(NewVolume volume, Request.@Nullable Key key, Consumer<Answer> done) {
+    void create(NewVolume volume, Request.@Nullable Key key, long timeoutNs, Consumer<Answer> done) {
         Consumer<Creation> answer = creation -> done.accept(Answer.of(
                 creation, creation.route() == null ? null : creation.route().record()));
-        Runnable create =
-                key == null ? () -> backend.create(volume, null, answer) : () -> keyed.create(volume, key, answer);
-        unlessAhead(key, done, create);
+        if (key == null) {
+            backend.create(volume, null, timeoutNs, answer);
+            return;
+        }
+        long deadlineNs = nowNs() + timeoutNs;
+        unlessAhead(key, done, () -> keyed.create(volume, key, Math.max(0, deadlineNs - nowNs()), answer));
     }
 
     void submit(String volume, Request request, Consumer<Answer> done) {

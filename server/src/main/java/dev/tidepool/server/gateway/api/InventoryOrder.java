@@ -93,7 +93,7 @@ sealed interface InventoryOrder extends Order {
     record ListServers(String after) implements InventoryOrder {
         @Override
         public void run(Inventory inventory, long timeoutNs, Consumer<Answer> done) {
-            inventory.servers(after, page -> {
+            inventory.servers(after, timeoutNs, page -> {
                 Reply.Builder reply = Answer.reply(Code.OK);
                 page.servers()
                         .forEach(server -> reply.addServersBuilder()
@@ -118,7 +118,7 @@ sealed interface InventoryOrder extends Order {
 
         @Override
         public void run(Inventory inventory, long timeoutNs, Consumer<Answer> done) {
-            change.make(inventory, server, ended -> {
+            inventory.within(timeoutNs, then -> change.make(inventory, server, then), ended -> {
                 Answer answer = switch (ended.status()) {
                     case OK ->
                         new Answer(

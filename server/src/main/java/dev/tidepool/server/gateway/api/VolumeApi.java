@@ -129,8 +129,9 @@ public final class VolumeApi {
         } else if (order instanceof Order.Create create) {
             String header = exchange.header(RequestKeys.HEADER);
             Request.Key key = header == null ? null : RequestKeys.of(header, exchange.caller(), create);
+            long timeoutNs = timeoutOf(exchange).toNanos();
             Runnable leave = quota.take(exchange.caller(), false, exchange.body().length);
-            onLoop(loop, exchange, leave, done -> desk.create(create.volume(), key, done), reply);
+            onLoop(loop, exchange, leave, done -> desk.create(create.volume(), key, timeoutNs, done), reply);
         } else if (order instanceof Order.Watch watch) {
             long timeoutNs = timeoutOf(exchange).toNanos();
             Runnable leave = quota.takeWatch(exchange.caller());

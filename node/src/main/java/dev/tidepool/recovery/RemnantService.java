@@ -7,6 +7,7 @@ import dev.tidepool.consensus.Vote;
 import dev.tidepool.env.FaultHandler;
 import dev.tidepool.member.Pledge;
 import dev.tidepool.member.Replica;
+import dev.tidepool.member.ReplicaRow;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Dispatcher;
@@ -20,12 +21,17 @@ import dev.tidepool.wire.Writable;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 
 /** A node's part in a recovery: it shows what it has of some cells, a page at a time, and changes nothing. */
 public final class RemnantService {
     /** Wants cell ids. The cursor is a position among them. */
     static final Method<Search, Finds> BY_CELL = new Method<>(90, "recovery.by-cell", Search::read, Finds::read);
+
+    /** The same, but a row that throws is shown by its head. It votes in nothing, so this is for recovery only. Level 4. */
+    static final Method<Search, Finds> BY_CELL_OR_HEAD =
+            new Method<>(97, "recovery.by-cell-or-head", Search::read, Finds::read);
 
     /** Wants the volumes of some shards, by number. The cursor is the store's. */
     static final Method<Search, Finds> BY_SHARD = new Method<>(91, "recovery.by-shard", Search::read, Finds::read);
@@ -74,7 +80,8 @@ public final class RemnantService {
     }
 
     public void serve(Dispatcher dispatcher) {
-        dispatcher.serve(BY_CELL, (search, responder) -> answer(() -> byCell(search), responder));
+        dispatcher.serve(BY_CELL, (search, responder) -> answer(() -> byCell(search, false), responder));
+        dispatcher.serve(BY_CELL_OR_HEAD, (search, responder) -> answer(() -> byCell(search, true), responder));
         dispatcher.serve(BY_SHARD, (search, responder) -> {
             if (Shards.count(roster) == 0) {
                 responder.busy(NOT_READY_HINT_MS);
@@ -94,12 +101,13 @@ public final class RemnantService {
         }
     }
 
-    private Finds byCell(Search search) {
+    private Finds byCell(Search search, boolean orHead) {
         var page = new Gathering();
         long at = Math.max(0, search.cursor());
         for (; at < search.wanted().size() && page.sizeBytes < PAGE_BYTES; at++) {
             long cell = search.wanted().get((int) at);
-            Replica replica = replicas.read(cell);
+            byte[] row = store.get(Table.REPLICAS, cell);
+            Replica replica = row == null ? null : orHead ? wholeOrHead(row) : Replica.decode(row);
             if (replica != null) {
                 page.add(cell, replica);
             }
@@ -115,7 +123,7 @@ public final class RemnantService {
         int rows = 0;
         do {
             cursor = store.scan(Table.REPLICAS, cursor, 1, (cell, row) -> {
-                Replica replica = Replica.decode(row);
+                Replica replica = wholeOrHead(row);
                 CellState state = replica.state();
                 if (state != null && !state.isSystem() && wanted.contains(Shards.keyOf(state.name()) % shards)) {
                     page.add(cell, replica);
@@ -123,6 +131,16 @@ public final class RemnantService {
             });
         } while (cursor != 0 && ++rows < PAGE_ROWS && page.sizeBytes < PAGE_BYTES);
         return new Finds(page.remnants, cursor);
+    }
+
+    /** One cell whose state throws must not keep all others from being recovered. Its seats still count as survivors. */
+    private Replica wholeOrHead(byte[] row) {
+        try {
+            return Replica.decode(row);
+        } catch (RuntimeException | AssertionError fault) {
+            faults.contain("a recovery is shown only the head of a row", fault);
+            return Objects.requireNonNull(ReplicaRow.of(row, replicas.node())).headOnly();
+        }
     }
 
     private final class Gathering {

@@ -18,7 +18,7 @@ import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 
-/** What no recovery can get right. See journal/bugs/up-starts-removed-nodes.md and recovery-with-wrong-clocks.md. */
+/** What recovery does not get right. Each has its page in journal/bugs. */
 class LimitsOfRecoveryTest {
     private final Pool pool = new Pool(1, 14, 7, 1, 1);
     private final List<Integer> lost = pool.members(0).subList(0, Seat.MAJORITY);
@@ -63,6 +63,16 @@ class LimitsOfRecoveryTest {
                 () -> assertThat(wrecks.get(0).image().record().primary())
                         .as("the plan's primary")
                         .isEqualTo("s1"));
+    }
+
+    @Test
+    void aVolumeWhoseStateThrowsCanBeDeleted() {
+        SalvageTest.makeUnreadable(pool, first);
+        Outcome deletion = pool.run(0, new Action.Delete());
+        KnownBug.expect(
+                "unreadable-state-blocks-recovery",
+                "the deletion",
+                () -> assertThat(deletion).as("the deletion").isInstanceOf(Outcome.Answered.class));
     }
 
     private void removeLost() {

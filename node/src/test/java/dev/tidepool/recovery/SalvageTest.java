@@ -4,6 +4,7 @@ import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.catalog.Page;
+import dev.tidepool.catalog.Shards;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Batch;
 import dev.tidepool.cell.CatalogEntry;
@@ -26,8 +27,10 @@ import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Rpc;
+import dev.tidepool.store.Table;
 import dev.tidepool.testing.SimHost;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -139,6 +142,20 @@ class SalvageTest {
     }
 
     @Test
+    void aStateThatThrowsStopsNoSearchAndIsNotTakenForLost() {
+        makeUnreadable(pool, first);
+        RollCall nodes = rollCall();
+        var salvage = new Salvage(nodes, new CopiedSeats());
+        int shard = Shards.keyOf(first.name()) % Shards.count(nodes.roster);
+
+        assertThat(examine(salvage).survivors()).isEqualTo(Seat.PER_CELL);
+        assertThat(pool.<List<Wreck>>await(done -> salvage.volumesOf(List.of(shard), done)))
+                .extracting(Wreck::name)
+                .containsExactly(first.name());
+        assertThat(nodes.silentNodes()).isEmpty();
+    }
+
+    @Test
     void aRebuiltEntryNamesTheCellInUse() {
         CellState used = Batch.TAKEOVER.applyTo(first);
         CellState loser = CellState.first(7, first.membership().seats(), first.name(), first.record());
@@ -234,6 +251,19 @@ class SalvageTest {
             pool.clock.runUntil(() -> objections.size() == 2, 60 * SECOND);
             assertThat(objections).hasSize(2).anyMatch(Optional::isPresent);
             rivals.forEach(this::leave);
+        }
+    }
+
+    /** Cuts the last byte off each member's row. The members restart first, so as to contain faults. */
+    static void makeUnreadable(Pool pool, CellState state) {
+        pool.faults = (consequence, fault) -> {};
+        List<Integer> holders = state.membership().nodes();
+        holders.forEach(pool::kill);
+        holders.forEach(pool::start);
+        pool.clock.runFor(5 * SECOND);
+        for (int node : holders) {
+            byte[] row = Objects.requireNonNull(pool.at(node).store().get(Table.REPLICAS, state.cell()));
+            pool.at(node).store().put(Table.REPLICAS, state.cell(), Arrays.copyOf(row, row.length - 1));
         }
     }
 

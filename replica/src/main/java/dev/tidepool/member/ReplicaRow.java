@@ -1,7 +1,11 @@
 package dev.tidepool.member;
 
 import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Keys;
+import dev.tidepool.cell.Membership;
+import dev.tidepool.cell.Receipts;
 import dev.tidepool.cell.Seat;
+import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
@@ -137,6 +141,26 @@ public final class ReplicaRow implements Writable {
 
     public CellState state() {
         return CellState.read(readerAt(stateAt));
+    }
+
+    /**
+     * For a row whose later fields throw: its seat and its head, with no contents. Its slot is below every real one, so any
+     * readable state of the cell is taken before it.
+     */
+    public Replica headOnly() {
+        var head = new CellState(
+                readerAt(stateAt).int64(),
+                -1,
+                new Membership(generation(), seats()),
+                name(),
+                new VolumeRecord(epoch, primary(), secondary()),
+                0,
+                deleted(),
+                Keys.NONE,
+                Receipts.NONE);
+        return new Replica(
+                seat == null ? List.of() : List.of(new Replica.Grant(seat.incarnation(), seat.serial(), generation())),
+                head);
     }
 
     /** The state's outline if the state is large, and else the state, which its asker can carry to other members. */

@@ -15,6 +15,12 @@ so it is the one that sees to both (`Handover`). The proof is kept only in memor
 A draining node counts every row in its table, less those that it has proved needless. So a kind of row that nobody thought of holds a drain up,
 where it used to be overlooked: an open offer, a seat with no state yet, a deleted cell whose name is not free, a row that cannot be read.
 
+A node on an empty or old folder cannot count the seats of its real disk. So the commands also ask every node whether one of its cells names
+a drained node under an earlier incarnation (`FormerSeats`).
+
+The simulator's `Retirement` drains all members of a volume or shard, cuts them off from the newcomers at the vote, and restarts some. It checks the rule
+at the moment when each node counts 0.
+
 ## Options
 
 Those without a number were rejected on paper.
@@ -35,10 +41,11 @@ A cell's location is still published early by its newcomers, and by nodes of 0.5
 | --- | --- |
 | A shard looks for cells whose nodes are gone | It must ask every node about each such cell, in every outage |
 | After a start, publish every cell that ever moved | Tried. A renewal raises the generation too, so a zone's reboot would rewrite every shard |
-| **After a start, look them up, and publish those whose nodes differ** | One look-up for each moved cell, once the node's cells are mended |
+| **After a start, look them up, and publish those whose nodes differ** | One look-up for each moved cell, once the node's cells are mended. Unpaced, that kept a crowded zone's renewal from ending in `ZoneRebootTest`, so it slows down under load |
 
 ## Limits
 
 - A shard is driven by its own members. While its former members cannot reach any new one, nobody carries its move over, and it waits for the cut to heal.
+- A cell whose seven members are all silent or on empty folders has nobody to speak for it. Nodes of 0.5.0 do not answer that question.
 - `repair stop` stops hand-overs too. Clients still carry a volume's state over.
 - A draining node takes no new seat, so a rollout does not try its canary there.

@@ -174,7 +174,7 @@ public final class Repair {
         dispatcher.serve(Census.METHOD, (nothing, responder) -> responder.answer(census()));
         IntStream.range(0, Shards.count(roster)).forEach(this::lookUpIfBehind);
         scrub.start(settings.scrubNs());
-        var republisher = new Republisher(replicas, catalog.client(), locations, pacer.inBackground());
+        var republisher = new Republisher(replicas, catalog.client(), locations, pacer);
         // A node whose cells have left a larger part of the cluster behind takes itself for cut off, and never settles.
         scheduler.after(
                 Republisher.AFTER_START_NS,

@@ -50,8 +50,8 @@ final class Assessment {
         if (now.counter() < 0 || seats.get(now.counter()).node() != self) {
             return;
         }
-        // Silence is in the scenario, but what a seat is worth also depends on this member being up to date.
-        if (now.prognosis() == Prognosis.NEEDS_PROOF || (!now.commits() && now.count(Presence.LOST) > 0)) {
+        // This member may be behind, or the cell may be one that a creator gave up.
+        if (!now.commits()) {
             doubtful.computeIfAbsent(now.prognosis(), first -> new ArrayList<>())
                     .add(state.cell());
         } else {

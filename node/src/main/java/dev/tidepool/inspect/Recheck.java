@@ -93,7 +93,7 @@ final class Recheck {
                 assessment.count(latest, found.seated());
             }
             done.run();
-        } else if (truth != Prognosis.NEEDS_RECOVERY || isBelieved(seeming)) {
+        } else if (truth == Prognosis.NEEDS_PROOF || isBelieved(seeming)) {
             confirm(seeming, own);
             done.run();
         } else if (own.isSystem()) {

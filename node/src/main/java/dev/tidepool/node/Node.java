@@ -19,6 +19,7 @@ import dev.tidepool.health.Health;
 import dev.tidepool.health.HealthSettings;
 import dev.tidepool.index.NameIndex;
 import dev.tidepool.inspect.Fact;
+import dev.tidepool.inspect.FormerSeats;
 import dev.tidepool.inspect.InspectService;
 import dev.tidepool.inspect.KeyUse;
 import dev.tidepool.inspect.TimeOfDay;
@@ -153,6 +154,7 @@ public final class Node {
         new RemnantService(store, replicas, roster.view(), faults).serve(dispatcher);
         new Upgrader(roster, rpc, dispatcher, refusal::refuse);
         new Turnstile().serve(dispatcher, replicas.unlessFaulty(seating::onInstall));
+        new FormerSeats(replicas, repair, scheduler).serve(dispatcher);
         new SearchService(replicas, roster, health, rpc).serve(dispatcher);
         new WatchService(store, replicas, scheduler, dispatcher).serve();
         new DroppedReceipts(replicas).serve(dispatcher);

@@ -8,7 +8,6 @@ import dev.tidepool.catalog.Entries;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Amendment;
 import dev.tidepool.cell.CellState;
-import dev.tidepool.cell.Location;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.consensus.Consensus;
@@ -19,13 +18,21 @@ import dev.tidepool.creation.Creator;
 import dev.tidepool.creation.NewVolume;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
+import dev.tidepool.inspect.FormerSeats;
+import dev.tidepool.inspect.Roll;
+import dev.tidepool.inspect.Sighting;
+import dev.tidepool.inspect.StatusReport;
+import dev.tidepool.node.Node;
 import dev.tidepool.roster.NodeRole;
+import dev.tidepool.roster.RoleDelivery;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterReader;
+import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Priority;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -43,6 +50,21 @@ class DrainTest {
         pool.start(node);
 
         assertThat(seatsOf(node)).isEqualTo(seats).isPositive();
+    }
+
+    @Test
+    void aRoleIsTakenToANodeThatGossipDoesNotReach() {
+        int node = pool.id(15);
+        pool.network.cut(pool.running::containsKey, to -> to == node);
+        drain(List.of(node));
+        RosterView own = pool.at(node).node().roster().view();
+        assertThat(own.role(node)).isEqualTo(NodeRole.ACTIVE);
+
+        RosterView asked = pool.at(pool.id(0)).node().roster().view();
+        Set<Integer> told = pool.await(done -> RoleDelivery.run(pool.client, asked, List.of(node), done));
+
+        assertThat(told).containsExactly(node);
+        assertThat(own.role(node)).isEqualTo(NodeRole.DRAINING);
     }
 
     @Test
@@ -124,22 +146,77 @@ class DrainTest {
 
     @Test
     void aNodeThatMissedTheWholeMoveOfAShardLeavesIt() {
-        Location shard = Objects.requireNonNull(
-                pool.at(pool.id(0)).node().roster().view().shard(0));
-        int absent = shard.nodes().get(0);
-        List<Integer> others = shard.nodes().subList(1, 7);
-        pool.kill(absent);
-        drain(others);
-        pool.within(60 * SECOND, () -> areEmpty(others));
+        var small = new Pool(1, 7, 7, 1, 2, 16, volume -> 1);
+        IntStream.range(0, 8).forEach(added -> small.addNode());
+        small.clock.runFor(3 * SECOND);
+        int absent = small.id(6);
+        small.kill(absent);
+        List<Integer> others = IntStream.range(0, 6).mapToObj(small::id).toList();
+        var drain = new RosterChange();
         var removal = new RosterChange();
-        others.forEach(node -> removal.setRole(nameOf(node), NodeRole.REMOVED));
-        others.forEach(pool::kill);
-        pool.change(removal);
+        for (int i = 0; i < others.size(); i++) {
+            drain.setRole("n" + i, NodeRole.DRAINING);
+            removal.setRole("n" + i, NodeRole.REMOVED);
+        }
+        small.change(drain);
+        small.within(
+                90 * SECOND,
+                () -> others.stream()
+                        .allMatch(
+                                node -> small.at(node).node().repair().census().seats() == 0));
+        others.forEach(small::kill);
+        // It drains too, or it might be offered a seat in a shard and learn of the move that way.
+        small.change(removal.setRole("n6", NodeRole.DRAINING));
 
-        pool.start(absent);
+        small.start(absent);
+        small.clock.runFor(60 * SECOND);
 
-        pool.within(45 * SECOND, () -> pool.at(absent).node().replicas().generation(shard.cell()) > 0);
+        assertThat(small.at(absent).node().repair().census().seats()).isZero();
+        small.becomesWholeWithin(0);
+    }
+
+    /** Its own disk may be good, and only not mounted. */
+    @Test
+    void aNodeOnAnEmptyFolderIsNeededForAsLongAsCellsNameIt() {
+        List<Integer> members = pool.members(0);
+        int emptied = members.get(0);
+        members.subList(0, 5).forEach(pool::kill);
+        pool.startEmpty(emptied);
+        drain(List.of(emptied));
+        pool.clock.runFor(30 * SECOND);
+        assertThat(pool.at(emptied).node().replicas().get(pool.routes.get(0).cell()))
+                .isNull();
+        assertThat(stillNamed(emptied)).isTrue();
+
+        members.subList(1, 5).forEach(pool::start);
         pool.becomesWholeWithin(30 * SECOND);
+        pool.within(15 * SECOND, () -> !stillNamed(emptied));
+    }
+
+    @Test
+    void aCellThatItsCreatorGaveUpDoesNotWaitForTheDrainedNodes() {
+        List<Integer> members = IntStream.range(0, 7).mapToObj(pool::id).toList();
+        List<Seat> seats = members.stream()
+                .map(node -> pool.offer(node, new Offer(List.of(STRAY), List.of())))
+                .toList();
+        List<Integer> drained = members.subList(3, 7);
+        drain(drained);
+        pool.within(20 * SECOND, () -> areEmpty(drained));
+        drained.forEach(pool::kill);
+        CellState late = CellState.first(STRAY, seats, "v0", new VolumeRecord(1, "s0", "s1"));
+        members.subList(0, 3).forEach(node -> pool.ask(node, Consensus.INSTALL, new Install(List.of(late))));
+
+        Node asker = pool.at(pool.id(8)).node();
+        Sighting sighting = pool.await(done -> asker.inspection().inspector().survey(List.of(), done));
+
+        StatusReport status = StatusReport.of(null, Roll.of(asker.roster().view()), sighting, List.of(), 0);
+        assertThat(status.cells().withoutQuorum()).isZero();
+    }
+
+    private boolean stillNamed(int node) {
+        List<Integer> all = List.copyOf(pool.running.keySet());
+        return pool.<Set<Integer>>await(done -> FormerSeats.find(pool.client, List.of(node), all, done))
+                .contains(node);
     }
 
     private void drain(List<Integer> nodes) {

@@ -1,5 +1,7 @@
 package dev.tidepool.cli.admin;
 
+import dev.tidepool.env.Scheduler;
+import dev.tidepool.inspect.FormerSeats;
 import dev.tidepool.repair.Census;
 import dev.tidepool.roster.RoleDelivery;
 import dev.tidepool.topology.NodeInfo;
@@ -10,19 +12,29 @@ import java.util.Set;
 
 /**
  * Whether nodes are safe to stop, by their own word. A count of 0 proves that only if the node knew of its drain when it
- * counted. It then counts all that a cell may still need, and takes no new cell afterwards.
+ * counted. It then counts all that a cell may still need, and takes no new cell afterwards. It cannot count the
+ * seats of a disk that it no longer runs on, so the others are asked for those.
  */
 public final class DrainProof {
+    /** Any change among the nodes, such as the removal just before, makes each count again for a moment. */
+    private static final long COUNT_PATIENCE_NS = 10 * Scheduler.SECOND;
+
+    private static final long POLL_MS = 200;
+
     private DrainProof() {}
 
     /** Why one of the nodes may still be needed. */
-    public static Optional<String> objection(Operator operator, List<NodeInfo> nodes) {
-        Set<String> draining = operator.members().draining();
+    public static Optional<String> objection(Operator operator, List<NodeInfo> nodes) throws InterruptedException {
+        if (nodes.isEmpty()) {
+            return Optional.empty();
+        }
+        Operator.Members members = operator.members();
+        Set<String> draining = members.draining();
         Connection connection = operator.connection;
         List<Integer> ids = connection.meetAll(nodes);
         Set<Integer> told = connection.await(done ->
                 RoleDelivery.run(connection.rpc, connection.editor.reader().view(), ids, done));
-        Map<String, Census> counts = operator.askAll(nodes, Census.METHOD, Operator.SURVEY_PATIENCE);
+        Map<String, Census> counts = finishedCounts(operator, nodes);
         for (NodeInfo node : nodes) {
             Census census = counts.get(node.name());
             if (!draining.contains(node.name()) || (census != null && census.seats() > 0)) {
@@ -35,6 +47,25 @@ public final class DrainProof {
                 return Optional.of(node.name() + " is still counting its replicas");
             }
         }
-        return Optional.empty();
+        List<Integer> all = connection.meetAll(members.nodes());
+        Set<Integer> doubted = connection.await(done -> FormerSeats.find(connection.rpc, ids, all, done));
+        return nodes.stream()
+                .filter(node -> doubted.contains(node.id()))
+                .findFirst()
+                .map(node -> "cells may still name " + node.name() + " for seats that its present folder lacks");
+    }
+
+    private static Map<String, Census> finishedCounts(Operator operator, List<NodeInfo> nodes)
+            throws InterruptedException {
+        long startNs = System.nanoTime();
+        while (true) {
+            CensusAnswers survey = operator.survey(nodes, Operator.SURVEY_PATIENCE);
+            if (!survey.total().counting()
+                    || survey.total().seats() > 0
+                    || System.nanoTime() - startNs > COUNT_PATIENCE_NS) {
+                return survey.byNode();
+            }
+            Thread.sleep(POLL_MS);
+        }
     }
 }

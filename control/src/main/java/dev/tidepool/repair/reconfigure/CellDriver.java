@@ -19,8 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs one cell's rounds through the node's driver, which shares no messages but copes with any rival. */
 public final class CellDriver {
-    /** It must outlast the time that a driver gives way to a promote, which may have died. */
-    private static final long TIMEOUT_NS = 4 * Scheduler.SECOND;
+    private static final long TIMEOUT_NS = 2 * Scheduler.SECOND;
 
     private final Driver driver;
     private final Replicas replicas;

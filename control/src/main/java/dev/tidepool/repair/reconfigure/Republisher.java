@@ -4,9 +4,9 @@ import dev.tidepool.catalog.CatalogClient;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Location;
 import dev.tidepool.env.Scheduler;
-import dev.tidepool.member.PassPace;
 import dev.tidepool.member.ReplicaRow;
 import dev.tidepool.member.Replicas;
+import dev.tidepool.repair.schedule.Pacer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -19,21 +19,27 @@ public final class Republisher {
 
     private static final long CATALOG_NS = 2 * Scheduler.SECOND;
 
+    /** The pause before each batch on a calm node. Under load, as when a whole zone starts, it is far longer. */
+    private static final long BATCH_COST_NS = 50 * Scheduler.MS;
+
     private final Replicas replicas;
     private final CatalogClient catalog;
     private final LocationPublisher locations;
-    private final PassPace pace;
+    private final Pacer pacer;
     private final List<CellState> unchecked = new ArrayList<>();
 
-    public Republisher(Replicas replicas, CatalogClient catalog, LocationPublisher locations, PassPace pace) {
+    public Republisher(Replicas replicas, CatalogClient catalog, LocationPublisher locations, Pacer pacer) {
         this.replicas = replicas;
         this.catalog = catalog;
         this.locations = locations;
-        this.pace = pace;
+        this.pacer = pacer;
     }
 
     public void start() {
-        replicas.pass(slice -> check(() -> pace.whenDue(slice)), (cell, row) -> visit(row), () -> check(() -> {}));
+        replicas.pass(
+                slice -> check(() -> pacer.inBackground().whenDue(slice)),
+                (cell, row) -> visit(row),
+                () -> check(() -> {}));
     }
 
     private void visit(byte[] bytes) {
@@ -48,6 +54,10 @@ public final class Republisher {
             then.run();
             return;
         }
+        pacer.pause(0, BATCH_COST_NS, () -> pacer.whenCalm(() -> checkBatch(then)));
+    }
+
+    private void checkBatch(Runnable then) {
         List<CellState> tail =
                 unchecked.subList(Math.max(0, unchecked.size() - CatalogClient.MAX_REFRESH_NAMES), unchecked.size());
         List<CellState> batch = List.copyOf(tail);

@@ -95,7 +95,8 @@ public final class DrainCommand extends ClusterCommand {
         }
     }
 
-    private static Optional<String> obstacle(Operator operator, List<NodeInfo> nodes, CensusAnswers survey) {
+    private static Optional<String> obstacle(Operator operator, List<NodeInfo> nodes, CensusAnswers survey)
+            throws InterruptedException {
         if (!survey.silent().isEmpty()) {
             return Optional.of("there is no answer from " + survey.silent());
         }

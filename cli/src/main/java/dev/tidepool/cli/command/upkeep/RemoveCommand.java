@@ -40,7 +40,7 @@ public final class RemoveCommand extends ClusterCommand {
     private boolean acceptLoss;
 
     @Override
-    public Integer call() throws IOException {
+    public Integer call() throws IOException, InterruptedException {
         if (acceptLoss && !lost) {
             throw new BadInputException("--accept-loss goes with --lost");
         }

@@ -172,11 +172,21 @@ final class Disasters {
         if (hasSpare() && !draining.contains(node.id())) {
             world.trace.note("DISASTER %d is drained", node.id());
             world.reach("disaster: a drain");
-            draining.add(node.id());
-            List<Integer> contacts = cluster.infos.stream().map(NodeInfo::id).toList(); // The seeds may all be dead.
-            var editor = new RosterEditor(cluster.newClient().newRpc(), contacts, any -> {});
-            insist(editor, new RosterChange().setRole(node.name(), NodeRole.DRAINING));
+            drain(List.of(node.id()));
         }
+    }
+
+    void drain(List<Integer> nodes) {
+        draining.addAll(nodes);
+        List<Integer> contacts = cluster.infos.stream().map(NodeInfo::id).toList(); // The seeds may all be dead.
+        var change = new RosterChange();
+        nodes.forEach(node -> change.setRole(cluster.info(node).name(), NodeRole.DRAINING));
+        insist(new RosterEditor(cluster.newClient().newRpc(), contacts, any -> {}), change);
+    }
+
+    /** At least so many nodes can take seats. */
+    int usable() {
+        return cluster.machines.size() - dead.size() - draining.size();
     }
 
     private void insist(RosterEditor editor, RosterChange change) {
@@ -217,6 +227,6 @@ final class Disasters {
     }
 
     private boolean hasSpare() {
-        return cluster.machines.size() - dead.size() - draining.size() > Seat.PER_CELL;
+        return usable() > Seat.PER_CELL;
     }
 }

@@ -2,6 +2,7 @@ package dev.tidepool.sim.fleet;
 
 import static dev.tidepool.env.Scheduler.SECOND;
 
+import dev.tidepool.cell.Seat;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.ProtocolMode;
 import dev.tidepool.driver.Request;
@@ -89,6 +90,9 @@ public final class FleetRun implements Nemesis.Targets {
             run.blackOut();
         } else if (world.chance(0.4)) {
             run.rollBackOneDisk();
+        }
+        if (!crowded) {
+            run.retireOneCellsNodes();
         }
         run.close();
     }
@@ -198,6 +202,13 @@ public final class FleetRun implements Nemesis.Targets {
                     chronicle.newest(cell),
                     () -> writeAndRead(first, cell, false),
                     () -> writeAndRead(second, cell, false));
+            requireOrder();
+        }
+    }
+
+    private void retireOneCellsNodes() {
+        if (disasters.usable() >= 2 * Seat.PER_CELL && audit.isEveryCellWhole(cluster, disasters)) {
+            new Retirement(world, cluster, chronicle, world.pick(audit.namedCells())).run(disasters);
             requireOrder();
         }
     }

@@ -1,0 +1,117 @@
+package dev.tidepool.inspect;
+
+import dev.tidepool.cell.Seat;
+import dev.tidepool.env.Scheduler;
+import dev.tidepool.member.PassPace;
+import dev.tidepool.member.ReplicaRow;
+import dev.tidepool.member.Replicas;
+import dev.tidepool.repair.Repair;
+import dev.tidepool.rpc.Dispatcher;
+import dev.tidepool.rpc.FanOut;
+import dev.tidepool.rpc.Method;
+import dev.tidepool.rpc.Priority;
+import dev.tidepool.rpc.Responder;
+import dev.tidepool.rpc.Rpc;
+import dev.tidepool.wire.WireReader;
+import dev.tidepool.wire.WireWriter;
+import dev.tidepool.wire.Writable;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+
+/**
+ * Finds the nodes that cells still name under an earlier incarnation. Such a node may run on an empty or old folder, while
+ * its own disk has the seats. It cannot know of them, so the other members are asked.
+ */
+public final class FormerSeats {
+    private static final Method<Running, Named> METHOD =
+            new Method<>(64, "inspect.former-seats", Running::read, in -> new Named(in.list(WireReader::int32)));
+
+    private static final long PATIENCE_NS = 5 * Scheduler.SECOND;
+    private static final int SLICE_ROWS = 256;
+    private static final int BUSY_RETRY_MS = 200;
+
+    private final Replicas replicas;
+    private final Repair repair;
+    private final Scheduler scheduler;
+    private boolean passing;
+
+    /** By node, the incarnation that runs. */
+    private record Running(Map<Integer, Integer> incarnations) implements Writable {
+        static Running read(WireReader in) {
+            var incarnations = new HashMap<Integer, Integer>();
+            in.list(each -> Map.entry(each.int32(), each.int32()))
+                    .forEach(node -> incarnations.put(node.getKey(), node.getValue()));
+            return new Running(incarnations);
+        }
+
+        @Override
+        public void write(WireWriter out) {
+            out.list(
+                    incarnations.entrySet(),
+                    (each, node) -> each.int32(node.getKey()).int32(node.getValue()));
+        }
+    }
+
+    private record Named(List<Integer> nodes) implements Writable {
+        @Override
+        public void write(WireWriter out) {
+            out.list(nodes, WireWriter::int32);
+        }
+    }
+
+    public FormerSeats(Replicas replicas, Repair repair, Scheduler scheduler) {
+        this.replicas = replicas;
+        this.repair = repair;
+        this.scheduler = scheduler;
+    }
+
+    public void serve(Dispatcher dispatcher) {
+        dispatcher.serve(METHOD, this::answer);
+    }
+
+    /** Gives those of the nodes that a member still names so, and those that do not say which incarnation they are. */
+    public static void find(Rpc rpc, List<Integer> nodes, List<Integer> all, Consumer<Set<Integer>> done) {
+        Inspector.vitals(rpc, nodes, vitals -> {
+            var incarnations = new HashMap<Integer, Integer>();
+            vitals.forEach((node, own) ->
+                    incarnations.put(node, (int) own.facts().number(Fact.INCARNATION, own.incarnation())));
+            FanOut.ask(rpc, all, METHOD, Priority.CLIENT, new Running(incarnations), PATIENCE_NS, answers -> {
+                var doubted = new TreeSet<>(nodes);
+                doubted.removeAll(vitals.keySet());
+                answers.values().forEach(named -> doubted.addAll(named.nodes()));
+                done.accept(doubted);
+            });
+        });
+    }
+
+    private void answer(Running running, Responder<Named> responder) {
+        if (passing) {
+            responder.busy(BUSY_RETRY_MS);
+            return;
+        }
+        passing = true;
+        var named = new TreeSet<Integer>();
+        replicas.pass(
+                PassPace.steady(scheduler, SLICE_ROWS, 0), (cell, row) -> visit(cell, row, running, named), () -> {
+                    passing = false;
+                    responder.answer(new Named(new ArrayList<>(named)));
+                });
+    }
+
+    private void visit(long cell, byte[] bytes, Running running, Set<Integer> named) {
+        ReplicaRow row = ReplicaRow.of(bytes, replicas.node());
+        if (row == null || row.seat() == null || row.deleted() || repair.isLeftover(cell)) {
+            return;
+        }
+        for (Seat seat : row.seats()) {
+            if (running.incarnations().getOrDefault(seat.node(), seat.incarnation()) != seat.incarnation()) {
+                named.add(seat.node());
+            }
+        }
+    }
+}

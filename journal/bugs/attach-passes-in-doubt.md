@@ -14,4 +14,4 @@ The nodes in reach cannot tell a mistyped name from one that was added beyond th
 
 **Cost.** That delay, until gossip brings the server.
 
-**Test.** `AttachGuardTest.aServerThatNoNodeInReachKnowsIsNeitherAttachedNorRefused`.
+**Test.** `AttachGuardTest.aServerThatNoNodeInReachKnowsIsNeitherAttachedNorRefused`. What is left is an expected failure, `RosterTest.ofTwoChangesThatPutOneRackInTwoZonesAtOnceOneIsRefused`.

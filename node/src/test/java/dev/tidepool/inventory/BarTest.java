@@ -32,6 +32,7 @@ import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterEditor;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Priority;
+import dev.tidepool.testing.KnownBug;
 import dev.tidepool.topology.NodeInfo;
 import java.util.ArrayList;
 import java.util.List;
@@ -271,6 +272,27 @@ class BarTest {
         pool.clock.after(SECOND / 4, pool.network::heal);
 
         assertAttachIsGranted();
+    }
+
+    @Test
+    void rebootedMembersGrantAnAttachThoughTheyReachNoPeer() {
+        restartApart(pool::losePower);
+        Outcome outcome = submit(new Action.Attach("s0", 1, "s3")).get(0);
+        KnownBug.expect(
+                "rebooted-members-defer-attaches",
+                "the attach is answered",
+                () -> assertThat(outcome).as("the attach is answered").isInstanceOf(Outcome.Answered.class));
+    }
+
+    @Test
+    void aBarSucceedsWhileOneNodeIsDead() {
+        pool.kill(members.get(6));
+        pool.becomesWholeWithin(60 * SECOND);
+        ServerChange barred = change(inventory::bar, "s3");
+        KnownBug.expect(
+                "silent-node-blocks-bar",
+                "nodes that did not answer (1)",
+                () -> assertThat(barred.status()).as(barred.message()).isEqualTo(Status.OK));
     }
 
     @Test

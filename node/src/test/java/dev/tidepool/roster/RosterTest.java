@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.gossip.Entry;
 import dev.tidepool.roster.SimCluster.Member;
+import dev.tidepool.testing.KnownBug;
 import dev.tidepool.testing.MemoryStore;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.topology.Site;
@@ -189,6 +190,22 @@ class RosterTest {
         cluster.clock.runFor(3 * SECOND);
         assertThat(stray.roster().refusal()).contains("machine m0-0");
         assertThat(cluster.node(0).view().node("n")).isNull();
+    }
+
+    @Test
+    void ofTwoChangesThatPutOneRackInTwoZonesAtOnceOneIsRefused() {
+        cluster.founded(0, 0);
+        var confirmed = new ArrayList<Boolean>();
+        for (String zone : List.of("z0", "z1")) {
+            var change = new RosterChange().addServer("in-" + zone, new Site(zone, "new-rack"));
+            cluster.editor().apply(change, problem -> confirmed.add(problem == null));
+        }
+        cluster.clock.runFor(10 * SECOND);
+        assertThat(confirmed).hasSize(2);
+        KnownBug.expect(
+                "roster-changes-race",
+                "one is refused",
+                () -> assertThat(confirmed).as("one is refused").contains(false));
     }
 
     @Test

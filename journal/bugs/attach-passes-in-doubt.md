@@ -10,6 +10,8 @@
 
 The nodes in reach cannot tell a mistyped name from one that was added beyond the cut. Granting both can drop a good copy. Holding both back delays only the attach of a server that no node in reach has heard of.
 
+The first form of the fix broke two things. The warm-up's stand-in members knew no server, so its attach waited out its deadline (`DrillTest`). And a node that knew no other node yet threw, which the fleet simulator found with seed 158.
+
 **What is left.** Two changes of the roster at one moment are still not checked against each other, so a rack can end up in two zones. That needs consensus on the roster.
 
 **Cost.** That delay, until gossip brings the server.

@@ -128,6 +128,13 @@ class AttachGuardTest {
     }
 
     @Test
+    void aPartyThatKnowsNoNodeYetEndsItsAttachUnsent() {
+        var lost = new Volumes(rpc, Contacts.among(List::of, roster::node, null));
+        Outcome outcome = pool.await(done -> lost.submit("v0", Request.of(attach("s2"), SECOND), done));
+        assertThat(outcome).isInstanceOf(Outcome.NotApplied.class);
+    }
+
+    @Test
     void aPrimaryCannotAttachItsOwnStandIn() {
         assertThat(run(client, attach("barred:s0"))).isEqualTo(new Result(Verdict.NO_SUCH_SERVER, FIRST, List.of()));
     }

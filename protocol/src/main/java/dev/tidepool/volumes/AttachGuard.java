@@ -88,8 +88,13 @@ final class AttachGuard {
 
     /** A search does not tell a barred server from an unknown one. */
     private void askStanding(String name, String server, long deadlineNs, Consumer<@Nullable ServerStanding> done) {
+        List<Integer> nodes = toAsk(name);
+        if (nodes.isEmpty()) {
+            done.accept(null); // The party has yet to learn of any node.
+            return;
+        }
         rpc.ask(
-                toAsk(name),
+                nodes,
                 ServerStanding.METHOD,
                 Priority.CLIENT,
                 new ServerStanding.Query(server),

@@ -2,6 +2,7 @@ package dev.tidepool.client.rehearsal;
 
 import dev.tidepool.cell.Seat;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.roster.ServerStanding;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.transport.AddressBook;
@@ -33,8 +34,13 @@ final class Stage implements AutoCloseable {
                 members.add(new ClusterFile.Seed(name, AddressBook.textOf(socket.localAddress())));
                 int node = NodeInfo.idOf(name);
                 Scheduler clock = members.size() == 1 ? new FastClock(loop) : loop;
-                loop.runAndWait(() -> responders.serve(
-                        node, new Dispatcher(socket.node(node, null), clock, new SplittableRandom()), loop));
+                loop.runAndWait(() -> {
+                    var dispatcher = new Dispatcher(socket.node(node, null), clock, new SplittableRandom());
+                    // An attach waits until some node knows its secondary.
+                    dispatcher.serve(
+                            ServerStanding.METHOD, (query, responder) -> responder.answer(ServerStanding.ADMITTED));
+                    responders.serve(node, dispatcher, loop);
+                });
             }
             cluster = keys.withSeeds(members);
         } catch (IOException | RuntimeException e) {

@@ -8,6 +8,9 @@
 
 **Fix.** A creation without a key reads the cell before it says "exists". If the cell is deleted, it frees the name and creates the volume. If the cell is silent, `create` still says "exists", and `restore` lists the volume and exits 4.
 
+This hid the planted bug "a name is called free before the catalog frees it", since the simulator's creators now free the name themselves. That plant also
+takes the new read away, which leaves the creator of 0.5.0.
+
 **Cost.** One read for each name that exists. A cell with no quorum delays the answer by 3 s, or a bulk run's batch by 30 s.
 
 **Test.** `ReplacementTest.aNameWhoseDeleterDiedHalfwayIsCreatedAgain`.

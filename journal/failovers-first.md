@@ -1,5 +1,7 @@
 # Failovers come first
 
+Mending [no longer waits for a storm](bugs/repair-waits-out-storm.md). The pause on this page now holds for drains, hand-overs and catching up.
+
 ## The problem
 
 In 0.4.0 repair, moves and their scans sent more in a wave than the promotes did. A wave's p99 was 942 to 1,293 ms, and 772 to 1,119 with repair stopped.

@@ -49,6 +49,7 @@ public final class Health {
         observer = new Observer(roster.self(), prober, patience, diagnoses, judge, settings.graceNs(), this::heard);
         twins = new TwinCheck(rpc, roster);
         disk = new DiskWatch(store, load);
+        dispatcher.reportWaitInSocket(load::swampedNs);
         diagnoses.onChange(node -> judge.heard(node, diagnoses.of(node), !gossip.caughtUp()));
         gossip.avoid(judge::silent);
         rpc.takeForSilent(judge::silent);

@@ -45,8 +45,8 @@ final class Inquiry {
         Predicate<NodeInfo> sameRack = node -> node.site().equals(suspect.site());
         Predicate<NodeInfo> sameZone =
                 node -> node.site().zone().equals(suspect.site().zone());
-        peers = ring.after(start, PEERS, other);
-        Predicate<NodeInfo> neighbour = other.and(node -> !judge.failedAlone(node.id()));
+        peers = judge.peers(start, other);
+        Predicate<NodeInfo> neighbour = other.and(node -> !judge.failedAlone(node.id()) && !judge.isLeaving(node.id()));
         rackMates = ring.after(start, NEIGHBOURS, sameRack.and(neighbour));
         // Another rack's earlier outage is no company. If the zone is failing bit by bit, the judge's tally shows it.
         Predicate<NodeInfo> recentNeighbour = neighbour.and(node -> !judge.longSilent(node.id()));

@@ -10,7 +10,9 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.IntConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Decides, from the diagnoses and this node's own clock, which failed nodes to repair now and which to wait for. */
@@ -107,6 +109,18 @@ final class Judge {
         return failure != null && failure.writtenOff;
     }
 
+    /** A drained node may be stopped at any time, so its silence is no sign of an outage or a cut. */
+    boolean isLeaving(int node) {
+        return roster.role(node) == NodeRole.DRAINING;
+    }
+
+    /** Up to six nodes that are a fair sample of the cluster. Drained ones are asked only if too few others are left. */
+    List<NodeInfo> peers(int start, Predicate<NodeInfo> other) {
+        Predicate<NodeInfo> counted = other.and(node -> !writtenOff(node.id()));
+        List<NodeInfo> staying = ring.after(start, Inquiry.PEERS, counted.and(node -> !isLeaving(node.id())));
+        return 2 * staying.size() >= Inquiry.PEERS ? staying : ring.after(start, Inquiry.PEERS, counted);
+    }
+
     /** Whether the node failed by itself, earlier, and so is no sign of an outage around a later failure. */
     boolean failedAlone(int node) {
         Failure failure = failures.get(node);
@@ -126,7 +140,8 @@ final class Judge {
             failures.remove(node);
             if (failure != null) {
                 returns.put(node, new Return(scheduler.nowNs(), failure.recentReturns + 1));
-                if (failure.expected) {
+                // A node that keeps coming back is no sign that those which stay away will.
+                if (failure.expected && failure.recentReturns == 0) {
                     long leftNs = returnsUntilNs == null ? 0 : Math.max(0, returnsUntilNs - scheduler.nowNs());
                     returnsUntilNs = scheduler.nowNs() + Math.min(leftNs + NEXT_RETURN_NS, LAST_RETURN_NS);
                 }
@@ -136,7 +151,9 @@ final class Judge {
         } else {
             failure.diagnosis = diagnosis;
         }
-        if (diagnosis == Diagnosis.SILENT_WITH_OTHERS) {
+        // Nor is one that keeps going a sign that an outage spreads.
+        if (diagnosis == Diagnosis.SILENT_WITH_OTHERS
+                && Objects.requireNonNull(failures.get(node)).recentReturns == 0) {
             spreadingUntilNs = scheduler.nowNs() + SETTLE_NS;
         }
         if ((diagnosis == Diagnosis.FIT) != (failure == null)) {
@@ -207,7 +224,9 @@ final class Judge {
                 failure.holdFor(nowNs, SETTLE_NS);
             } else if (failure.diagnosis == Diagnosis.SILENT_WITH_OTHERS) {
                 // An outage is not judged while it still spreads: it may turn out to be most of the cluster.
-                failure.holdFor(nowNs, spreadingUntilNs - nowNs);
+                long settlesInNs = failure.sinceNs + SETTLE_NS - nowNs;
+                failure.holdFor(
+                        nowNs, Math.max(settlesInNs, Math.min(spreadingUntilNs - nowNs, settlesInNs + SETTLE_NS)));
             }
             if (cutOff) {
                 // Silence that may be this node's own is not counted, or it would all fall due as the cut heals.
@@ -260,10 +279,11 @@ final class Judge {
             if (roster.role(id) == NodeRole.REMOVED) {
                 return;
             }
-            note(rack.outage(), node, failure.writtenOff || failure.alone);
-            note(rack.zoneOutage(), node, failure.writtenOff || failure.alone);
+            boolean givenUp = failure.writtenOff || isLeaving(id);
+            note(rack.outage(), node, givenUp || failure.alone);
+            note(rack.zoneOutage(), node, givenUp || failure.alone);
             if (failure.diagnosis.silent()) {
-                note(cluster, node, failure.writtenOff);
+                note(cluster, node, givenUp);
             }
         }
 

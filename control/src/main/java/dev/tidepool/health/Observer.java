@@ -109,10 +109,7 @@ final class Observer {
         if (!outOfReach.remove(subject) || !judge.cutOff() || position < 0) {
             return;
         }
-        List<NodeInfo> peers = ring.after(
-                prober.rpc.random().nextInt(ring.size()),
-                Inquiry.PEERS,
-                node -> !node.equals(self) && !judge.writtenOff(node.id()));
+        List<NodeInfo> peers = judge.peers(prober.rpc.random().nextInt(ring.size()), node -> !node.equals(self));
         var reached = new HashSet<Integer>();
         for (NodeInfo peer : peers) {
             prober.ping(peer.id(), heartbeat -> {

@@ -10,6 +10,10 @@ import java.util.Map;
  */
 final class Patience {
     private static final long LONGEST_NS = 10 * Scheduler.SECOND;
+
+    /** Short enough that a node which dies just then is still replaced within 10 s. Late answers raise it further. */
+    private static final long AFTER_REBOOT_NS = 5 * Scheduler.SECOND;
+
     private static final int ANSWER_TIMES = 8;
     private static final double HALF_LIFE_NS = 15.0 * Scheduler.SECOND;
 
@@ -32,7 +36,7 @@ final class Patience {
 
     /** It runs cold code on a full machine, and all its seats are about to be renewed. */
     void rebooted(int node) {
-        waitFor(node).raiseTo(LONGEST_NS);
+        waitFor(node).raiseTo(AFTER_REBOOT_NS);
     }
 
     void answered(int node, long tookNs) {

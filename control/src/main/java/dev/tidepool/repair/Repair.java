@@ -16,8 +16,10 @@ import dev.tidepool.repair.batch.Links;
 import dev.tidepool.repair.detect.ClusterView;
 import dev.tidepool.repair.detect.ClusterViewTracker;
 import dev.tidepool.repair.detect.Planner;
+import dev.tidepool.repair.detect.RebalanceTimer;
 import dev.tidepool.repair.detect.ReplicaScanner;
 import dev.tidepool.repair.detect.RowCounts;
+import dev.tidepool.repair.detect.StandIn;
 import dev.tidepool.repair.detect.TaskSelector;
 import dev.tidepool.repair.gc.Handover;
 import dev.tidepool.repair.gc.Leftovers;
@@ -46,13 +48,6 @@ import java.util.stream.IntStream;
 
 /** A node's part in keeping cells whole and in place. */
 public final class Repair {
-    /**
-     * How long a member sees no cell mended before it resolves to take on those of the driver ahead of it. Among late nodes it
-     * waits longer, since a second driver would only add to their load.
-     */
-    private static final long STEP_IN_NS = 1_500 * Scheduler.MS;
-
-    private static final long STEP_IN_CHECK_NS = Scheduler.SECOND / 2;
     private static final long SETTLED_CHECK_NS = Scheduler.SECOND / 4;
 
     /** After a power cut, whatever else it broke is mended first. */
@@ -60,7 +55,6 @@ public final class Repair {
 
     private static final long REPUBLISH_WITHIN_NS = 120 * Scheduler.SECOND;
 
-    private final RepairSettings settings;
     private final Scheduler scheduler;
     private final Store store;
     private final Replicas replicas;
@@ -81,9 +75,6 @@ public final class Repair {
     private final Scrub scrub;
     private final CatchUp catchUp;
     private final RepairScheduler tasks;
-    private Scheduler.Timer rebalanceTimer = () -> {};
-    private Scheduler.Timer stepInTimer = () -> {};
-    private boolean sawNoNeed;
 
     /**
      * What holds a node's repair back.
@@ -105,7 +96,6 @@ public final class Repair {
             Health health,
             Catalog catalog,
             RepairSettings settings) {
-        this.settings = settings;
         scheduler = rpc.scheduler();
         this.store = store;
         this.replicas = replicas;
@@ -119,7 +109,8 @@ public final class Repair {
         var planner = new Planner(roster);
         var driver = new CellDriver(shared, replicas, roster);
         var locations = new LocationPublisher(replicas, ownRoster, catalog, scheduler, cluster, queue);
-        selector = new TaskSelector(replicas, scheduler, cluster, planner, queue);
+        var standIn = new StandIn(scheduler, health, roster, queue);
+        selector = new TaskSelector(replicas, cluster, planner, queue, standIn);
         scanner = new ReplicaScanner(replicas, store, scheduler, cluster, pacer, selector);
         reconfigurer = new Reconfigurer(rpc, cluster, planner, queue, links, driver, locations, scanner::isSetAside);
         replicaGc = new ReplicaGc(replicas, driver, links, reconfigurer, locations, queue, catalog.client(), scheduler);
@@ -145,13 +136,10 @@ public final class Repair {
         replicas.listen(scanner);
         replicas.listen(locations);
         replicas.listen(handover);
-        // A newcomer may be next in line in a cell that its swap mended only in part.
-        replicas.listen((before, after) -> {
-            if (sawNoNeed && cellsInNeed() > 0) {
-                watchDrivers();
-            }
-        });
-        cluster.onChange(this::nodesChanged);
+        cluster.onChange((before, after) -> scanner.request(false));
+        cluster.onChange(
+                new RebalanceTimer(scheduler, settings.rebalanceNs(), () -> scanner.request(true))::nodesChanged);
+        standIn.onRoomAgain(() -> scanner.request(false));
         queue.onRoomAgain(task -> {
             if (task == RepairTask.HAND_OVER) {
                 handover.findWork();
@@ -268,44 +256,6 @@ public final class Repair {
         long held = listed == null ? -1 : replicas.generation(listed.cell());
         if (listed != null && held >= 0 && held < listed.generation()) {
             queue.add(RepairTask.LOOK_UP, listed.cell());
-        }
-    }
-
-    private void nodesChanged(ClusterView before, ClusterView after) {
-        scanner.request(false);
-        watchDrivers();
-        if (!after.sameUsableAs(before)) {
-            rebalanceTimer.cancel();
-            rebalanceTimer = scheduler.after(settings.rebalanceNs(), () -> scanner.request(true));
-        }
-    }
-
-    private void watchDrivers() {
-        sawNoNeed = false;
-        selector.standBack();
-        stepInTimer.cancel();
-        stepInTimer = scheduler.after(STEP_IN_CHECK_NS, this::stepInIfStalled);
-    }
-
-    /** A first driver may be up, and yet unable to reach the others, or behind, or without its row. */
-    private void stepInIfStalled() {
-        if (scanner.upToDate() && scanner.counts().inNeed() == 0) {
-            sawNoNeed = true;
-            selector.standBack();
-            return;
-        }
-        // Drivers that wait for a storm have not stalled, but none waits with a cell that has no slack.
-        boolean paused = pacer.waitForWavesNs(RepairTask.MEND_ONE) > 0;
-        boolean free = scanner.upToDate()
-                && !roster.repairStopped()
-                && !queue.hasFirstTries(paused ? RepairTask::endangered : RepairTask::urgent);
-        if (paused && scanner.counts().endangered() == 0) {
-            selector.waitAgain(); // One turn between two pauses is too short to reach the end of the line.
-        } else if (free && selector.stepInAfter(Math.max(STEP_IN_NS, health.patienceNs()))) {
-            scanner.request(false);
-        }
-        if (selector.mayStepInFurther()) {
-            stepInTimer = scheduler.after(STEP_IN_CHECK_NS, this::stepInIfStalled);
         }
     }
 

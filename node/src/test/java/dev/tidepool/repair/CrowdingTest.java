@@ -40,10 +40,11 @@ class CrowdingTest {
 
     /** A quarter of the requests are promotes, which makes a storm that never ends. */
     @Test
-    void repairsTurnInAStormLeavesBusyCoresToClients() {
-        CrowdedPool crowd = new CrowdedPool(1, 18, 20_000, 3, 190_000).serve(1_600);
-        CrowdedPool.Course course = crowd.kill(2, 0, 15 * SECOND);
-        assertThat(crowd.pool.census().swapped()).isGreaterThan(2_000);
+    void aDeadNodesFiveThousandSeatsAreReplacedInAStormOnBusyCores() {
+        CrowdedPool crowd = new CrowdedPool(1, 18, 13_000, 3, 190_000).serve(1_600);
+        CrowdedPool.Course course = crowd.kill(1, 0, 10 * SECOND);
+        assertThat(course.ended()).isTrue();
+        assertThat(crowd.pool.census().swapped()).isGreaterThan(5_000);
         assertThat(course.busy().unanswered()).isZero();
         assertThat(course.busy().longerNs()).isLessThan(8 * course.calm().longerNs());
     }

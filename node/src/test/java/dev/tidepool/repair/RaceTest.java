@@ -13,12 +13,7 @@ import org.junit.jupiter.api.Test;
 
 /** Repair when faults overlap, come one after another, or come with a storm. */
 class RaceTest {
-    private static final long FOUND_SILENT_NS = 2 * SECOND;
-
-    /** While a storm goes on, cells with slack are repaired in turns, with a pause before each. */
-    private static final long PAUSE_NS = 8_500 * MS;
-
-    private static final long TURN_NS = 5 * SECOND;
+    private static final long PROMISED_NS = 10 * SECOND;
 
     @Test
     void aMemberThatCannotBeReachedDoesNotStopTheOthersFromBeingRenewed() {
@@ -45,19 +40,31 @@ class RaceTest {
     }
 
     @Test
-    void aNodeThatDiesInAStormIsReplacedEarlyInTheFirstTurn() {
+    void aNodeThatDiesInAStormIsReplacedAsSoonAsEver() {
         var pool = new Pool(3, 12, 6, 1, 8_600);
         storm(pool);
         pool.kill(pool.id(5));
-        pool.becomesWholeWithin(FOUND_SILENT_NS + PAUSE_NS + TURN_NS / 2);
+        pool.becomesWholeWithin(5 * SECOND);
     }
 
     @Test
-    void seatsAreRenewedEarlyInAStormsFirstTurn() {
+    void aNodeThatDiesInAStormJustAfterItsRebootIsReplacedInTime() {
+        var pool = new Pool(3, 12, 6, 1, 8_600);
+        storm(pool);
+        reboot(pool, List.of(pool.id(5)));
+        pool.within(5 * SECOND, pool::whole);
+        pool.kill(pool.id(5));
+        pool.becomesWholeWithin(PROMISED_NS);
+    }
+
+    @Test
+    void seatsAreRenewedDuringAStorm() {
         var pool = new Pool(4, 12, 6, 1, 8_000);
         storm(pool);
         reboot(pool, List.copyOf(pool.running.keySet()));
-        pool.becomesWholeWithin(PAUSE_NS + TURN_NS / 2);
+        pool.within(3 * SECOND, pool::whole);
+        pool.within(PROMISED_NS, () -> !pool.census().counting()); // Catching up waits for its turn.
+        pool.becomesWholeWithin(0);
     }
 
     /** A cell without n6 has no other node to take, and up to five members in line that cannot reach it. */
@@ -68,7 +75,9 @@ class RaceTest {
         List<Integer> stalled = List.of(pool.id(0), pool.id(1), pool.id(2), pool.id(3), pool.id(4));
         pool.network.cut(stalled::contains, node -> node == pool.id(6));
         pool.kill(pool.id(7));
-        pool.becomesWholeWithin(FOUND_SILENT_NS + (1 + stalled.size()) * (PAUSE_NS + TURN_NS));
+        pool.within(PROMISED_NS + stalled.size() * 3 * SECOND, pool::whole);
+        pool.network.heal(); // Until then n6 cannot hear of some swaps, and counts their cells as short.
+        pool.becomesWholeWithin(0);
     }
 
     @Test
@@ -120,7 +129,7 @@ class RaceTest {
     }
 
     /** Every node gets 1,000 failover requests a second from now on. */
-    private static void storm(Pool pool) {
+    static void storm(Pool pool) {
         pool.client.tell(
                 List.copyOf(pool.running.keySet()), SyncRequest.METHOD, Priority.FAILOVER, new SyncRequest(List.of()));
         pool.clock.after(MS, () -> storm(pool));

@@ -7,26 +7,29 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidepool.cell.Action;
 import dev.tidepool.driver.Driver;
 import dev.tidepool.driver.Request;
+import dev.tidepool.roster.NodeRole;
+import dev.tidepool.roster.RosterChange;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Background work gives way to waves of failovers, and is not starved by them. A node has 5,000 seats. */
+/** Drains and moves give way to waves of failovers, and mending does not. A node has 5,000 seats. */
 class WavesTest {
     private final Pool pool = new Pool(1, 12, 12, 1, 8_600);
     private final Driver client = new Driver(pool.client, (lost, priority) -> {});
 
     @Test
-    void repairSitsOutAStormAndItsLulls() {
-        pool.kill(pool.id(5));
+    void aDrainSitsOutAStormAndItsLulls() {
         for (long atMs : List.of(300, 4_900, 6_000, 9_800)) {
             pool.clock.after(atMs * MS, () -> wave(volume -> true));
         }
-        pool.clock.runFor(10 * SECOND);
+        pool.clock.runFor(2 * SECOND);
+        drain();
+        pool.clock.runFor(8 * SECOND);
         assertThat(pool.census().swapped()).isZero();
         assertThat(pool.at(pool.id(0)).node().repair().pace().inStorm()).isTrue();
-        pool.becomesWholeWithin(4 * SECOND);
+        pool.within(4 * SECOND, () -> noCellHas(pool.id(5)));
     }
 
     @Test
@@ -35,38 +38,40 @@ class WavesTest {
         pool.clock.runFor(3 * SECOND);
         pool.kill(pool.id(5));
         long diedNs = pool.clock.nowNs();
-        pool.within(15 * SECOND, () -> pool.census().swapped() > 1_000);
+        pool.within(5 * SECOND, () -> pool.census().swapped() > 1_000);
         pool.kill(pool.id(6));
         long secondDiedNs = pool.clock.nowNs();
-        pool.within(15 * SECOND - (secondDiedNs - diedNs), () -> noCellHas(pool.id(5)));
-        pool.within(15 * SECOND - (pool.clock.nowNs() - secondDiedNs), pool::whole);
+        pool.within(10 * SECOND - (secondDiedNs - diedNs), () -> noCellHas(pool.id(5)));
+        pool.within(10 * SECOND - (pool.clock.nowNs() - secondDiedNs), pool::whole);
     }
 
     @Test
     void aCellWithFourMembersNeverWaits() {
         keepWaving(volume -> true);
         List<Integer> dead = List.of(pool.id(2), pool.id(5), pool.id(8));
+        pool.change(new RosterChange().stopRepair(true));
         for (int node : dead) {
             pool.kill(node);
             pool.clock.runFor(node == dead.get(2) ? 0 : 3 * SECOND);
         }
+        pool.clock.runFor(3 * SECOND);
+        pool.change(new RosterChange().stopRepair(false));
         assertThat(volumes(volume -> pool.members(volume).containsAll(dead))).isNotEmpty();
         pool.within(
-                3_500 * MS,
+                SECOND,
                 () -> volumes(volume -> pool.members(volume).containsAll(dead)).isEmpty());
-        assertThat(noCellHas(dead.get(0)))
-                .as("cells with slack were mended too")
-                .isFalse();
+        assertThat(noCellHas(dead.get(0))).as("cells with slack went first").isFalse();
     }
 
     @Test
     void aDriverThatMeetsNoWaveLearnsOfItFromTheNodesThatDo() {
         int aside = pool.id(0);
         keepWaving(volume -> !pool.routes.get(volume).location().nodes().contains(aside));
-        pool.kill(pool.id(5));
-        pool.clock.runFor(9 * SECOND);
+        pool.clock.runFor(2 * SECOND);
+        drain();
+        pool.clock.runFor(7 * SECOND);
         long swappedInStorm = pool.at(aside).node().repair().census().swapped();
-        pool.becomesWholeWithin(6 * SECOND);
+        pool.within(6 * SECOND, () -> noCellHas(pool.id(5)));
         assertThat(swappedInStorm)
                 .isLessThan(pool.at(aside).node().repair().census().swapped() / 3);
     }
@@ -95,6 +100,10 @@ class WavesTest {
         pool.clock.runFor(30 * SECOND);
         assertThat(pool.members(0)).isEqualTo(before);
         pool.within(60 * SECOND, () -> !pool.members(0).equals(before));
+    }
+
+    private void drain() {
+        pool.change(new RosterChange().setRole("n5", NodeRole.DRAINING));
     }
 
     private void keepWaving(IntPredicate which) {

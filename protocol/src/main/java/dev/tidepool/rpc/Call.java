@@ -18,6 +18,7 @@ final class Call<Q extends Writable, R extends Writable> implements Rpc.Listener
     private final BiConsumer<Integer, @Nullable R> done;
     private final @Nullable Runnable ifNotUnderstood;
     private final Rpc.Exchange<Q, R> exchange;
+    private final Priority priority;
     private final int doublings;
     private Scheduler.Timer timer = () -> {};
     private int sends;
@@ -34,6 +35,7 @@ final class Call<Q extends Writable, R extends Writable> implements Rpc.Listener
         Invariant.check(!nodes.isEmpty(), "there is nobody to ask");
         this.rpc = rpc;
         this.nodes = nodes;
+        this.priority = priority;
         this.request = request;
         this.deadlineNs = rpc.scheduler().nowNs() + timeoutNs;
         this.done = done;
@@ -45,7 +47,11 @@ final class Call<Q extends Writable, R extends Writable> implements Rpc.Listener
 
     void send() {
         exchange.send(List.of(nodes.get(sends % nodes.size())), request);
-        pause(Pacing.pauseNs(1 + doublings + sends++ / nodes.size(), rpc.random()));
+        long pauseNs = Pacing.pauseNs(1 + doublings + sends++ / nodes.size(), rpc.random());
+        pause(
+                nodes.size() > 1
+                        ? pauseNs
+                        : Math.max(pauseNs, 2 * rpc.congestion().delayNs(nodes.get(0), priority)));
     }
 
     @Override

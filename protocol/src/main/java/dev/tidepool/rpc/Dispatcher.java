@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -75,6 +76,7 @@ public final class Dispatcher {
     final WireWriter scratch = new WireWriter();
     CredentialCheck credentials = claims -> null;
     private FaultHandler faults = FaultHandler.RETHROW;
+    private LongSupplier socketWaitNs = () -> 0;
     private boolean draining;
     private int heardSinceTurn;
     private int backgroundBytesLeft;
@@ -106,6 +108,11 @@ public final class Dispatcher {
     /** For requests whose reading throws. */
     public void containWith(FaultHandler handler) {
         faults = handler;
+    }
+
+    /** No lane sees the wait for a core. Callers that are not told of it repeat their requests, and so keep it up. */
+    public void reportWaitInSocket(LongSupplier waitNs) {
+        socketWaitNs = waitNs;
     }
 
     public void checkCredentialsWith(CredentialCheck check) {
@@ -220,7 +227,7 @@ public final class Dispatcher {
     /** How long new work of this priority has been waiting. Every reply reports it. */
     int delayMs(Priority priority) {
         Lane lane = laneOf(priority, false);
-        long delayNs = lane.isEmpty() ? 0 : lane.delayNs(scheduler.nowNs());
+        long delayNs = socketWaitNs.getAsLong() + (lane.isEmpty() ? 0 : lane.delayNs(scheduler.nowNs()));
         return delayNs < Congestion.NOTICEABLE_NS ? 0 : (int) Math.min(delayNs / Scheduler.MS, MAX_HINT_MS);
     }
 

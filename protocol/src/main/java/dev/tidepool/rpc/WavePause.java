@@ -24,8 +24,8 @@ public final class WavePause {
     }
 
     /**
-     * For work that gives cells their members back. A rack's storm lasts 10 s and its death is known after 2, so the
-     * longest pause sees the storm out. The turn after it is long enough for a dead node's 5,000 seats.
+     * For drains and catching up. A rack's storm lasts 10 s and its death is known after 2, so the longest pause sees the
+     * storm out.
      */
     public static WavePause untilTheStormEnds(WaveGauge waves) {
         return new WavePause(waves, WaveGauge.LULL_NS, 8_500 * MS, 5 * SECOND);

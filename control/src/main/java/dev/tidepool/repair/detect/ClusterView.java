@@ -152,13 +152,6 @@ public final class ClusterView {
                 || changesSince(earlier).stream().anyMatch(Change::callsForSwaps);
     }
 
-    /** At most so many of a cell's members can have ceased to be healthy. */
-    long nodesWorsenedSince(ClusterView earlier) {
-        return changesSince(earlier).stream()
-                .filter(change -> change.worsens() || change.callsForSwaps())
-                .count();
-    }
-
     /** Whether some nodes that were up are now held, and nothing else has changed. */
     public boolean onlyHoldsMoreThan(ClusterView earlier) {
         List<Change> changes = changesSince(earlier);
@@ -172,8 +165,12 @@ public final class ClusterView {
         return usableCount;
     }
 
-    public boolean sameUsableAs(ClusterView earlier) {
-        return changesSince(earlier).stream().noneMatch(Change::altersUsable);
+    /** The nodes that have become usable, or ceased to be. */
+    List<Integer> usableChangesSince(ClusterView earlier) {
+        return changesSince(earlier).stream()
+                .filter(Change::altersUsable)
+                .map(change -> change.after().info().id())
+                .toList();
     }
 
     public boolean cutOff() {

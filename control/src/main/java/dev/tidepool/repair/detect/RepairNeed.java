@@ -103,6 +103,15 @@ public final class RepairNeed {
                 && health().count(Presence.LOST) == 0;
     }
 
+    /** Whether some seat calls for a swap, even if none is possible just now. */
+    boolean lacksSeats() {
+        return count(SeatHealth.DOWN) + count(SeatHealth.STALE) > 0;
+    }
+
+    boolean isBetterThan(RepairNeed other) {
+        return count(SeatHealth.HEALTHY) > other.count(SeatHealth.HEALTHY) && other.task() != null;
+    }
+
     boolean hasHeldSeats() {
         return count(SeatHealth.HELD) > 0;
     }

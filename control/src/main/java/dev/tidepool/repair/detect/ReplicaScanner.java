@@ -57,7 +57,7 @@ public final class ReplicaScanner implements Replicas.Listener {
     private boolean passWanted;
     private boolean movesWanted;
     private boolean swapsExpected;
-    private boolean mayWaitForWaves;
+    private boolean mayFindSwaps;
 
     public ReplicaScanner(
             Replicas replicas,
@@ -91,7 +91,7 @@ public final class ReplicaScanner implements Replicas.Listener {
         passWanted = true;
         movesWanted |= lookForMoves;
         swapsExpected = cluster.now().callsForSwapsSince(counts.view);
-        mayWaitForWaves = !counts.mayBeEndangeredIn(cluster.now());
+        mayFindSwaps = counts.mayNeedSwapsIn(cluster.now());
         if (pass != null && pass.afterWaves != null) {
             pass.afterWaves.cancel(); // What it has counted is out of date, and the new one may not be able to wait.
             movesWanted |= pass.lookForMoves;
@@ -119,6 +119,7 @@ public final class ReplicaScanner implements Replicas.Listener {
     @Override
     public void dropped(long cell, Replica before) {
         recount(cell, before, Replica.NOTHING);
+        selector.dropped(cell);
     }
 
     /** Leaves a row that no volume uses out of the counts, until its seats change or it is dropped. */
@@ -178,7 +179,7 @@ public final class ReplicaScanner implements Replicas.Listener {
             if (!begun) {
                 begun = true;
                 scheduler.after(SLICE_PAUSE_NS, go);
-            } else if (mayWaitForWaves) {
+            } else if (!mayFindSwaps) {
                 pacer.pause(calmNs, SLICE_COST_NS, go);
             } else {
                 pacer.pauseBriefly(calmNs, SLICE_COST_NS, go);
@@ -190,9 +191,8 @@ public final class ReplicaScanner implements Replicas.Listener {
                 lookForMoves = false; // The next pass may find cells in need, and must not wait for this one.
                 movesWanted = true;
             }
-            // A pass for moves stands in the way of one that is wanted after it.
-            RepairTask sought = lookForMoves && !passWanted ? RepairTask.REBALANCE : RepairTask.MEND_ONE;
-            long waitNs = mayWaitForWaves ? pacer.waitForWavesNs(sought) : 0;
+            // A pass for moves must not stand in the way of one that is wanted after it.
+            long waitNs = lookForMoves && !passWanted ? pacer.waitForWavesNs(RepairTask.REBALANCE) : 0;
             afterWaves = waitNs > 0 ? scheduler.after(waitNs, () -> goUnlessWaves(slice)) : null;
             if (afterWaves == null) {
                 slice.accept(sliceRows());

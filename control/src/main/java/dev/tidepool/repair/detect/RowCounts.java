@@ -5,7 +5,6 @@ import dev.tidepool.cell.Seat;
 import dev.tidepool.health.CellHealth;
 import dev.tidepool.health.Prognosis;
 import dev.tidepool.member.Replica;
-import dev.tidepool.repair.schedule.RepairTask;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -15,11 +14,9 @@ public final class RowCounts {
     public final ClusterView view;
     private final int self;
     private final long[] cellsByHealthyMembers = new long[Seat.PER_CELL + 1];
-
-    private final long[] seatsByMissing = new long[Seat.PER_CELL + 1];
     private long seats;
     private long inNeed;
-    private long endangered;
+    private long withoutQuorum;
     private long awaitingProof;
 
     RowCounts(int self, ClusterView view) {
@@ -37,10 +34,8 @@ public final class RowCounts {
 
     void count(RepairNeed needs, int weight) {
         seats += weight;
-        seatsByMissing[Seat.PER_CELL - needs.healthy()] += weight;
-        RepairTask need = needs.task();
-        inNeed += need == null ? 0 : weight;
-        endangered += need != null && need.endangered() ? weight : 0;
+        withoutQuorum += needs.healthy() < Seat.MAJORITY ? weight : 0;
+        inNeed += needs.task() == null ? 0 : weight;
         // The first in line drives the cell's swaps, so it is the least likely to have missed one.
         if (needs.turnOf(self) == 0) {
             CellHealth health = needs.health();
@@ -58,25 +53,14 @@ public final class RowCounts {
         return inNeed;
     }
 
-    /** Those of them that have no slack. */
-    public long endangered() {
-        return endangered;
-    }
-
     /** Of the cells that this node counts. */
     public long awaitingProof() {
         return Math.max(0, awaitingProof);
     }
 
-    /** False only if no cell can by now have lost all its slack and be in need of a swap. */
-    boolean mayBeEndangeredIn(ClusterView now) {
-        int mostMissing = Seat.PER_CELL;
-        while (mostMissing > 0 && seatsByMissing[mostMissing] == 0) {
-            mostMissing--;
-        }
-        int fullSlack = Seat.PER_CELL - Seat.MAJORITY;
-        boolean mayNeedSwaps = inNeed > 0 || mostMissing > fullSlack || now.callsForSwapsSince(view);
-        return mayNeedSwaps && mostMissing + now.nodesWorsenedSince(view) >= fullSlack;
+    /** False only if no cell can by now be in need of a swap. */
+    boolean mayNeedSwapsIn(ClusterView now) {
+        return inNeed > 0 || withoutQuorum > 0 || now.callsForSwapsSince(view);
     }
 
     /** Those with fewer healthy members than {@code least} are left out. */

@@ -3,7 +3,6 @@ package dev.tidepool.repair.detect;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Standing;
-import dev.tidepool.env.Scheduler;
 import dev.tidepool.member.Replica;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.repair.schedule.RepairQueue;
@@ -15,23 +14,17 @@ import java.util.Objects;
 public final class TaskSelector {
     private final int self;
     private final Trust trust;
-    private final Scheduler scheduler;
     private final ClusterViewTracker cluster;
     private final Planner planner;
     private final RepairQueue queue;
-
-    /** This node drives the cells in which its turn is no later than this. */
-    private int lastTurn;
-
-    private long progressNs;
-    private boolean stalled;
+    private final StandIn standIn;
     private boolean restoresShortcuts;
 
     public TaskSelector(
-            Replicas replicas, Scheduler scheduler, ClusterViewTracker cluster, Planner planner, RepairQueue queue) {
+            Replicas replicas, ClusterViewTracker cluster, Planner planner, RepairQueue queue, StandIn standIn) {
         self = replicas.node();
         trust = replicas.trust();
-        this.scheduler = scheduler;
+        this.standIn = standIn;
         this.cluster = cluster;
         this.planner = planner;
         this.queue = queue;
@@ -46,7 +39,7 @@ public final class TaskSelector {
         if (need == null && lacksShortcuts(own)) {
             queue.add(RepairTask.RESTORE_SHORTCUTS, cell);
         }
-        if (need == null || needs.turnOf(self) > lastTurn) {
+        if (!standIn.isTurn(cell, needs, self) || need == null) {
             return false;
         }
         queue.add(need, cell);
@@ -104,48 +97,23 @@ public final class TaskSelector {
             queue.add(RepairTask.RETIRE, cell);
         }
         if (after.seat(self) == null) {
+            standIn.forget(cell);
             queue.add(RepairTask.FOLLOW_UP, cell);
             return;
         }
         var needs = new RepairNeed(state, cluster.now());
         RepairTask need = needs.task();
-        if (old != null && reseated && need == null && new RepairNeed(old, cluster.now()).task() != null) {
-            progressNs = scheduler.nowNs();
+        if (old != null && reseated && needs.isBetterThan(new RepairNeed(old, cluster.now()))) {
+            standIn.mended(cell);
         }
-        if (need != null && needs.turnOf(self) <= lastTurn) {
+        if (standIn.isTurn(cell, needs, self) && need != null) {
             queue.retry(need, cell);
         } else if (old != null && needs.turnOf(self) == 0) {
             queue.add(RepairTask.FOLLOW, cell);
         }
     }
 
-    /** Leaves every cell to its first driver again. */
-    public void standBack() {
-        lastTurn = 0;
-        waitAgain();
-    }
-
-    /** Gives the drivers ahead their full time again, but keeps the cells that it has taken on. */
-    public void waitAgain() {
-        stalled = false;
-        progressNs = scheduler.nowNs();
-    }
-
-    public boolean mayStepInFurther() {
-        return lastTurn < Seat.PER_CELL - 1;
-    }
-
-    /**
-     * Takes on the cells in which this node is one place further back, one call after it finds that none has been mended
-     * for this long. All members have then found it, and the first one's swaps do not make the rest wait again.
-     */
-    public boolean stepInAfter(long patienceNs) {
-        if (!stalled) {
-            stalled = scheduler.nowNs() - progressNs >= patienceNs;
-            return false;
-        }
-        lastTurn++;
-        waitAgain();
-        return true;
+    void dropped(long cell) {
+        standIn.forget(cell);
     }
 }

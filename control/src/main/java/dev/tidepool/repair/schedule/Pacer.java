@@ -17,11 +17,8 @@ public final class Pacer {
     /** No load stops repair for good. */
     private static final double MOST_SLOWDOWN = 1_000;
 
-    /**
-     * For cells with no slack, and outside a storm for those that lack two members. The load may be a neighbour's, and a
-     * lost cell is worse than a queue.
-     */
-    private static final double MOST_SLOWDOWN_IF_AT_RISK = 100;
+    /** For cells that lack two members, and the search for any that lack one. The load may be a neighbour's, and a lost cell is worse than a queue. */
+    private static final double MOST_SLOWDOWN_IF_SHORT = 100;
 
     /** The pause for each cell, at a weight of 1 on a calm node. */
     private static final double CELL_NS = 2.0 * Scheduler.MS;
@@ -53,19 +50,22 @@ public final class Pacer {
 
     /**
      * 1 on a calm node. It is steep, so that work settles at a short queue whatever the machine can do. It is steeper
-     * still in a storm, where the work's turn should take only what clients leave idle.
+     * still in a storm, where the work's turn should take only what clients leave idle. Mending is exempt from that.
      */
     public double slowdown() {
-        double excess = load.lateNs() / CALM_NS;
-        return Math.max(1, Math.min(Math.pow(excess, waves.stormLeftNs() > 0 ? 4 : 2), MOST_SLOWDOWN));
+        return slowdown(waves.stormLeftNs() > 0 ? 4 : 2);
+    }
+
+    private double slowdown(int power) {
+        return Math.max(1, Math.min(Math.pow(load.lateNs() / CALM_NS, power), MOST_SLOWDOWN));
     }
 
     /** How long the task, or the search for it, must now wait for waves of failovers to pass. */
     public long waitForWavesNs(RepairTask task) {
         return switch (task) {
-            case MEND_NO_SLACK, MEND_IN_DOUBT -> 0;
-            case MEND_TWO, MEND_ONE, DRAIN, HAND_OVER, RENEW -> mending.leftNs();
-            case LOOK_UP, ABANDONED, FOLLOW_UP, FOLLOW, REBALANCE, RETIRE, SCRUB, RESTORE_SHORTCUTS -> chores.leftNs();
+            case MEND_NO_SLACK, MEND_TWO, MEND_ONE, MEND_IN_DOUBT -> 0;
+            case DRAIN, HAND_OVER, FOLLOW_UP, RENEW -> mending.leftNs();
+            case LOOK_UP, ABANDONED, FOLLOW, REBALANCE, RETIRE, SCRUB, RESTORE_SHORTCUTS -> chores.leftNs();
         };
     }
 
@@ -74,9 +74,9 @@ public final class Pacer {
         after(Math.max(leastNs, (long) (costNs * slowdown())), next);
     }
 
-    /** The same for a search that may find cells with no slack. */
+    /** The same for a search that may find cells that lack members. */
     public void pauseBriefly(long leastNs, long costNs, Runnable next) {
-        after(Math.max(leastNs, (long) (costNs * Math.min(slowdown(), MOST_SLOWDOWN_IF_AT_RISK))), next);
+        after(Math.max(leastNs, (long) (costNs * Math.min(slowdown(), MOST_SLOWDOWN_IF_SHORT))), next);
     }
 
     /** For a pass that nobody waits for, but that helps in a storm. It takes about a tenth of a calm loop. */
@@ -103,10 +103,13 @@ public final class Pacer {
         });
     }
 
-    /** The pause that pays for a group of cells. It comes before them, so that a node's first group is paced too. */
+    /**
+     * The pause that pays for a group of cells. It comes before them, so that a node's first group is paced too. No load
+     * slows a cell without slack.
+     */
     long pauseNs(RepairTask task, int cells) {
-        boolean atRisk = task.endangered() || (task == RepairTask.MEND_TWO && waves.stormLeftNs() == 0);
-        double slowdown = atRisk ? Math.min(slowdown(), MOST_SLOWDOWN_IF_AT_RISK) : slowdown();
+        double most = task.endangered() ? 1 : task == RepairTask.MEND_TWO ? MOST_SLOWDOWN_IF_SHORT : MOST_SLOWDOWN;
+        double slowdown = Math.min(task.urgent() ? slowdown(2) : slowdown(), most);
         return (long) (cells * CELL_NS / task.weight() * slowdown);
     }
 

@@ -1,0 +1,142 @@
+package dev.tidepool.repair.detect;
+
+import dev.tidepool.env.Scheduler;
+import dev.tidepool.health.Health;
+import dev.tidepool.health.Returns;
+import dev.tidepool.repair.schedule.RepairQueue;
+import dev.tidepool.repair.schedule.RepairTask;
+import dev.tidepool.roster.RosterView;
+import java.util.EnumSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes on the cells that the drivers ahead of this node leave short. Such a driver may be up, and yet unable to reach the
+ * others, or behind, or without its row. Each cell has a clock of its own, which no news of other cells or nodes sets back.
+ */
+public final class StandIn {
+    /** For each driver ahead. Among late nodes it is longer, since a second driver would only add to their load. */
+    private static final long TURN_NS = 2 * Scheduler.SECOND;
+
+    private static final long CHECK_NS = Scheduler.SECOND / 2;
+
+    /** While cells are being mended, one with slack is most likely in its driver's queue. Its clock then runs slower. */
+    private static final int SLOWER_AMID_PROGRESS = 4;
+
+    /** While a rack or zone returns, its nodes are late and swaps with them are slow. */
+    private static final int SLOWER_AMID_RETURNS = 4;
+
+    /** About 3 MB. Cells past it are left for another pass over the table to find. */
+    private static final int MAX_CELLS = 32_768;
+
+    private final Scheduler scheduler;
+    private final Health health;
+    private final RosterView roster;
+    private final RepairQueue queue;
+    private final Map<Long, Wait> waits = new LinkedHashMap<>(0);
+    private Runnable onRoomAgain = () -> {};
+    private boolean overflowed;
+    private boolean progress;
+    private boolean checkDue;
+
+    private static final class Wait {
+        /** Null while no swap is possible. The clock then stands still. */
+        @Nullable
+        RepairTask need;
+
+        int turn;
+        long waitedNs;
+    }
+
+    public StandIn(Scheduler scheduler, Health health, RosterView roster, RepairQueue queue) {
+        this.scheduler = scheduler;
+        this.health = health;
+        this.roster = roster;
+        this.queue = queue;
+    }
+
+    /** The listener hears that cells had to be turned away, once there is room for them. */
+    public void onRoomAgain(Runnable listener) {
+        onRoomAgain = listener;
+    }
+
+    /** Notes what the cell needs now. Returns whether it is this node's turn to drive that swap. */
+    boolean isTurn(long cell, RepairNeed needs, int self) {
+        RepairTask need = needs.task();
+        Wait wait = waits.isEmpty() ? null : waits.get(cell);
+        if (need == null) {
+            if (wait != null && needs.lacksSeats()) {
+                wait.need = null;
+            } else if (wait != null) {
+                forget(cell);
+            }
+            return false;
+        }
+        int turn = needs.turnOf(self);
+        if (wait == null && turn > 0 && waits.size() < MAX_CELLS) {
+            wait = new Wait();
+            waits.put(cell, wait);
+        }
+        if (wait == null) {
+            overflowed |= turn > 0;
+            return turn == 0;
+        }
+        boolean due = wait.waitedNs >= turn * turnNs();
+        wait.turn = turn;
+        wait.need = due ? null : need;
+        if (!due && !checkDue) {
+            checkDue = true;
+            scheduler.after(CHECK_NS, this::check);
+        }
+        return due;
+    }
+
+    /** The cell has had a swap that helped it, so its drivers are at work. */
+    void mended(long cell) {
+        progress = true;
+        forget(cell);
+    }
+
+    void forget(long cell) {
+        waits.remove(cell);
+        if (overflowed && waits.size() <= MAX_CELLS / 4) {
+            overflowed = false;
+            scheduler.soon(onRoomAgain);
+        }
+    }
+
+    private void check() {
+        checkDue = false;
+        long turnNs = turnNs();
+        long passedNs = roster.repairStopped()
+                ? 0
+                : health.returns() == Returns.NONE ? CHECK_NS : CHECK_NS / SLOWER_AMID_RETURNS;
+        // While this node has weaker or equal cells of its own to start, so have the others.
+        var busy = EnumSet.allOf(RepairTask.class);
+        busy.removeIf(need -> !queue.hasFirstTries(task -> task.urgent() && task.compareTo(need) <= 0));
+        waits.forEach((cell, wait) -> {
+            RepairTask need = wait.need;
+            if (need == null) {
+                return;
+            }
+            if (!busy.contains(need)) {
+                wait.waitedNs += progress && !need.endangered() ? passedNs / SLOWER_AMID_PROGRESS : passedNs;
+            }
+            if (wait.waitedNs >= wait.turn * turnNs) {
+                wait.need = null;
+                queue.add(need, cell);
+            } else {
+                checkDue = true;
+            }
+        });
+        progress = false;
+        if (checkDue) {
+            scheduler.after(CHECK_NS, this::check);
+        }
+    }
+
+    private long turnNs() {
+        return Math.max(TURN_NS, health.patienceNs());
+    }
+}

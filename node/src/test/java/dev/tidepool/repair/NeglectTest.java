@@ -1,0 +1,166 @@
+package dev.tidepool.repair;
+
+import static dev.tidepool.env.Scheduler.MS;
+import static dev.tidepool.env.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidepool.cell.Seat;
+import dev.tidepool.cell.Transaction;
+import dev.tidepool.driver.Outcome;
+import dev.tidepool.health.NodeState;
+import dev.tidepool.roster.NodeRole;
+import dev.tidepool.roster.RosterChange;
+import dev.tidepool.topology.NodeInfo;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A short cell is mended in time, whatever goes on elsewhere and whatever its first driver knows. */
+class NeglectTest {
+    @Test
+    void aCellWhoseFirstDriverMissedItsStateOutlivesFourLostDisks() {
+        var pool = new Pool(1, 24, 12, 3, 1);
+        long cell = pool.routes.get(0).cell();
+        List<Integer> founders = pool.members(0);
+        int first = Math.floorMod(cell, Seat.PER_CELL);
+        int driver = founders.get((first + 1) % Seat.PER_CELL);
+        RaceTest.storm(pool);
+        pool.kill(founders.get(first));
+        assertThat(pool.clock.runUntil(() -> !pool.members(0).equals(founders), 15 * SECOND))
+                .isTrue();
+        int newcomer = pool.members(0).get(first);
+        pool.network.cut(node -> true, node -> node == newcomer);
+        pool.clock.runFor(100 * MS);
+        pool.kill(driver); // It forgets that the newcomer is owed the state.
+        pool.start(driver);
+        pool.network.heal();
+        assertThat(pool.at(newcomer).node().replicas().generation(cell)).isZero();
+
+        keepWiping(pool, zone(pool, "z2").get(0));
+        for (int lost = 2; lost < 6; lost++) {
+            pool.startEmpty(pool.members(0).get((first + lost) % Seat.PER_CELL));
+            pool.clock.runFor(8 * SECOND);
+        }
+        assertThat(pool.run(0, Transaction.READ)).isInstanceOf(Outcome.Answered.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void othersStepInForADriverThatIsCutOffWhileLinksFlapElsewhere(int seed) {
+        var pool = new Pool(seed, 24, 12, 3, 300);
+        List<Integer> zone = zone(pool, "z0");
+        int apart = zone.get(0);
+        pool.network.cut(node -> node == apart, node -> node != apart && zone.contains(node));
+        pool.network.cut(node -> node != apart && zone.contains(node), node -> node == apart);
+        flap(pool, zone(pool, "z2").subList(0, 3), 1_400 * MS);
+        pool.clock.runFor(15 * SECOND);
+        isReplacedWithin(pool, zone.get(1), 15 * SECOND);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+    void aLoneDeathIsRepairedWhileAnotherZonesUplinkFlaps(int seed) {
+        var pool = new Pool(seed, 24, 12, 3, 300);
+        flapTogether(pool, zone(pool, "z2"), 3 * SECOND);
+        pool.clock.runFor(seed * 700 * MS);
+        isReplacedWithin(pool, zone(pool, "z0").get(1), 15 * SECOND);
+    }
+
+    @Test
+    void aRenewalDoesNotWaitForADeadMemberWhoseNeighboursKeepReturning() {
+        var pool = new Pool(1, 24, 12, 3, 1, 4, volume -> 1);
+        List<Integer> zone = zone(pool, "z2");
+        List<Integer> members = pool.members(0);
+        int dead = members.stream().filter(zone::contains).findFirst().orElseThrow();
+        int rebooted =
+                members.stream().filter(zone(pool, "z0")::contains).findFirst().orElseThrow();
+        pool.kill(dead);
+        flapTogether(pool, zone, 5 * SECOND);
+        pool.clock.runFor(20 * SECOND);
+        long cell = pool.routes.get(0).cell();
+        Seat old = pool.newest(cell).membership().seatOf(rebooted);
+        Set<Integer> apart = new HashSet<>(List.of(rebooted));
+        pool.network.isolate(apart::contains);
+        pool.clock.runFor(SECOND);
+        pool.losePower(rebooted);
+        apart.clear();
+        pool.start(rebooted);
+        pool.within(
+                15 * SECOND,
+                () -> !Objects.equals(pool.newest(cell).membership().seatOf(rebooted), old));
+    }
+
+    @Test
+    void drainedNodesThatAreStoppedStopNoRepair() {
+        var pool = new Pool(1, 20, 10, 1, 100);
+        List<NodeInfo> drained = pool.infos.subList(10, 20);
+        var change = new RosterChange();
+        drained.forEach(node -> change.setRole(node.name(), NodeRole.DRAINING));
+        pool.change(change);
+        pool.within(
+                60 * SECOND,
+                () -> drained.stream()
+                        .allMatch(node ->
+                                pool.at(node.id()).node().repair().census().seats() == 0));
+        drained.forEach(node -> pool.kill(node.id()));
+        pool.clock.runFor(15 * SECOND);
+        isReplacedWithin(pool, pool.id(4), 10 * SECOND);
+        assertThat(pool.at(pool.id(0)).node().health().state(pool.id(1))).isEqualTo(NodeState.UP);
+    }
+
+    @Test
+    void seatsMoveToAnAddedNodeWhileAnotherFlaps() {
+        var pool = new Pool(1, 24, 12, 3, 3_000);
+        flapTogether(pool, zone(pool, "z2").subList(0, 1), 6 * SECOND);
+        pool.clock.runFor(15 * SECOND);
+        int added = pool.addNode();
+        pool.within(
+                Pool.SETTINGS.rebalanceNs() + 10 * SECOND,
+                () -> pool.at(added).node().repair().census().seats() > 600);
+    }
+
+    private static void isReplacedWithin(Pool pool, int node, long limitNs) {
+        pool.kill(node);
+        pool.within(
+                limitNs,
+                () -> IntStream.range(0, pool.routes.size())
+                        .noneMatch(volume -> pool.members(volume).contains(node)));
+    }
+
+    private static List<Integer> zone(Pool pool, String name) {
+        return pool.infos.stream()
+                .filter(node -> node.site().zone().equals(name))
+                .map(NodeInfo::id)
+                .toList();
+    }
+
+    private static void keepWiping(Pool pool, int node) {
+        pool.startEmpty(node);
+        pool.clock.after(1_500 * MS, () -> keepWiping(pool, node));
+    }
+
+    private static void flap(Pool pool, List<Integer> nodes, long apartNs) {
+        for (int i = 0; i < nodes.size(); i++) {
+            List<Integer> one = List.of(nodes.get(i));
+            pool.clock.after(i * apartNs, () -> flapTogether(pool, one, 3 * SECOND));
+        }
+    }
+
+    /** Their link to the rest is off for so long, and then on for two fifths of that, from now on. */
+    private static void flapTogether(Pool pool, List<Integer> nodes, long offNs) {
+        Set<Integer> off = new HashSet<>();
+        pool.network.isolate(off::contains);
+        toggle(pool, nodes, off, offNs);
+    }
+
+    private static void toggle(Pool pool, List<Integer> nodes, Set<Integer> off, long offNs) {
+        off.addAll(nodes);
+        pool.clock.after(offNs, off::clear);
+        pool.clock.after(offNs * 7 / 5, () -> toggle(pool, nodes, off, offNs));
+    }
+}

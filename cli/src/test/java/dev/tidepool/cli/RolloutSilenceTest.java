@@ -63,11 +63,12 @@ class RolloutSilenceTest {
     }
 
     @Test
-    void aDeadNodeOnALiveMachineHoldsUpNoOtherMachine() throws IOException {
+    void aDeadNodeOnALiveMachineHoldsUpNoOtherMachine() throws IOException, InterruptedException {
         yard.ok("repair stop");
         Path topology = folder.resolve("n8.csv");
         Node.write(topology, Loopback.place(List.of(new Node("n8", "z", "r1", "m1", ""))));
         yard.ok(Yard.UP + " --topology", topology);
+        Yard.await("n8 to join", () -> yard.run("status").out().contains("8 of 8"));
         yard.ok("down --node n8");
 
         Run back = Run.of(

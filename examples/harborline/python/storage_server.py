@@ -30,6 +30,8 @@ FIRST_EPOCH = "first-epoch"
 
 Address = tuple[str, int]
 SLOT = struct.Struct(f">qiq{BLOCK_BYTES}s")
+# The mark of a whole copy ends the file of blocks, so that it cannot outlast any of them.
+WHOLE_AT = BLOCKS * SLOT.size
 
 
 class Block(NamedTuple):
@@ -87,10 +89,13 @@ class Server:
         self.heard = time.monotonic()
         os.makedirs(folder, exist_ok=True)
         self.blocks = os.open(f"{folder}/blocks", os.O_RDWR | os.O_CREAT | os.O_DSYNC, 0o600)
-        os.ftruncate(self.blocks, BLOCKS * SLOT.size)
-        self.standing = Standing(*self.load("standing", [0, None]))
+        os.ftruncate(self.blocks, WHOLE_AT + 8)
+        self.standing = Standing(0, None)
+        if os.path.exists(f"{folder}/standing"):
+            with open(f"{folder}/standing") as file:
+                self.standing = Standing(*json.load(file))
         # The first epoch of the volume of which this disk has had every block. With 0 it neither serves nor promotes.
-        self.whole: int = self.load("whole", 0)
+        self.whole = int.from_bytes(os.pread(self.blocks, 8, WHOLE_AT), "big")
         self.mirror_whole = False
 
     # Every call to Tidepool is here. It has a thread of its own, so that a healthy pair goes on without Tidepool.
@@ -285,7 +290,7 @@ class Server:
     def adopt(self, standing: Standing) -> None:
         """On disk first: a forgotten epoch would let an old primary in, and a forgotten recruit would miss writes."""
         if standing != self.standing:
-            self.save("standing", standing)
+            self.save(standing)
             self.standing, self.heard = standing, time.monotonic()
             print(time.strftime("%T"), self.name, standing, flush=True)
 
@@ -295,21 +300,15 @@ class Server:
 
     def set_whole(self, first_epoch: int) -> None:
         if self.whole != first_epoch:
-            self.save("whole", first_epoch)
+            os.pwrite(self.blocks, first_epoch.to_bytes(8, "big"), WHOLE_AT)
             self.whole = first_epoch
 
-    def load(self, name: str, absent: object) -> Any:
-        if not os.path.exists(f"{self.folder}/{name}"):
-            return absent
-        with open(f"{self.folder}/{name}") as file:
-            return json.load(file)
-
-    def save(self, name: str, content: object) -> None:
-        with open(f"{self.folder}/{name}.next", "w") as file:
-            json.dump(content, file)
+    def save(self, standing: Standing) -> None:
+        with open(f"{self.folder}/standing.next", "w") as file:
+            json.dump(standing, file)
             file.flush()
             os.fsync(file.fileno())
-        os.replace(f"{self.folder}/{name}.next", f"{self.folder}/{name}")
+        os.replace(f"{self.folder}/standing.next", f"{self.folder}/standing")
         folder = os.open(self.folder, os.O_RDONLY)
         os.fsync(folder)
         os.close(folder)

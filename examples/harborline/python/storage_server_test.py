@@ -1,5 +1,6 @@
 """Wiped disks and reused names, with Tidepool's answers handed in by the test."""
 
+import os
 import tempfile
 import time
 import unittest
@@ -57,6 +58,12 @@ class CopyTest(unittest.TestCase):
         self.calls_until_wipe = BLOCKS // 2
         self.primary.tend("b")
         self.assertFalse(self.primary.standing.recruit or self.servers["b"].whole)
+
+    def test_the_mark_goes_with_the_blocks(self) -> None:
+        folder = self.servers["b"].folder
+        self.assertTrue(Server("b", folder, Agent("unused"), "v", {}).whole)
+        os.remove(f"{folder}/blocks")
+        self.assertFalse(Server("b", folder, Agent("unused"), "v", {}).whole)
 
     def test_a_wiped_secondary_lets_no_deposed_primary_in(self) -> None:
         wiped = self.start_empty("b")

@@ -1,10 +1,9 @@
-// Part of ../upgrade: neither a bar nor a revocation reports more than the cluster's oldest node can keep.
+// Part of ../upgrade: a bar and a revocation hold on nodes of both releases, and after the level has risen.
 import assert from "node:assert/strict";
 import { writeFileSync } from "node:fs";
 import { root, tidepool, tidepoolOf } from "./cluster.js";
 
 const REFUSED = { code: 1 };
-const UNKNOWN = { code: 4 };
 
 /** The earlier version gives `wiped` two volumes, one with no other copy, and `stolen` a credential and a token. */
 export async function prepareBarring(work, old, apis) {
@@ -38,18 +37,10 @@ export async function prepareBarring(work, old, apis) {
     }
   }
 
-  return {
-    async beforeTheRise(oldNodes) {
-      await assert.rejects(tidepool("bar", "wiped"), UNKNOWN);
-      await assert.rejects(tidepool("credential", "revoke", "server", "stolen"), UNKNOWN);
-      await assertShutOut();
-      assert.equal(await nodesTakingTheToken(), oldNodes);
-    },
-    async afterTheRise() {
-      await assert.rejects(tidepool("bar", "wiped"), REFUSED); // It holds, and lists the volume with no other copy.
-      await tidepool("credential", "revoke", "server", "stolen");
-      await assertShutOut();
-      assert.equal(await nodesTakingTheToken(), 0);
-    },
+  return async function barAndRevoke() {
+    await assert.rejects(tidepool("bar", "wiped"), REFUSED); // It holds, and lists the volume with no other copy.
+    await tidepool("credential", "revoke", "server", "stolen");
+    await assertShutOut();
+    assert.equal(await nodesTakingTheToken(), 0);
   };
 }

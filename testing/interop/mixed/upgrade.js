@@ -27,7 +27,7 @@ export async function start(work, old, manner) {
     .map((line) => line.split(",")[0]);
   await writeIdleVolumes(work, old);
   const agents = await startAgents(work, old);
-  const barring = await prepareBarring(work, old, cluster.api);
+  const barAndRevoke = await prepareBarring(work, old, cluster.api);
   let risenUs;
 
   async function restart(node, checkout, random) {
@@ -55,7 +55,7 @@ export async function start(work, old, manner) {
         await drainAndBack(old, nodes.at(-1));
         await assertOld(nodes.slice(index + 1));
         await assertEitherReadsStatusFrom([nodes[0], nodes.at(-1)]);
-        await barring.beforeTheRise(nodes.length - index - 1);
+        await barAndRevoke();
       }
     }
     await sleep(RISE_MS);
@@ -133,7 +133,7 @@ export async function start(work, old, manner) {
       await (manner === "rolling" ? oneAtATime(random) : allAtOnce());
       await until("the level has risen", async () => (await status()).upgrade.advice.length === 0);
       risenUs = performance.now() * 1000;
-      await barring.afterTheRise();
+      await barAndRevoke();
       await tooLateToGoBack(random.of(nodes));
       assertAllRun(root, cluster);
       await drainAndBack(root, random.of(nodes));

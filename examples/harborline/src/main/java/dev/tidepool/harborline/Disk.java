@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 final class Disk {
     private static final int SLOT_BYTES = Long.BYTES + Block.ENCODED_BYTES;
 
+    /** The mark of a whole copy ends the file of blocks, so that it cannot outlast any of them. */
+    private static final long WHOLE_AT = (long) Block.PER_VOLUME * SLOT_BYTES;
+
     private final Path folder;
     private final RandomAccessFile blocks;
 
@@ -31,7 +34,7 @@ final class Disk {
     Disk(Path folder) throws IOException {
         this.folder = Files.createDirectories(folder);
         blocks = new RandomAccessFile(folder.resolve("blocks").toFile(), "rwd");
-        blocks.setLength((long) Block.PER_VOLUME * SLOT_BYTES);
+        blocks.setLength(WHOLE_AT + Long.BYTES);
     }
 
     Slot read(int index) throws IOException {
@@ -72,12 +75,13 @@ final class Disk {
 
     /** The first epoch of the volume of which this disk has had every block, or 0. */
     long whole() throws IOException {
-        Path file = folder.resolve("whole");
-        return Files.exists(file) ? Long.parseLong(Files.readString(file).strip()) : 0;
+        blocks.seek(WHOLE_AT);
+        return blocks.readLong();
     }
 
     void saveWhole(long firstEpoch) throws IOException {
-        replace("whole", List.of(Long.toString(firstEpoch)));
+        blocks.seek(WHOLE_AT);
+        blocks.write(ByteBuffer.allocate(Long.BYTES).putLong(firstEpoch).array());
     }
 
     Standing standing() throws IOException {
@@ -96,12 +100,8 @@ final class Disk {
                 standing.record().primary(),
                 Objects.toString(standing.record().secondary(), ""),
                 Objects.toString(standing.recruit(), ""));
-        replace("standing", lines);
-    }
-
-    private void replace(String name, List<String> lines) throws IOException {
-        Path next = Files.write(folder.resolve(name + ".next"), lines, CREATE, WRITE, TRUNCATE_EXISTING, SYNC);
-        Files.move(next, folder.resolve(name), StandardCopyOption.ATOMIC_MOVE);
+        Path next = Files.write(folder.resolve("standing.next"), lines, CREATE, WRITE, TRUNCATE_EXISTING, SYNC);
+        Files.move(next, folder.resolve("standing"), StandardCopyOption.ATOMIC_MOVE);
         try (var directory = FileChannel.open(folder)) {
             directory.force(true);
         }

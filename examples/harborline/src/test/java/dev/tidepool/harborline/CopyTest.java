@@ -64,6 +64,14 @@ final class CopyTest {
     }
 
     @Test
+    void theMarkGoesWithTheBlocks() throws IOException {
+        new Disk(folder).saveWhole(1);
+        assertThat(new Disk(folder).whole()).isEqualTo(1);
+        Files.delete(folder.resolve("blocks"));
+        assertThat(new Disk(folder).whole()).isZero();
+    }
+
+    @Test
     void aWipedSecondaryLetsNoDeposedPrimaryIn() throws IOException {
         Copy wiped = startEmpty("b");
         primary.keepMirror(primary.standing(), "b");

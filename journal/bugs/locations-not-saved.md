@@ -6,7 +6,7 @@
 
 **Cause.** The file was written only when one of three callers said that it was stale, and that mark was cleared before the write.
 
-**Fix.** Marking each change of a route would have needed a call in every place that moves one. Instead, in any second in which a packet arrived, the client compares what it would write with what it last wrote. It does so again after a failure, and at close.
+**Fix.** Marking each change of a route would have needed a call in every place that moves one. Instead, in any second in which a packet arrived, the client compares what it would write with the file. It does so again after a failure, and at close.
 
 **Cost.** A busy client encodes its held routes once a second, on its loop. `close` waits for the disk.
 

@@ -46,7 +46,7 @@ class DocumentationTest {
         var unknownOrRepeated = new ArrayList<>(matches(INDEX_ROW, text(index)));
         var unlisted = new ArrayList<String>();
         for (Path page : sourceFiles(ROOT.resolve("journal"))) {
-            String name = page.getFileName().toString();
+            String name = ROOT.resolve("journal").relativize(page).toString();
             if (name.endsWith(".md") && !page.equals(index) && !unknownOrRepeated.remove(name)) {
                 unlisted.add(name);
             }

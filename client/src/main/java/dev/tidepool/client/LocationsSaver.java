@@ -5,6 +5,7 @@ import dev.tidepool.transport.EventLoop;
 import dev.tidepool.transport.PrivateFile;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -31,7 +32,6 @@ final class LocationsSaver {
     private final AtomicBoolean stale = new AtomicBoolean();
     private final ScheduledExecutorService timer =
             Executors.newSingleThreadScheduledExecutor(Daemons.named("tidepool-locations"));
-    private byte[] saved = {};
     private long packetsCompared;
     private boolean failing;
 
@@ -51,7 +51,7 @@ final class LocationsSaver {
     }
 
     synchronized void save() throws IOException {
-        write(loop.call(content));
+        PrivateFile.replace(file, loop.call(content));
     }
 
     /** Saves once more. On the loop it does not wait for that. */
@@ -60,7 +60,7 @@ final class LocationsSaver {
             byte[] last = content.get();
             timer.execute(() -> saveIfDifferent(() -> last));
         } else if (!timer.isShutdown()) {
-            saveIfStale();
+            saveIfDifferent(() -> loop.call(content));
         }
         timer.shutdown();
     }
@@ -76,8 +76,8 @@ final class LocationsSaver {
     private synchronized void saveIfDifferent(Supplier<byte[]> now) {
         try {
             byte[] bytes = now.get();
-            if (!Arrays.equals(bytes, saved)) {
-                write(bytes);
+            if (!Files.exists(file) || !Arrays.equals(bytes, Files.readAllBytes(file))) {
+                PrivateFile.replace(file, bytes);
             }
             failing = false;
         } catch (RejectedExecutionException busyOrClosed) {
@@ -88,10 +88,5 @@ final class LocationsSaver {
             }
             failing = true;
         }
-    }
-
-    private void write(byte[] bytes) throws IOException {
-        PrivateFile.replace(file, bytes);
-        saved = bytes;
     }
 }

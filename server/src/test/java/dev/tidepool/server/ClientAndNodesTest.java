@@ -152,6 +152,16 @@ class ClientAndNodesTest {
             ok(server.hold("held-last").join());
         }
         assertThat(textOf(file)).contains("held-last");
+
+        try (var server =
+                TidepoolClient.builder().rehearse(false).locationsFile(file).open(cluster.file)) {
+            ok(server.hold("v").join());
+            ok(server.hold("held-last").join());
+            ClientInternals.of(server).loop().ready().join();
+            server.saveLocations();
+            Files.delete(file);
+        }
+        assertThat(textOf(file)).contains("held-last");
     }
 
     @Test

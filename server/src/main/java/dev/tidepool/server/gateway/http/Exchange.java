@@ -43,6 +43,7 @@ public final class Exchange {
     private final BiConsumer<Code, FullHttpResponse> sink;
     private final Supplier<CompletionStage<?>> hangUps;
     private byte[] body;
+    private volatile @Nullable Thread resumedOn;
     private boolean answered;
 
     Exchange(
@@ -126,7 +127,11 @@ public final class Exchange {
     /** Goes on with this exchange on the server's thread. Whatever the step throws becomes the answer. */
     public void resume(Runnable step) {
         try {
-            thread.execute(() -> guard(step));
+            thread.execute(() -> {
+                resumedOn = Thread.currentThread();
+                guard(step);
+                resumedOn = null;
+            });
         } catch (RejectedExecutionException e) {
             LOG.debug("An answer came after the server had stopped");
         }
@@ -146,12 +151,18 @@ public final class Exchange {
 
     /** The code is for the metrics. */
     public void send(Code code, FullHttpResponse response) {
-        resume(() -> {
+        Runnable answer = () -> {
             if (!answered) {
                 answered = true;
                 sink.accept(code, response);
             }
-        });
+        };
+        // At the back of the queue, a whole burst of answers would be encoded before any was counted.
+        if (Thread.currentThread().equals(resumedOn)) {
+            answer.run();
+        } else {
+            resume(answer);
+        }
     }
 
     public void fail(Problem problem) {

@@ -9,12 +9,17 @@ import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.DefaultChannelId;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.channel.local.LocalServerChannel;
+import io.netty.handler.codec.http.DefaultHttpRequest;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http2.Http2CodecUtil;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** What a connection's requests may hold, on connections in memory. */
@@ -67,6 +72,24 @@ class IntakeTest {
                 .singleElement()
                 .extracting(each -> each.body().length)
                 .isEqualTo(0);
+    }
+
+    @Test
+    void eachAnswerOfABurstLeavesBeforeTheNextIsMade() {
+        var queue = new ArrayDeque<Runnable>();
+        var sent = new ArrayList<Code>();
+        var head = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/");
+        var exchange = new Exchange(
+                head,
+                false,
+                Caller.ANYONE,
+                new byte[0],
+                queue::add,
+                CompletableFuture::new,
+                (code, response) -> sent.add(code));
+        exchange.resume(() -> exchange.json(Code.OK, Map.of()));
+        queue.remove().run();
+        assertThat(sent).containsExactly(Code.OK);
     }
 
     @Test

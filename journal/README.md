@@ -25,6 +25,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | page | decision | status |
 | --- | --- | --- |
 | [storage](storage.md) | All cells share one log, and a mark in shared memory tells an old disk | Current. After a reboot, [five-until-renewed](five-until-renewed.md) takes over |
+| [what-a-mark-proves](what-a-mark-proves.md) | A mark voids only a log that ends before it in its own run | Current |
 | [reboots](reboots.md) | Witnesses prove a rebooted disk, so that its seats need no renewal | Witnesses still find old disks. The rule is replaced by [five-until-renewed](five-until-renewed.md) |
 | [five-until-renewed](five-until-renewed.md) | A rebooted seat counts only in a quorum of five until it is renewed | Current |
 | [returning-zone](returning-zone.md) | A late node is waited for, and a cell is renewed once its members are back | Current |
@@ -75,6 +76,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | [watch](watch.md) | Members tell watchers of their votes | Current |
 | [listing](listing.md) | A list is a search of the nodes' rows, confirmed by reads | Current |
 | [harborline](harborline.md) | The sample block store copies first and attaches last | Current |
+| [whole-copies](whole-copies.md) | A copy saves that it is whole, and of which volume | Current |
 
 ## Operators
 

@@ -1,0 +1,12 @@
+# Six small mismatches between the API and its manual
+
+**Found by** a model that tested the API. None lost data.
+
+| what happened | cause, fix and test |
+| --- | --- |
+| The retry of a keyed attach changed its reason | Fixed with [keyed-refusal-changes-reason](keyed-refusal-changes-reason.md) |
+| The retry of a granted keyed create was bad input after a bar | Fixed with [retry-changes-answer](retry-changes-answer.md) |
+| A primary could attach its own stand-in | Fixed as [own-stand-in-attached](own-stand-in-attached.md) |
+| A deposed server's write with no epoch was forbidden, with no record | The answer now has the record, but is still no refusal: see [agent-refusal-not-kept](agent-refusal-not-kept.md) |
+| A request whose target was a whole URL got 404 | The scheme and host were taken for part of the path, and are now cut off, at no cost. `IntakeTest.aTargetMayBeAWholeUrl` |
+| `create` and `bar` ignored timeouts | Fixed as [create-ignores-timeout](create-ignores-timeout.md) |

@@ -111,3 +111,173 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | [layout](layout.md) | A node's jar has no load generator, `Node` builds every part, and why the code did not shrink | Current |
 | [review](review.md) | Readings of the code before 0.2.0, and what they found | A record |
 | [independent-check](independent-check.md) | Each release's promises, tried on real processes | A record |
+
+## Bugs since 0.5.0
+
+Models found them all. Each page says which part was under test. The [README](../README.md#known-issues) describes the open ones for users.
+
+### Argued to be impossible to fix (2)
+
+Each page has the argument. No second reader has yet tried to refute it.
+
+| page | bug |
+| --- | --- |
+| [agent-refusal-not-kept](bugs/agent-refusal-not-kept.md) | The retry of a server with no copy gets a later record |
+| [late-create-revives-volume](bugs/late-create-revives-volume.md) | A late `create` with no key brings a deleted volume back |
+
+### Open, with no fix tried (4)
+
+| page | bug |
+| --- | --- |
+| [lost-ticks-void-a-zone](bugs/lost-ticks-void-a-zone.md) | Disks that lose their last syncs void an idle zone |
+| [promote-unknown-on-healthy-cluster](bugs/promote-unknown-on-healthy-cluster.md) | A promote can end as unknown on a healthy cluster |
+| [reader-needs-members-to-meet](bugs/reader-needs-members-to-meet.md) | A reader can need the members to reach each other |
+| [rebooted-members-defer-attaches](bugs/rebooted-members-defer-attaches.md) | Rebooted members defer attaches until they reach three nodes (open) |
+
+### Fixed in part (17)
+
+Each page says what is left.
+
+| page | bug |
+| --- | --- |
+| [attach-passes-in-doubt](bugs/attach-passes-in-doubt.md) | An attach of an unknown server passed when too few nodes could deny it |
+| [back-restarts-unheard-nodes-at-once](bugs/back-restarts-unheard-nodes-at-once.md) | `rollout --back` restarted at once all nodes that it could not hear |
+| [keyed-promote-fast-clock](bugs/keyed-promote-fast-clock.md) | The retry of a granted promote was refused if its key was ahead |
+| [live-housekeeping-makes-copies](bugs/live-housekeeping-makes-copies.md) | A backup of running nodes, and a power cut, made good disks copies |
+| [overloaded-without-overload](bugs/overloaded-without-overload.md) | Callers were told of an overload that was not there |
+| [plain-link-with-token](bugs/plain-link-with-token.md) | `up` printed a link that sent a token in the clear |
+| [recover-prefers-unclaimed-cell](bugs/recover-prefers-unclaimed-cell.md) | `recover catalog` gave live names to the cells of a killed `restore` |
+| [recovery-with-wrong-clocks](bugs/recovery-with-wrong-clocks.md) | A recovery trusts the clocks, and the operator's word on the copies |
+| [restart-believes-clock-jump](bugs/restart-believes-clock-jump.md) | A restarted node believed a jump of the clocks at once |
+| [resume-skips-slack](bugs/resume-skips-slack.md) | `rollout --resume` restarted a cell's fourth member |
+| [revoked-watch-goes-on](bugs/revoked-watch-goes-on.md) | A watch outlived the revocation of its credential or token |
+| [silent-node-blocks-bar](bugs/silent-node-blocks-bar.md) | One silent node keeps `bar` from succeeding (partly open) |
+| [small-faults](bugs/small-faults.md) | Six small mismatches between the API and its manual |
+| [unmounted-disk-passes-for-wiped](bugs/unmounted-disk-passes-for-wiped.md) | A disk that was mounted by hand, and is missing after a reboot, passes for wiped |
+| [unreadable-state-blocks-recovery](bugs/unreadable-state-blocks-recovery.md) | One state that throws stopped every recovery |
+| [up-starts-removed-nodes](bugs/up-starts-removed-nodes.md) | Removed nodes that started first granted promotes |
+| [watch-misses-deletion](bugs/watch-misses-deletion.md) | A watch followed the next volume of its name |
+
+### Fixed (119)
+
+| page | bug |
+| --- | --- |
+| [agent-cannot-carry-move](bugs/agent-cannot-carry-move.md) | An agent could not carry a move to the new members |
+| [agent-connections](bugs/agent-connections.md) | The agent closed promotes' connections far below its limits |
+| [agent-goes-back-to-old-credential](bugs/agent-goes-back-to-old-credential.md) | One node's refusal sent an agent back to its old credential |
+| [agent-keeps-deleted-location](bugs/agent-keeps-deleted-location.md) | The agent kept the old location of a volume that was created again |
+| [agent-oom-answer-burst](bugs/agent-oom-answer-burst.md) | A burst of large answers ran the agent out of memory |
+| [agent-oom-cancelled-calls](bugs/agent-oom-cancelled-calls.md) | Cancelled calls kept their bodies, and the agent ran out of memory |
+| [attach-of-unknown-server-granted](bugs/attach-of-unknown-server-granted.md) | The attach after a failover could name an unknown server |
+| [attach-starves-writers-and-repair](bugs/attach-starves-writers-and-repair.md) | After one attach, a busy client outbid all other writers |
+| [back-blocked-by-one-dead-node](bugs/back-blocked-by-one-dead-node.md) | One dead node on a live machine blocked `rollout --back` |
+| [backup-from-stale-roster](bugs/backup-from-stale-roster.md) | A backup took its servers from one stale node |
+| [backup-lacks-new-server](bugs/backup-lacks-new-server.md) | A backup lacked a server that its volumes named |
+| [bad-sector-stops-node](bugs/bad-sector-stops-node.md) | One bad sector kept a node from starting |
+| [bar-exits-0-with-sole-copies](bugs/bar-exits-0-with-sole-copies.md) | `bar` exited with 0 when it could not list the sole copies |
+| [bar-lists-only-some-sole-copies](bugs/bar-lists-only-some-sole-copies.md) | `bar` listed only the first 1,000 sole copies |
+| [bar-undone-by-older-unbar](bugs/bar-undone-by-older-unbar.md) | An earlier `unbar` undid a bar that had reached every node |
+| [bulk-create-exits-3](bugs/bulk-create-exits-3.md) | `create --csv` exited 3 after it had created volumes |
+| [chaos-neglects-cells](bugs/chaos-neglects-cells.md) | Repair left a few cells alone until they were lost |
+| [cleaner-deletes-store-id](bugs/cleaner-deletes-store-id.md) | A cleaner deleted `store.id`, and the next start voided the log |
+| [create-ignores-timeout](bugs/create-ignores-timeout.md) | `create` and `bar` ignored their timeouts |
+| [created-but-not-found](bugs/created-but-not-found.md) | A late claim named nodes that had been removed |
+| [creator-ignores-drain](bugs/creator-ignores-drain.md) | A long creation put new cells on drained nodes |
+| [cut-plan-restores-part](bugs/cut-plan-restores-part.md) | A plan that a full disk cut short restored a part |
+| [dead-deleter-stalls-credentials](bugs/dead-deleter-stalls-credentials.md) | A deleter that died halfway left calls under a credential unanswered |
+| [dead-neighbours-fill-send-buffer](bugs/dead-neighbours-fill-send-buffer.md) | A dead rack on the same subnet filled an agent's send buffer |
+| [drain-returns-at-once](bugs/drain-returns-at-once.md) | A node that had just started passed for drained |
+| [drain-returns-too-soon](bugs/drain-returns-too-soon.md) | A drain ended before the new members had the state |
+| [drain-stuck-after-lost-packet](bugs/drain-stuck-after-lost-packet.md) | One lost datagram held up a later drain |
+| [drain-stuck-on-deleted](bugs/drain-stuck-on-deleted.md) | A node that missed a deletion could not be drained |
+| [erase-deletes-other-clusters-key](bugs/erase-deletes-other-clusters-key.md) | `down --erase` deleted another cluster's key |
+| [error-in-sync-thread-hangs-disk](bugs/error-in-sync-thread-hangs-disk.md) | An unchecked error in the sync thread hung the disk for good |
+| [failed-create-applies-later](bugs/failed-create-applies-later.md) | A creation that had failed took effect later |
+| [flapping-holds-lone-death](bugs/flapping-holds-lone-death.md) | A lone death was held while another zone's uplink flapped |
+| [flapping-starves-repair](bugs/flapping-starves-repair.md) | Links that flapped in one zone stopped repair in another |
+| [forecast-counts-hung-disk](bugs/forecast-counts-hung-disk.md) | `what-if` and `rollout` counted a node whose disk hangs as a voter |
+| [forecast-counts-quarantined-replica](bugs/forecast-counts-quarantined-replica.md) | `what-if` and `rollout` counted a quarantined replica as a voter |
+| [frozen-gateway-applies-twice](bugs/frozen-gateway-applies-twice.md) | A node whose clocks stood still applied a keyed write twice |
+| [full-shard-blocks-bar](bugs/full-shard-blocks-bar.md) | A full shard kept a server from being barred |
+| [hint-hides-moved-cell](bugs/hint-hides-moved-cell.md) | A former member with a failed disk hid a moved cell |
+| [init-again-adds-removed-server](bugs/init-again-adds-removed-server.md) | A repeated `init` brought a removed server back |
+| [keyed-attach-404-not-binding](bugs/keyed-attach-404-not-binding.md) | A keyed attach's 404 did not bind its other tries |
+| [keyed-refusal-changes-reason](bugs/keyed-refusal-changes-reason.md) | A retry turned `barred` into `condition_failed` |
+| [keyed-write-twice](bugs/keyed-write-twice.md) | A key from a fast clock was applied again when its time came |
+| [known-server-refused-after-promote](bugs/known-server-refused-after-promote.md) | The attach after a failover was refused a server that exists |
+| [list-misses-moving-volume](bugs/list-misses-moving-volume.md) | A complete list lacked a moving volume |
+| [list-passes-over-unreadable-row](bugs/list-passes-over-unreadable-row.md) | A list passed over a replica that it could not read |
+| [load-hides-moved-cell](bugs/load-hides-moved-cell.md) | Load on other nodes hid a moved cell |
+| [locations-not-rewritten](bugs/locations-not-rewritten.md) | A deleted locations file was not written again |
+| [locations-not-saved](bugs/locations-not-saved.md) | The locations were not saved at close, after a failed save, or after a move |
+| [long-name-gets-no-credential](bugs/long-name-gets-no-credential.md) | A long name that is not ASCII got no credential |
+| [lost-output-exits-0](bugs/lost-output-exits-0.md) | Commands exited with 0 when their output was lost |
+| [mount-guard-misses-symlink](bugs/mount-guard-misses-symlink.md) | The guard against an unmounted disk missed a mount point with a link in it |
+| [mount-guard-refuses-subvolume](bugs/mount-guard-refuses-subvolume.md) | The guard against an unmounted disk refused a mounted subvolume |
+| [move-stuck-after-heal](bugs/move-stuck-after-heal.md) | A moving cell stayed dead for ten minutes after a cut |
+| [moved-volume-not-found](bugs/moved-volume-not-found.md) | A move was forgotten when all who knew of it restarted |
+| [name-with-two-addresses](bugs/name-with-two-addresses.md) | A host name with two addresses took a healthy cluster down |
+| [new-location-is-dead-end](bugs/new-location-is-dead-end.md) | A moving cell's new location was a dead end |
+| [null-argument-stops-client](bugs/null-argument-stops-client.md) | One null argument stopped the whole client |
+| [old-copy-voids-real-folder](bugs/old-copy-voids-real-folder.md) | One start on an old copy voided the real folder |
+| [once-a-copy-refuses-vouch](bugs/once-a-copy-refuses-vouch.md) | A node that was once a copy refused a plain vouch for ever |
+| [own-stand-in-attached](bugs/own-stand-in-attached.md) | A primary could attach its own stand-in |
+| [paused-gateway-applies-twice](bugs/paused-gateway-applies-twice.md) | A paused node applied a keyed write twice |
+| [promote-stuck-on-unprovable-vote](bugs/promote-stuck-on-unprovable-vote.md) | A promote stuck in its second phase |
+| [reboot-loop-voids-good-disks](bugs/reboot-loop-voids-good-disks.md) | Members that rebooted 64 times voided their own seats |
+| [reboots-silence-vouch-alert](bugs/reboots-silence-vouch-alert.md) | After four reboots, waiting cells left the metric |
+| [recover-ignores-newer-backup](bugs/recover-ignores-newer-backup.md) | `recover` brought back a deleted volume in place of the backup's newer one |
+| [recover-outgrows-shard](bugs/recover-outgrows-shard.md) | `recover` sealed the volumes of a full shard, and could not bring them back |
+| [recover-prefers-losing-vote-to-backup](bugs/recover-prefers-losing-vote-to-backup.md) | `recover` preferred a vote that lost to the backup's granted record |
+| [refused-attach-applies-later](bugs/refused-attach-applies-later.md) | An attach took effect after its repeat was refused |
+| [rejected-callback-loses-future](bugs/rejected-callback-loses-future.md) | A future never completed if its executor rejected the task |
+| [remove-counts-copies](bugs/remove-counts-copies.md) | `remove --lost` counted copied folders as survivors |
+| [remove-counts-wiped-node](bugs/remove-counts-wiped-node.md) | `remove --lost` counted a wiped node as a survivor |
+| [remove-server-races-attach](bugs/remove-server-races-attach.md) | A removed server became a secondary |
+| [remove-takes-full-node](bugs/remove-takes-full-node.md) | `remove` took a node that held all its seats |
+| [removed-server-token](bugs/removed-server-token.md) | A revoked token worked at a node that had missed the revocation |
+| [repair-waits-out-storm](bugs/repair-waits-out-storm.md) | A dead node's seats took 13 s in a storm |
+| [restart-forgets-reboot](bugs/restart-forgets-reboot.md) | A witness that restarted denied that it had rebooted |
+| [restarted-node-forgets-its-cells](bugs/restarted-node-forgets-its-cells.md) | A node that restarted behind a cut could not find its own cells |
+| [restore-brings-back-removed-server](bugs/restore-brings-back-removed-server.md) | `restore` brought a removed server back |
+| [restore-doubles-epochs](bugs/restore-doubles-epochs.md) | Overlapping restores doubled the epoch, and a later one took it down |
+| [restore-exits-2-after-barring](bugs/restore-exits-2-after-barring.md) | `restore` exited 2 after it had changed the cluster |
+| [restore-hides-stand-in](bugs/restore-hides-stand-in.md) | `restore` gave a volume a stand-in, and did not say so |
+| [restore-keeps-older-unbar](bugs/restore-keeps-older-unbar.md) | `restore` and `recover` dropped a backup's bars and revocations |
+| [restore-skips-half-deleted](bugs/restore-skips-half-deleted.md) | `restore` and `create` said that a deleted volume exists |
+| [restore-skips-plan-rows](bugs/restore-skips-plan-rows.md) | `restore` skipped rows of its plan, and exited 0 |
+| [retry-changes-answer](bugs/retry-changes-answer.md) | A keyed retry got another answer than the first |
+| [reused-name-old-pair-acknowledges](bugs/reused-name-old-pair-acknowledges.md) | A deleted volume's pair served the next volume of that name |
+| [revocation-undone-by-older-one](bugs/revocation-undone-by-older-one.md) | An earlier revocation undid a later one |
+| [revoked-token-blocks-retire](bugs/revoked-token-blocks-retire.md) | A revoked token held up `keys retire` |
+| [running-client-needs-first-seeds](bugs/running-client-needs-first-seeds.md) | A running client could not create or bar once its first seeds were gone |
+| [seeds-locks-nodes-out-of-file](bugs/seeds-locks-nodes-out-of-file.md) | `seeds` took the group's access from the cluster file |
+| [server-token-fences-catalog](bugs/server-token-fences-catalog.md) | A server's token could keep a name from being created |
+| [shorter-credential-ignored](bugs/shorter-credential-ignored.md) | An agent ignored a credential that expires sooner |
+| [slow-names-hold-up-good-ones](bugs/slow-names-hold-up-good-ones.md) | Slow host names held up the good ones after a restart |
+| [stale-drain-undoes-removal](bugs/stale-drain-undoes-removal.md) | `drain` or `undrain` brought a removed node back |
+| [stale-mark-voids-good-disks](bugs/stale-mark-voids-good-disks.md) | A stale mark voided a good log |
+| [stale-roster-issues-revoked](bugs/stale-roster-issues-revoked.md) | A credential was issued that had already been revoked |
+| [stale-shard-rows](bugs/stale-shard-rows.md) | A node that missed a shard's whole move kept its seat for good |
+| [stalled-note-makes-copy](bugs/stalled-note-makes-copy.md) | A stall while a note was made left a false sign of a copy |
+| [standing-vouch-shared-machines](bugs/standing-vouch-shared-machines.md) | The standing vouch did not apply to four members on two machines |
+| [stranger-spoils-keys](bugs/stranger-spoils-keys.md) | Any server's token could stop another volume's keyed writes |
+| [take-over-forgets-volume](bugs/take-over-forgets-volume.md) | Two recoveries forgot a volume, and an epoch got two primaries |
+| [thread-limit-kills-agent](bugs/thread-limit-kills-agent.md) | Two seconds at a thread limit left an agent dead, but running |
+| [unheard-node-defeats-bar](bugs/unheard-node-defeats-bar.md) | A node that nobody had heard of got a barred server attached |
+| [unread-http2-answers-fill-heap](bugs/unread-http2-answers-fill-heap.md) | Unread HTTP/2 answers filled a node's heap |
+| [unread-output](bugs/unread-output.md) | A node froze when its JVM's output was not read |
+| [up-breaks-on-reused-address](bugs/up-breaks-on-reused-address.md) | `up` and `down` failed after a successor took an address |
+| [up-says-ok-unfounded](bugs/up-says-ok-unfounded.md) | `up` exited 0 on a cluster that was never founded |
+| [veto-hits-wrong-promote](bugs/veto-hits-wrong-promote.md) | A sound promote was refused for another caller's veto |
+| [waiting-zone-counts-as-healthy](bugs/waiting-zone-counts-as-healthy.md) | The metrics counted the cells of a zone that cast no vote as healthy |
+| [watch-listener-deadlocks-in-a-wave](bugs/watch-listener-deadlocks-in-a-wave.md) | A listener that waited for a read hung every future in the JVM |
+| [way-back-takes-new-folder-for-copy](bugs/way-back-takes-new-folder-for-copy.md) | Release 0.4.0 took a folder that a later one had made for a copy |
+| [what-if-counts-wiped-node](bugs/what-if-counts-wiped-node.md) | `what-if` counted a wiped node as a voter |
+| [whole-outlives-blocks](bugs/whole-outlives-blocks.md) | A copy's mark of being whole outlived its blocks |
+| [wiped-recruit-is-attached](bugs/wiped-recruit-is-attached.md) | The manual's re-mirroring attached a wiped server |
+| [wiped-server-unfences-old-primary](bugs/wiped-server-unfences-old-primary.md) | A wiped server let a deposed primary serve again |
+| [writer-starves-create](bugs/writer-starves-create.md) | Writes to a missing name made its creation fail |
+| [writer-starves-promote](bugs/writer-starves-promote.md) | A near writer starved a far promote or attach |
+| [writer-starves-takeover](bugs/writer-starves-takeover.md) | A busy primary held off its own failover |
+| [writes-lose-their-order](bugs/writes-lose-their-order.md) | One client's writes were applied out of order |

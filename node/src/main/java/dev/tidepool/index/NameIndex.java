@@ -6,6 +6,7 @@ import dev.tidepool.catalog.Shards;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Location;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.member.NamedCells;
 import dev.tidepool.member.PassPace;
 import dev.tidepool.member.Replica;
 import dev.tidepool.member.Replicas;
@@ -14,8 +15,6 @@ import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.store.Store;
 import dev.tidepool.store.Table;
-import dev.tidepool.wire.WireReader;
-import dev.tidepool.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -47,6 +46,7 @@ public final class NameIndex implements Replicas.Listener {
     private final CatalogClient catalog;
     private final Scheduler scheduler;
     private final PassPace pace;
+    private final NamedCells saved;
     private final CellsByName named = new CellsByName();
     private final Map<Integer, List<Unconfirmed>> byShard = new LinkedHashMap<>();
     private boolean scanning = true;
@@ -69,20 +69,16 @@ public final class NameIndex implements Replicas.Listener {
         this.scheduler = scheduler;
         this.pace = pace;
         replicas.listen(this);
-        load();
+        saved = new NamedCells(store);
+        saved.load().forEach(this::recall); // At once, as a node that starts behind a cut may never settle.
     }
 
-    /** At once, as a node that starts behind a cut may never settle. */
-    private void load() {
-        var dropped = new ArrayList<Long>();
-        store.scan(Table.NAMED, 0, Integer.MAX_VALUE, (cell, row) -> {
-            if (store.get(Table.REPLICAS, cell) == null) {
-                dropped.add(cell);
-            } else {
-                named.add(new WireReader(row).int32(), cell);
-            }
-        });
-        dropped.forEach(cell -> store.remove(Table.NAMED, cell));
+    private boolean recall(long cell) {
+        Integer hash = saved.nameHashOf(cell);
+        if (hash != null) {
+            named.add(hash, cell);
+        }
+        return hash != null;
     }
 
     /** Where a cell is that has had this name. Like any cached location, it may be stale. */
@@ -114,7 +110,7 @@ public final class NameIndex implements Replicas.Listener {
         if (state != null) {
             named.remove(state.name(), cell);
         }
-        store.remove(Table.NAMED, cell);
+        saved.remove(cell);
     }
 
     /** Begins its work. Nothing is asked until the end of the scan, so that each shard is asked about all its cells at once. */
@@ -140,10 +136,7 @@ public final class NameIndex implements Replicas.Listener {
     private void enqueue(Unconfirmed each) {
         CellState state = replicas.state(each.cell());
         int shards = Shards.count(roster);
-        byte[] saved = store.get(Table.NAMED, each.cell());
-        if (saved != null) {
-            named.add(new WireReader(saved).int32(), each.cell());
-        } else if (state != null && isInUse(state) && shards > 0) {
+        if (!recall(each.cell()) && state != null && isInUse(state) && shards > 0) {
             byShard.computeIfAbsent(Shards.keyOf(state.name()) % shards, shard -> new ArrayList<>())
                     .add(each);
         }
@@ -203,7 +196,7 @@ public final class NameIndex implements Replicas.Listener {
     private void remember(int hash, long cell) {
         named.add(hash, cell);
         if (canSave()) {
-            store.put(Table.NAMED, cell, new WireWriter().int32(hash).toArray());
+            saved.save(cell, hash);
         } else if (!unsaved) {
             unsaved = true;
             scanOnceAbleToSave();

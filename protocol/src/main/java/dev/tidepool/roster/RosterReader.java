@@ -7,6 +7,7 @@ import dev.tidepool.rpc.BoundedWork;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -59,7 +60,7 @@ public final class RosterReader {
 
     /** Tries nodes until one gives a full copy. {@code done} hears false if time ran out first. */
     public void fetch(long timeoutNs, Consumer<Boolean> done) {
-        attempt(rpc.scheduler().nowNs() + timeoutNs, done);
+        attempt(rpc.scheduler().nowNs() + timeoutNs, false, done);
     }
 
     /**
@@ -69,7 +70,7 @@ public final class RosterReader {
      */
     public void fetchFresh(long timeoutNs, Consumer<Boolean> done) {
         long deadlineNs = rpc.scheduler().nowNs() + timeoutNs;
-        attempt(deadlineNs, fetched -> {
+        attempt(deadlineNs, false, fetched -> {
             if (fetched) {
                 mergeHolders(new HashSet<>(), deadlineNs, done);
             } else {
@@ -118,12 +119,12 @@ public final class RosterReader {
                 .toList();
     }
 
-    private void attempt(long deadlineNs, Consumer<Boolean> done) {
-        pull.fromAny(contacts(), false, result -> {
+    private void attempt(long deadlineNs, boolean again, Consumer<Boolean> done) {
+        pull.fromAny(contacts(again), false, result -> {
             if (result == Pull.Result.LEVEL || rpc.scheduler().nowNs() - deadlineNs >= 0) {
                 done.accept(result == Pull.Result.LEVEL);
             } else {
-                rpc.scheduler().after(RETRY_PAUSE_NS, () -> attempt(deadlineNs, done));
+                rpc.scheduler().after(RETRY_PAUSE_NS, () -> attempt(deadlineNs, true, done));
             }
         });
     }
@@ -156,12 +157,15 @@ public final class RosterReader {
     }
 
     /** A known node goes first, to spare the seeds. Every other is a seed, as the known may all be gone. */
-    private List<Integer> contacts() {
+    private List<Integer> contacts(boolean again) {
         var contacts = new LinkedHashSet<Integer>();
         List<Integer> current = others.get();
+        // Seeds are the first to have each change, so others stand in for them only if they are gone or silent.
+        List<Integer> standIns = again || Collections.disjoint(seeds, current) ? current : List.of();
         for (int i = 0; i < CONTACTS_OF_EACH; i++) {
-            addAnother(current.isEmpty() ? view.nodeIds() : current, contacts);
+            addAnother(view.nodeIds(), contacts);
             addAnother(seeds, contacts);
+            addAnother(standIns, contacts);
         }
         return List.copyOf(contacts);
     }

@@ -10,7 +10,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | --- | --- | --- |
 | [consensus](consensus.md) | A cell has no leader and no log, and whoever asks drives it | Current. Its rule for rebooted seats is refined by [five-until-renewed](five-until-renewed.md) |
 | [fast-path](fast-path.md) | Either copy's promote takes one sync | Current |
-| [fewer-rounds](fewer-rounds.md) | An attach takes one round, a promote fetches no keys, and writers take turns | Current |
+| [fewer-rounds](fewer-rounds.md) | An attach takes one round, a promote fetches no keys, and writers take turns | Current, but the attach in one round is [withdrawn](bugs/attach-of-unknown-server-granted.md) |
 | [full-machine](full-machine.md) | Votes pass queued promotes, and behind queues only four are asked for them | Current |
 | [client-path](client-path.md) | A client touches fewer objects for a promote, and repeats it later | Current, but the generator's settings and asking all seven to vote are replaced by [full-machine](full-machine.md) |
 | [who-drives](who-drives.md) | The client drives a round, and not a member | Current |
@@ -56,8 +56,8 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | [many-drivers](many-drivers.md) | Drivers pause by the load that they meet, and moves reach the catalog in batches | The pauses are replaced by [cheap-repair](cheap-repair.md). The batches are current |
 | [swamped-machine](swamped-machine.md) | Drivers give a slow machine rests | Replaced by [cheap-repair](cheap-repair.md) |
 | [cheap-repair](cheap-repair.md) | Swaps go in batches, under one pacer | Current, but its pace in a storm is replaced by [failovers-first](failovers-first.md) |
-| [failovers-first](failovers-first.md) | Background work sits out a storm and takes slow turns; what renewal and a crowded start cost | Current |
-| [drained-too-soon](drained-too-soon.md) | A drain ends only when the catalog has its moves | Current |
+| [failovers-first](failovers-first.md) | Background work sits out a storm and takes slow turns; what renewal and a crowded start cost | Current, but repair no longer [waits a storm out](bugs/repair-waits-out-storm.md) |
+| [drained-too-soon](drained-too-soon.md) | A drain ends only when the catalog has its moves | Replaced by [handover](handover.md) |
 | [handover](handover.md) | Former members finish a move, and a drain counts every row until that is proved | Current |
 
 ## Storage servers

@@ -67,7 +67,7 @@ class NeglectTest {
     void aLoneDeathIsRepairedWhileAnotherZonesUplinkFlaps(int seed) {
         var pool = new Pool(seed, 24, 12, 3, 300);
         flapTogether(pool, zone(pool, "z2"), 3 * SECOND);
-        pool.clock.runFor(seed * 700 * MS);
+        pool.clock.runFor(seed * 700L * MS);
         isReplacedWithin(pool, zone(pool, "z0").get(1), 15 * SECOND);
     }
 

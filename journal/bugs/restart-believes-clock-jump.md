@@ -13,4 +13,4 @@ One node's word is not enough, as a machine that was suspended sees a false jump
 
 **Cost.** Seven requests at a start.
 
-**Test.** `SharedDoubtTest`.
+**Test.** `SharedDoubtTest`. Its `soDoNodesThatRestartTogether` is an expected failure.

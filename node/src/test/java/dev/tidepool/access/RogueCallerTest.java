@@ -40,6 +40,7 @@ import dev.tidepool.rpc.Nothing;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.RequestCount;
 import dev.tidepool.rpc.Rpc;
+import dev.tidepool.testing.KnownBug;
 import dev.tidepool.wire.Bytes;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
@@ -185,6 +186,29 @@ class RogueCallerTest {
                 .isEqualTo(top);
         assertThat(cluster.server("s1").answer(new Action.Promote("s1", 1)).verdict())
                 .isEqualTo(Verdict.OK);
+    }
+
+    /** To three members it looks like a decision that the other four voted for. */
+    @Test
+    void holderCannotHaveAnEpochGrantedTwice() {
+        Guarded.Party rogue = cluster.server("s0");
+        List<Integer> misled = cluster.members.subList(0, 3);
+        cluster.cutNodesFromEachOther();
+        rogue.reachOnly(misled);
+        rogue.force(Consensus.DECIDE, new Decision(cell, first.slot() + 1, batchOf(new Action.Promote("s0", 1))));
+
+        Guarded.Party peer = cluster.server("s1");
+        peer.reachOnly(cluster.members.subList(3, 7));
+        var granted = new VolumeRecord(2, "s1", null);
+        assertThat(peer.answer(new Action.Promote("s1", 1)).record()).isEqualTo(granted);
+
+        Guarded.Party host = cluster.reader();
+        host.reachOnly(cluster.members.subList(0, 4));
+        VolumeRecord read = host.answer(Transaction.READ).record();
+        KnownBug.expect(
+                "rogue-holder-grants-twice",
+                "what a host reads",
+                () -> assertThat(read).as("what a host reads").isEqualTo(granted));
     }
 
     @Test

@@ -3,6 +3,7 @@ package dev.tidepool.clock;
 import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidepool.testing.KnownBug;
 import dev.tidepool.testing.MemoryStore;
 import dev.tidepool.testing.SimScheduler;
 import java.util.List;
@@ -58,6 +59,22 @@ class ExpiryClockTest {
                     .isTrue();
             assertThat(each.hasPassed(START + 5 * DAY)).isFalse();
         }
+    }
+
+    /** The node sees what it would if its clocks had been fast from the start. */
+    @Test
+    void whatHasExpiredStaysSoForMoreThanAWeekOfSlowClocks() {
+        offsetAfter(START, 3 * DAY * SECOND);
+        offsetAfter(START - YEAR, 6 * DAY * SECOND);
+        assertThat(clock.hasPassed(START + DAY)).isTrue();
+
+        scheduler.runFor(2 * DAY * SECOND);
+        KnownBug.expect(
+                "stolen-credential-lives-on",
+                "still expired",
+                () -> assertThat(clock.hasPassed(START + DAY))
+                        .as("still expired")
+                        .isTrue());
     }
 
     @Test

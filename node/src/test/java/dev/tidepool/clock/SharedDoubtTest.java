@@ -4,6 +4,7 @@ import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.repair.Pool;
+import dev.tidepool.testing.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -34,6 +35,26 @@ class SharedDoubtTest {
         assertThat(restarted).noneMatch(clock -> clock.hasPassed(START + YEAR / 2));
         pool.clock.runFor(ExpiryClock.DOUBT_NS / 2 + 10 * SECOND);
         assertThat(restarted).allMatch(clock -> clock.hasPassed(START + YEAR / 2));
+    }
+
+    /** They see what they would after a year without power. */
+    @Test
+    void soDoNodesThatRestartTogether() {
+        nodes.forEach(this::equip);
+        pool.clock.runFor(10 * SECOND);
+        offsetSeconds += YEAR;
+        pool.clock.runFor(10 * SECOND);
+
+        nodes.forEach(pool::kill);
+        nodes.forEach(pool::start);
+        List<ExpiryClock> restarted = nodes.stream().map(this::equip).toList();
+        pool.clock.runFor(10 * SECOND);
+        KnownBug.expect(
+                "restart-believes-clock-jump",
+                "clocks that doubt",
+                () -> assertThat(restarted)
+                        .as("clocks that doubt")
+                        .noneMatch(clock -> clock.hasPassed(START + YEAR / 2)));
     }
 
     private ExpiryClock equip(int id) {

@@ -10,6 +10,7 @@ import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.Verdict;
 import dev.tidepool.consensus.Standing;
 import dev.tidepool.rpc.Priority;
+import dev.tidepool.testing.KnownBug;
 import dev.tidepool.wire.Bytes;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -139,6 +140,20 @@ class KeyedWriteTest {
         writeMany(70, 0);
         cell.reboot(Standing.CURRENT, 1, 2, 3, 4, 5, 6, 7);
         assertForgotten(run(key, new Action.Attach("east", 1, "north")));
+    }
+
+    @Test
+    void alsoInAVolumeWhoseHorizonIsHoursAhead() {
+        Request.Key key = newKey(0);
+        assertThat(((Outcome.Answered) run(key, Transaction.REFUSAL)).result().verdict())
+                .isNotEqualTo(Verdict.OK);
+        spoil();
+        run(key, new Action.Attach("east", 1, "north"));
+        CellState after = ((Outcome.Answered) client.run(Transaction.READ)).state();
+        KnownBug.expect(
+                "forgotten-refusal-is-granted",
+                "secondary=north",
+                () -> assertThat(after.record()).isEqualTo(OneCell.FIRST));
     }
 
     private void spoil() {

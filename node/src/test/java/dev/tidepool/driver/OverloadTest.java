@@ -12,6 +12,7 @@ import dev.tidepool.driver.Crowd.Ended;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
+import dev.tidepool.testing.KnownBug;
 import dev.tidepool.testing.MemoryStore;
 import dev.tidepool.wire.Bytes;
 import java.util.ArrayList;
@@ -63,6 +64,22 @@ class OverloadTest {
         assertThat(Crowd.percentileMs(promotes, 50)).isLessThan(30);
         assertThat(Crowd.percentileMs(promotes, 100)).isLessThan(1_000);
         assertThat(Crowd.percentileMs(after, 100)).isLessThan(10);
+    }
+
+    @Test
+    void readsAreQuickAgainSoonAfterThousandsOfClientsHaveFlooded() {
+        var crowd = new Crowd(1, 3_000);
+        int count = FLOOD_SECONDS * 2 * Crowd.WRITES_PER_SECOND;
+        crowd.stream(0, FLOOD_MS, count, crowd::anyClient, () -> crowd.random.nextInt(FLOODED_CELLS), this::put);
+        List<Ended> after = reads(crowd, FLOOD_MS + 2_000, FLOOD_MS + 3_000, crowd::anyClient);
+        crowd.run();
+
+        KnownBug.expect(
+                "slow-after-flood",
+                "the longest wait",
+                () -> assertThat(Crowd.percentileMs(after, 100))
+                        .as("the longest wait")
+                        .isLessThan(10));
     }
 
     /** By asking four of the seven, clients get 160 to 170% out of the nodes. So the backlog is a second's work at most. */

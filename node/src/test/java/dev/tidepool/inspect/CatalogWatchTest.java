@@ -23,6 +23,7 @@ import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.RequestCount;
+import dev.tidepool.testing.KnownBug;
 import dev.tidepool.topology.Words;
 import java.util.ArrayList;
 import java.util.List;
@@ -58,6 +59,20 @@ class CatalogWatchTest {
         assertThat(status.stuck().examples()).contains("v0");
         assertThat(status.stuck().recoverCommand()).isEqualTo(Words.RECOVER_COMMAND);
         assertThat(explain(pool, pool.id(0), "v0").command()).isEqualTo(Words.RECOVER_COMMAND);
+    }
+
+    @Test
+    void soonAfterTheWipeAlsoWhileOtherCellsWaitForRepair() {
+        var pool = new Pool(1, NODES, 6, 1, VOLUMES);
+        pool.change(new RosterChange().stopRepair(true));
+        wipe(pool, pool.members(0));
+        pool.clock.runFor(45 * SECOND);
+        KnownBug.expect(
+                "cell-counts-lag",
+                "lost cells in the metrics",
+                () -> assertThat(watched(pool, all(pool), Count.NEEDS_RECOVERY))
+                        .as("lost cells in the metrics")
+                        .isPositive());
     }
 
     @Test

@@ -29,6 +29,7 @@ import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterReader;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Priority;
+import dev.tidepool.testing.KnownBug;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -191,6 +192,37 @@ class DrainTest {
         members.subList(1, 5).forEach(pool::start);
         pool.becomesWholeWithin(30 * SECOND);
         pool.within(15 * SECOND, () -> !stillNamed(emptied));
+    }
+
+    @Test
+    void soAreAllTheMembersOfACellOnEmptyFolders() {
+        var large = new Pool(1, 42, 6, 1, 1, 1, volume -> 1);
+        List<Integer> shard = Objects.requireNonNull(
+                        large.at(large.id(0)).node().roster().view().shard(0))
+                .nodes();
+        List<Integer> members = large.members(0);
+        List<Integer> unneeded =
+                members.stream().filter(node -> !shard.contains(node)).toList();
+        assertThat(unneeded).as("members that hold no other cell").hasSizeGreaterThanOrEqualTo(4);
+        members.forEach(large::losePower);
+        members.forEach(large::startEmpty);
+        var drain = new RosterChange();
+        large.infos.stream()
+                .filter(info -> unneeded.contains(info.id()))
+                .forEach(info -> drain.setRole(info.name(), NodeRole.DRAINING));
+        large.change(drain);
+        large.clock.runFor(30 * SECOND);
+        assertThat(large.listed(0).nodes()).containsAll(unneeded);
+
+        List<Integer> all = List.copyOf(large.running.keySet());
+        Set<Integer> named = large.await(done -> FormerSeats.find(large.client, unneeded, all, done));
+        KnownBug.expect(
+                "drain-passes-emptied-cell",
+                "nodes that may not stop",
+                () -> assertThat(unneeded)
+                        .as("nodes that may not stop")
+                        .allMatch(node -> named.contains(node)
+                                || large.at(node).node().repair().census().seats() > 0));
     }
 
     @Test

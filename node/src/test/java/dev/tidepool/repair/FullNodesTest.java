@@ -26,6 +26,7 @@ import dev.tidepool.member.Limits;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.store.Table;
+import dev.tidepool.testing.KnownBug;
 import dev.tidepool.wire.Bytes;
 import java.util.Collection;
 import java.util.List;
@@ -167,6 +168,21 @@ class FullNodesTest {
         pool.clock.runFor(60 * SECOND);
 
         assertThat(pool.at(full).store().size(Table.REPLICAS)).isLessThanOrEqualTo(rows);
+    }
+
+    @Test
+    void aVolumeGrowsThoughOneMemberIsFullWhileOtherNodesHaveRoom() {
+        var pool = new Pool(11, 12, 6, 1, 1);
+        assertOk(pool, put(1, 1_000));
+        fill(pool, List.of(pool.members(0).get(0)), FULL);
+        pool.clock.runFor(Pool.HOLD_NS + 60 * SECOND);
+
+        // A caller's first write may end before the full member has answered.
+        pool.run(0, put(1, 2_000));
+        pool.clock.runFor(SECOND);
+        Outcome outcome = pool.run(0, put(1, 4_000));
+        KnownBug.expect(
+                "full-member-stops-growth", "FULL", () -> assertThat(outcome).isInstanceOf(Outcome.Answered.class));
     }
 
     @Test

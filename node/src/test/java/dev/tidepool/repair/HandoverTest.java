@@ -8,6 +8,9 @@ import dev.tidepool.cell.Action;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Location;
 import dev.tidepool.cell.VolumeRecord;
+import dev.tidepool.creation.Creation;
+import dev.tidepool.creation.Creator;
+import dev.tidepool.creation.NewVolume;
 import dev.tidepool.driver.Driver;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
@@ -18,6 +21,7 @@ import dev.tidepool.inventory.VolumeQuery;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterView;
+import dev.tidepool.testing.KnownBug;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
@@ -75,6 +79,35 @@ class HandoverTest {
                 .isInstanceOfSatisfying(
                         Outcome.Answered.class,
                         answer -> assertThat(answer.state().record()).isEqualTo(new VolumeRecord(2, "s1", null)));
+    }
+
+    @Test
+    void aCreatorThatReachesEveryNodeIsServedWhileAShardMoves() {
+        var move = new HalfMove(pool, pool.newest(shard().cell()));
+        pool.clock.runFor(30 * SECOND);
+        assertThat(move.installed()).isZero();
+
+        var creator = new Creator(pool.client, roster());
+        Creation creation = pool.await(done -> creator.create(new NewVolume("new", "s0", "s1"), done));
+
+        KnownBug.expect(
+                "moving-shard-waits-for-heal",
+                "the new volume",
+                () -> assertThat(creation.route())
+                        .as("the new volume: %s", creation)
+                        .isNotNull());
+    }
+
+    @Test
+    void theCensusHasACellWhoseMoveIsStalled() {
+        new HalfMove(pool, first);
+        pool.clock.runFor(30 * SECOND);
+        KnownBug.expect(
+                "cell-counts-lag",
+                "cells counted",
+                () -> assertThat(pool.census().cellsWithAtMost(7))
+                        .as("cells counted")
+                        .isEqualTo(pool.cells()));
     }
 
     @Test

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tidepool.consensus.Standing;
 import dev.tidepool.env.Invariant;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.testing.KnownBug;
 import dev.tidepool.testing.SimDisk;
 import dev.tidepool.testing.SimScheduler;
 import dev.tidepool.testing.SimStorage;
@@ -46,6 +47,23 @@ class VerdictTest {
 
         storage.losePower();
         restartFinds(DiskVerdict.NO_MARK, Standing.SUSPECT);
+    }
+
+    /** A seat from before 0.4.0 has the store's own incarnation, until it is renewed. */
+    @Test
+    void anIncarnationOutlastsAnyNumberOfCrashes() {
+        save(1);
+        for (int crashes = 0; crashes < 257; crashes++) {
+            assertThat(store.standing(first)).isNotEqualTo(Standing.VOID);
+            write(2);
+            process.kill();
+            process = time.party();
+            store = storage.open(process);
+        }
+        KnownBug.expect(
+                "crash-loop-voids-oldest-seats",
+                "VOID",
+                () -> assertThat(store.standing(first)).isEqualTo(Standing.INTACT));
     }
 
     @Test

@@ -1,6 +1,7 @@
 package dev.tidepool.server.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -220,6 +221,25 @@ class FolderOriginTest {
         assertCopy(true);
         run();
         assertCopy(false);
+    }
+
+    /** An expected failure. The log is written by a clock an hour ahead of the one that the restore runs under. */
+    @Test
+    void aSegmentThatWasWrittenOverIsNoticedAlsoAfterTheClockWasSetBack() throws Exception {
+        write("segment-2", "epoch 1");
+        Files.setLastModifiedTime(
+                data.resolve("segment-2"), FileTime.from(Instant.now().plusSeconds(3_600)));
+        write("segment-2", "epoch 1");
+        run();
+        later("cp -a data backup && sleep 0.5");
+        write("segment-2", "epoch 2");
+        assertCopy(false);
+        later("cat backup/segment-2 >data/segment-2");
+        try (var origin = new FolderOrigin(data)) {
+            assumeTrue(
+                    origin.isCopy(),
+                    "known bug restore-under-slow-clock: the restored folder is taken for the node's own");
+        }
     }
 
     /** The write's time reached the disk, as did the notes before it, but its bytes did not. */

@@ -1,0 +1,11 @@
+# Expiry does not always end a stolen credential
+
+**Found by** models that designed [renewal](../credential-renewal.md) and [the clocks](../clocks.md). It is open.
+
+**How it shows.** A credential of 30 days or more renews itself for whoever uses it, a thief too. And one that has expired works again once most nodes' clocks have been behind its expiry for a week.
+
+**Cause.** A thief's request for a renewal is the same as the server's. Clocks that were set back look the same as fast clocks that were set right, and those must not lock every server out for good.
+
+**What helps.** `credential revoke` ends a credential and all its renewals, by no clock. `--no-renew` issues one that ends.
+
+**Test.** `ExpiryClockTest.whatHasExpiredStaysSoForMoreThanAWeekOfSlowClocks`, an expected failure. The renewal has none, since nothing marks a copy as stolen.

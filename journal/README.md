@@ -116,7 +116,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 
 Models found them all. Each page says which part was under test. The [README](../README.md#known-issues) describes the open ones for users.
 
-### Argued to be impossible to fix (2)
+### Argued to be impossible to fix (6)
 
 Each page has the argument. No second reader has yet tried to refute it.
 
@@ -124,15 +124,33 @@ Each page has the argument. No second reader has yet tried to refute it.
 | --- | --- |
 | [agent-refusal-not-kept](bugs/agent-refusal-not-kept.md) | The retry of a server with no copy gets a later record |
 | [late-create-revives-volume](bugs/late-create-revives-volume.md) | A late `create` with no key brings a deleted volume back |
+| [old-release-keeps-its-faults](bugs/old-release-keeps-its-faults.md) | Programs of an earlier release keep its faults |
+| [resumed-node-forgets-votes](bugs/resumed-node-forgets-votes.md) | A node that is resumed from a snapshot of its memory forgets its votes |
+| [two-old-disks](bugs/two-old-disks.md) | Two old disks in one cell give an epoch two primaries |
+| [vouch-for-old-disk](bugs/vouch-for-old-disk.md) | A vouch for an old disk gives an epoch two primaries |
 
-### Open, with no fix tried (4)
+### Open, with no fix tried (18)
 
 | page | bug |
 | --- | --- |
+| [cell-counts-lag](bugs/cell-counts-lag.md) | The metrics' counts of cells can be late or wrong |
+| [crash-loop-voids-oldest-seats](bugs/crash-loop-voids-oldest-seats.md) | 257 unclean starts void the seats of a log from before 0.4.0 |
+| [drain-passes-emptied-cell](bugs/drain-passes-emptied-cell.md) | A drain passes the members of a cell that all run on empty folders |
+| [forgotten-refusal-is-granted](bugs/forgotten-refusal-is-granted.md) | A refused keyed attach can be granted to a later try, after fast clocks |
+| [full-member-stops-growth](bugs/full-member-stops-growth.md) | One full member stops the growth of all its volumes |
+| [handshakes-share-a-thread](bugs/handshakes-share-a-thread.md) | TLS handshakes share the gateway's one thread |
 | [lost-ticks-void-a-zone](bugs/lost-ticks-void-a-zone.md) | Disks that lose their last syncs void an idle zone |
+| [moving-shard-waits-for-heal](bugs/moving-shard-waits-for-heal.md) | A catalog shard whose move is cut takes no writes |
+| [operator-token-not-revocable](bugs/operator-token-not-revocable.md) | An operator's or monitor's token cannot be revoked |
 | [promote-unknown-on-healthy-cluster](bugs/promote-unknown-on-healthy-cluster.md) | A promote can end as unknown on a healthy cluster |
 | [reader-needs-members-to-meet](bugs/reader-needs-members-to-meet.md) | A reader can need the members to reach each other |
 | [rebooted-members-defer-attaches](bugs/rebooted-members-defer-attaches.md) | Rebooted members defer attaches until they reach three nodes (open) |
+| [restore-under-slow-clock](bugs/restore-under-slow-clock.md) | A restore in place goes unnoticed after the clock was set back |
+| [rogue-holder-grants-twice](bugs/rogue-holder-grants-twice.md) | A server that breaks the protocol can have its own volume's epoch granted twice |
+| [rollout-passes-wrong-answers](bugs/rollout-passes-wrong-answers.md) | A rollout can pass a release that answers wrongly, and two can run at once |
+| [slow-after-flood](bugs/slow-after-flood.md) | Some operations still wait for seconds after a flood |
+| [stolen-credential-lives-on](bugs/stolen-credential-lives-on.md) | Expiry does not always end a stolen credential |
+| [unexplained-on-the-fleet](bugs/unexplained-on-the-fleet.md) | Three results on the fleet were never explained |
 
 ### Fixed in part (17)
 

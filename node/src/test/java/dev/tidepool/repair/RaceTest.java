@@ -75,7 +75,7 @@ class RaceTest {
         List<Integer> stalled = List.of(pool.id(0), pool.id(1), pool.id(2), pool.id(3), pool.id(4));
         pool.network.cut(stalled::contains, node -> node == pool.id(6));
         pool.kill(pool.id(7));
-        pool.within(PROMISED_NS + stalled.size() * 3 * SECOND, pool::whole);
+        pool.within(PROMISED_NS + stalled.size() * 3L * SECOND, pool::whole);
         pool.network.heal(); // Until then n6 cannot hear of some swaps, and counts their cells as short.
         pool.becomesWholeWithin(0);
     }

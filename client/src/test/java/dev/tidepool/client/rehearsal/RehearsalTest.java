@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 class RehearsalTest {
     @Test
     void everyRehearsedOperationIsAnsweredAndNoLoopStays() throws InterruptedException {
+        Rehearsal.once(32).join(); // Or the one that another test's client began could be taken for a leak.
         var ended = new CompletableFuture<Void>();
         Rehearsal.perform(32, StubMember::serve, ended);
         assertThat(ended).isCompleted();

@@ -38,6 +38,30 @@ class UnusedNamesTest {
         assertThat(entry("v").location()).isNotNull();
     }
 
+    @Test
+    void theCleanUpOfOtherNamesDefeatsNoClaimWhileTheShardHasRoom() {
+        var claim = new Amendment.Claim("v", entry("v").version(), 1, shard.location());
+        for (int i = 0; i < Amend.MAX_AMENDMENTS; i++) {
+            amend(new Amendment.Dismiss("lost-" + i, 2 + i));
+        }
+        amend(claim);
+        assertThat(entry("v").location()).isNotNull();
+    }
+
+    @Test
+    void dismissedNamesLeaveRoomForAFullBatchOfClaims() {
+        for (int batch = 0; batch < 20; batch++) {
+            String prefix = "lost-" + batch + "-";
+            shard = new Amend(IntStream.range(0, Amend.MAX_AMENDMENTS)
+                            .<Amendment>mapToObj(i -> new Amendment.Dismiss(prefix + i, 2))
+                            .toList())
+                    .applyTo(shard)
+                    .state();
+            assertThat(entry(prefix + 0).version()).isPositive();
+            assertThat(shard.keys().sizeBytes()).isLessThan(Amend.MAX_BYTES_AFTER_CLAIM - 64 * Amend.MAX_AMENDMENTS);
+        }
+    }
+
     private void amend(Amendment amendment) {
         shard = new Amend(List.of(amendment)).applyTo(shard).state();
     }

@@ -16,6 +16,9 @@ public record Amend(List<Amendment> amendments) implements Action {
     /** Claims and fences stop short of the limit, so that a full shard still has room for moves and burials. */
     public static final int MAX_BYTES_AFTER_CLAIM = CellState.MAX_SYSTEM_KEY_BYTES - 16 * 1024;
 
+    /** Up to here a dismissal merges nothing. A merge defeats the claims under way, whose cells are dismissed in turn. */
+    private static final int ROOMY_BYTES = MAX_BYTES_AFTER_CLAIM / 4 * 3;
+
     public Amend {
         if (amendments.isEmpty() || amendments.size() > MAX_AMENDMENTS) {
             throw new IllegalArgumentException("a shard takes 1 to " + MAX_AMENDMENTS + " amendments at once");
@@ -63,7 +66,7 @@ public record Amend(List<Amendment> amendments) implements Action {
             return Effect.of(Verdict.OK, state);
         }
         Keys keys = state.keys().with(changes);
-        keys = fenced || dismissed ? UnusedNames.bounded(keys) : keys;
+        keys = fenced || (dismissed && keys.sizeBytes() > ROOMY_BYTES) ? UnusedNames.bounded(keys) : keys;
         keys = dismissed && keys.sizeBytes() > MAX_BYTES_AFTER_CLAIM ? UnusedNames.allMerged(keys) : keys;
         return keys.sizeBytes() > limit ? Effect.of(Verdict.TOO_LARGE, state) : Effect.of(Verdict.OK, state.with(keys));
     }

@@ -115,6 +115,18 @@ public final class Gossip {
             }
         }
         compareLater();
+        if (whole) {
+            canvass();
+        }
+    }
+
+    private void canvass() {
+        new Canvass(scheduler, peers, pull, awaited, this::levelWith).start();
+    }
+
+    private void levelWith(int node) {
+        becomeWhole();
+        onLevel.accept(node);
     }
 
     /** Whether this copy has once held all that a whole one did. Until then it is neither offered nor passed on. */
@@ -139,6 +151,7 @@ public final class Gossip {
             // Invites the peers to pull, so that a new cluster fills by doubling and not from its seeds.
             unsentBytes = Topic.PAGE_BYTES + 1;
             pushSoon();
+            canvass();
             onWhole.run();
         }
     }
@@ -148,7 +161,7 @@ public final class Gossip {
         this.silent = silent;
     }
 
-    /** Names the peers whose copies are to be pulled without waiting for the news to let up. */
+    /** Names the peers whose copies are to be sought out, and pulled without waiting for the news to let up. */
     public void hurryWith(IntPredicate awaited) {
         this.awaited = awaited;
     }
@@ -160,8 +173,7 @@ public final class Gossip {
     /** Takes note of a peer's root that came with another message. */
     public void sawRoot(int node, long root) {
         if (whole && root == ledger.root()) {
-            caughtUp = true;
-            onLevel.accept(node);
+            levelWith(node);
         }
         long longBurstNs = Math.max(LONG_BURST_NS, peers.all().size() * LONG_BURST_NS_PER_NODE);
         boolean urgent = !caughtUp || awaited.test(node);
@@ -277,8 +289,7 @@ public final class Gossip {
         pull.from(node, !whole, result -> {
             pulling = false;
             if (result == Pull.Result.LEVEL) {
-                becomeWhole();
-                onLevel.accept(node);
+                levelWith(node);
             } else if (result == Pull.Result.DECLINED && whole) {
                 // That node has no copy. If its seeds have none either, it knows nobody to ask until it is told.
                 rpc.tell(List.of(node), topic.news, Priority.BACKGROUND, invitation());

@@ -82,6 +82,21 @@ class RebootTest extends DiskStories {
                 .isEqualTo(2);
     }
 
+    /** They take themselves for cut off, so they go on watching their dead neighbours and may never ping each other. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void theStandingVouchSoonAppliesToFourMembersAmongManyDeadNodes(int seed) {
+        pool = new Pool(seed, 12, 12, 1, 5);
+        setStandingVouch(true);
+        List<Integer> four = pool.members(0).subList(0, 4);
+        all().forEach(pool::losePower);
+        four.forEach(pool::start);
+        pool.clock.runFor(5 * SECOND);
+        assertThat(four)
+                .allMatch(node -> pool.at(node).node().roster().freshness().isCrossChecked());
+        assertThat(commits(0)).isTrue();
+    }
+
     @Test
     void theCellsOfAZoneThatBootsBehindACutAreNotCountedAsHealthy() {
         pool = new Pool(3, 20, 5, 2, 30); // The zone is the larger of two, or it would count no cell at all.

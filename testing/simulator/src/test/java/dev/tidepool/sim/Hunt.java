@@ -43,6 +43,9 @@ final class Hunt {
             if (caught.isEmpty()) {
                 caught = bug.hunt(1, MOST_SEEDS_PER_BUG);
             }
+            if (caught.isPresent() && failsUnplanted(bug, caught.get().getKey())) {
+                continue;
+            }
             caught.ifPresent(failure -> seeds.put(bug.name(), failure.getKey()));
             System.out.printf(
                     "%-56s %.60s%n",
@@ -52,6 +55,17 @@ final class Hunt {
                             .orElse("NOT CAUGHT"));
         }
         return seeds.size() == bugs.size();
+    }
+
+    /** Such a seed shows a real bug, and says nothing of the planted one. */
+    private static boolean failsUnplanted(PlantedBug bug, long seed) throws InterruptedException {
+        Throwable failure = Sweep.run(bug.level(), seed, 1, 1).failures().get(seed);
+        if (failure != null) {
+            System.out.printf(
+                    "%-56s NOT SHOWN, as %s seed %d fails without it: %.200s%n",
+                    bug.name(), bug.level(), seed, failure);
+        }
+        return failure != null;
     }
 
     void saveSeeds() throws IOException {

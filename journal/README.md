@@ -273,7 +273,9 @@ Each page says what is left.
 | [seeds-locks-nodes-out-of-file](bugs/seeds-locks-nodes-out-of-file.md) | `seeds` took the group's access from the cluster file |
 | [server-token-fences-catalog](bugs/server-token-fences-catalog.md) | A server's token could keep a name from being created |
 | [shorter-credential-ignored](bugs/shorter-credential-ignored.md) | An agent ignored a credential that expires sooner |
+| [slow-machine-stalls-renewal](bugs/slow-machine-stalls-renewal.md) | A zone's renewal did not end beside one slow machine |
 | [slow-names-hold-up-good-ones](bugs/slow-names-hold-up-good-ones.md) | Slow host names held up the good ones after a restart |
+| [slow-node-stays-swamped](bugs/slow-node-stays-swamped.md) | A slow node that quorums need stayed swamped |
 | [stale-drain-undoes-removal](bugs/stale-drain-undoes-removal.md) | `drain` or `undrain` brought a removed node back |
 | [stale-mark-voids-good-disks](bugs/stale-mark-voids-good-disks.md) | A stale mark voided a good log |
 | [stale-roster-issues-revoked](bugs/stale-roster-issues-revoked.md) | A credential was issued that had already been revoked |

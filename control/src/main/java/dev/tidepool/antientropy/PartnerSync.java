@@ -205,10 +205,15 @@ public final class PartnerSync {
             int node, Supplier<List<Known>> cells, long patienceNs, Consumer<SyncRequest.@Nullable Reply> done) {
         window.add(
                 () -> PLACE_NS + allowanceNs(node),
-                ended -> mode.ask(node, cells.get(), patienceNs + allowanceNs(node), reply -> {
+                ended -> mode.ask(node, cells.get(), patienceNs + allowanceNs(node) + queueNs(node), reply -> {
                     ended.run();
                     done.accept(reply);
                 }));
+    }
+
+    /** A partner that is given less time than its queue takes would be missed, and asked again, for ever. */
+    private long queueNs(int node) {
+        return 2 * health.reportedWaitNs(node);
     }
 
     /** On a late loop every answer seems late. */

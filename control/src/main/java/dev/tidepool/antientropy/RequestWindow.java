@@ -9,12 +9,12 @@ import java.util.function.LongSupplier;
  * Lets a few requests be under way at a time. A slow node that asked a thousand partners at once would read their
  * answers late, repeat every request, and take them all for silent.
  */
-final class RequestWindow {
+public final class RequestWindow {
     private final Scheduler scheduler;
     private final ArrayDeque<Runnable> waiting = new ArrayDeque<>(0);
     private int places;
 
-    RequestWindow(Scheduler scheduler, int places) {
+    public RequestWindow(Scheduler scheduler, int places) {
         this.scheduler = scheduler;
         this.places = places;
     }
@@ -23,7 +23,7 @@ final class RequestWindow {
      * The request is sent in its turn, and runs what it is given once it has ended. It gives up its place after
      * {@code placeNs} in any case, so that silent partners are waited for together.
      */
-    void add(LongSupplier placeNs, Consumer<Runnable> request) {
+    public void add(LongSupplier placeNs, Consumer<Runnable> request) {
         waiting.add(() -> request.accept(new Place(placeNs.getAsLong())));
         sendNext();
     }

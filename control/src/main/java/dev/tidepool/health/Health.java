@@ -10,6 +10,7 @@ import dev.tidepool.roster.RosterListener;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.roster.Standings;
 import dev.tidepool.rpc.Dispatcher;
+import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.store.Store;
 import java.util.ArrayList;
@@ -129,6 +130,13 @@ public final class Health {
     /** How much longer than usual the node is given for a heartbeat, as after its reboot. */
     public long extraPatienceNs(int node) {
         return patience.forNode(node) - Prober.PING_TIMEOUT_NS;
+    }
+
+    /** How long the node has lately said that a request waits there. */
+    public long reportedWaitNs(int node) {
+        return Math.max(
+                rpc.congestion().delayNs(node, Priority.BACKGROUND),
+                rpc.congestion().delayNs(node, Priority.CLIENT));
     }
 
     public LoadGauge load() {

@@ -107,7 +107,7 @@ public final class Repair {
         pacer = new Pacer(scheduler, health.load(), waves);
         links = new Links(rpc, roster, health, replicas, waves);
         var planner = new Planner(roster);
-        var driver = new CellDriver(shared, replicas, roster);
+        var driver = new CellDriver(shared, replicas, roster, rpc);
         var locations = new LocationPublisher(replicas, ownRoster, catalog, scheduler, cluster, queue);
         var standIn = new StandIn(scheduler, health, roster, queue);
         selector = new TaskSelector(replicas, cluster, planner, queue, standIn);

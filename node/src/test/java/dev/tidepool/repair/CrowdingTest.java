@@ -5,7 +5,6 @@ import static dev.tidepool.repair.CrowdedPool.FAST_MESSAGE_NS;
 import static dev.tidepool.repair.CrowdedPool.SLOW_MESSAGE_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidepool.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 
 /** Repair by many nodes at once, on cores that it could fill, beside clients. All times are simulated. */
@@ -73,11 +72,7 @@ class CrowdingTest {
     @Test
     void renewalEndsThoughManyCellsNeedTheVoteOfOneSlowMachine() {
         CrowdedPool crowd = new CrowdedPool(21, 144, 12_000, 4, SLOW_MESSAGE_NS).slowOneCore(4);
-        boolean ended = crowd.rebootAZone(110 * SECOND).ended();
-        KnownBug.expect(
-                "slow-machine-stalls-renewal",
-                "renewal ended",
-                () -> assertThat(ended).as("renewal ended").isTrue());
+        assertThat(crowd.rebootAZone(110 * SECOND).ended()).isTrue();
     }
 
     @Test

@@ -4,6 +4,7 @@ import static dev.tidepool.env.Scheduler.MS;
 import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidepool.testing.KnownBug;
 import dev.tidepool.testing.SimCore;
 import dev.tidepool.testing.SimHost;
 import java.util.List;
@@ -31,21 +32,27 @@ class StarvationTest {
         pool.becomesWholeWithin(15 * SECOND);
     }
 
-    /** Two nodes are dead and one has rebooted, so no client and no swap has a quorum without the starved one. */
     @Test
     void repairLeavesAStarvedNodeToTheClientsThatNeedIt() {
-        pool.kill(pool.id(0));
-        pool.kill(pool.id(1));
-        pool.losePower(pool.id(2));
-        pool.at(starved).host().runOn(new SimCore(pool.clock, MS));
-        var clients = new ClientLoad(pool, 20);
-        pool.clock.runFor(30 * SECOND);
-        clients.take();
-        pool.start(pool.id(2));
+        ClientLoad clients = rebootBesideANeededNodeThatTakes(MS);
         pool.within(10 * SECOND, () -> pool.census().cellsWith(5) == pool.cells());
         ClientLoad.Waits busy = clients.take();
         assertThat(busy.unanswered()).isZero();
         assertThat(busy.longerNs()).isLessThan(250 * MS);
+    }
+
+    /** Its clients alone keep the node half busy. They ask 1,200 times in this minute. */
+    @Test
+    void aNeededNodeThatIsSwampedRecovers() {
+        ClientLoad clients = rebootBesideANeededNodeThatTakes(5 * MS);
+        pool.clock.runFor(60 * SECOND);
+        ClientLoad.Waits busy = clients.take();
+        assertThat(pool.census().swapped()).isGreaterThan(600);
+        assertThat(busy.unanswered()).isLessThan(60);
+        KnownBug.expect("slow-node-stays-swamped", "the clients' wait", () -> {
+            assertThat(busy.longerNs()).as("the clients' wait").isLessThan(SECOND);
+            assertThat(busy.unanswered()).isZero();
+        });
     }
 
     @Test
@@ -56,6 +63,19 @@ class StarvationTest {
         pool.losePower(pool.id(0));
         pool.start(pool.id(0));
         pool.becomesWholeWithin(5 * SECOND);
+    }
+
+    /** Two nodes are dead and one has rebooted, so no client and no swap has a quorum without the starved one. */
+    private ClientLoad rebootBesideANeededNodeThatTakes(long messageNs) {
+        pool.kill(pool.id(0));
+        pool.kill(pool.id(1));
+        pool.losePower(pool.id(2));
+        pool.at(starved).host().runOn(new SimCore(pool.clock, messageNs));
+        var clients = new ClientLoad(pool, 20);
+        pool.clock.runFor(30 * SECOND);
+        clients.take();
+        pool.start(pool.id(2));
+        return clients;
     }
 
     private void starveFor(long durationNs) {

@@ -11,9 +11,12 @@ import org.jspecify.annotations.Nullable;
 final class Call<Q extends Writable, R extends Writable> implements Rpc.Listener<R> {
     private static final int NOBODY = 0;
 
+    /** A request of several datagrams takes a while to serve, and is dear to repeat. */
+    private static final int BULK_BYTES = 2_000;
+
     private final Rpc rpc;
     private final List<Integer> nodes;
-    private final Q request;
+    private final byte[] request;
     private final long deadlineNs;
     private final BiConsumer<Integer, @Nullable R> done;
     private final @Nullable Runnable ifNotUnderstood;
@@ -36,17 +39,19 @@ final class Call<Q extends Writable, R extends Writable> implements Rpc.Listener
         this.rpc = rpc;
         this.nodes = nodes;
         this.priority = priority;
-        this.request = request;
         this.deadlineNs = rpc.scheduler().nowNs() + timeoutNs;
         this.done = done;
         this.ifNotUnderstood = ifNotUnderstood;
-        // With several nodes, the next may be idle.
-        this.doublings = priority == Priority.BACKGROUND && nodes.size() == 1 ? Pacing.UNHURRIED_DOUBLINGS : 0;
         this.exchange = rpc.open(method, priority, this);
+        this.request = exchange.encode(request);
+        boolean unhurried =
+                priority == Priority.BACKGROUND || (priority == Priority.CLIENT && this.request.length > BULK_BYTES);
+        // With several nodes, the next may be idle.
+        this.doublings = unhurried && nodes.size() == 1 ? Pacing.UNHURRIED_DOUBLINGS : 0;
     }
 
     void send() {
-        exchange.send(List.of(nodes.get(sends % nodes.size())), request);
+        exchange.send(nodes.get(sends % nodes.size()), request);
         long pauseNs = Pacing.pauseNs(1 + doublings + sends++ / nodes.size(), rpc.random());
         pause(
                 nodes.size() > 1

@@ -16,6 +16,9 @@ public final class Congestion {
     /** A shorter queue is an ordinary batch, and is reported as none. */
     public static final long NOTICEABLE_NS = 10 * Scheduler.MS;
 
+    /** A failover is sent again after about this long. */
+    public static final long SWAMPED_NS = 40 * Scheduler.MS;
+
     /** A node counts as crowded for this long after the last queue that it reported should have gone. */
     private static final long MEMORY_NS = 2 * Scheduler.SECOND;
 
@@ -51,6 +54,7 @@ public final class Congestion {
         if (report != null) {
             // A queue that is served in bursts looks empty now and then, so good news is believed by halves.
             report.delayNs = Math.max(delayNs, (report.delayNs + delayNs) / 2);
+            report.swamped |= delayNs >= SWAMPED_NS;
             report.queuedAtNs = delayNs > 0 ? scheduler.nowNs() : report.queuedAtNs;
         }
     }
@@ -59,6 +63,14 @@ public final class Congestion {
     public long delayNs(int node, Priority priority) {
         Report report = reportOf(node, priority);
         return report == null ? 0 : report.delayNs;
+    }
+
+    /** Whether the node has reported a long wait, for requests of any kind, and has not been calm since. */
+    public boolean isSwamped(int node) {
+        return !reports.isEmpty()
+                && Priority.ALL.stream()
+                        .map(priority -> reportOf(node, priority))
+                        .anyMatch(report -> report != null && report.swamped);
     }
 
     /** How long a client's request may queue at a node. One that has not said is taken to be like the last that did. */
@@ -150,5 +162,6 @@ public final class Congestion {
     private static final class Report {
         long delayNs;
         long queuedAtNs;
+        boolean swamped;
     }
 }

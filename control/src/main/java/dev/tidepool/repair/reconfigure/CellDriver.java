@@ -14,6 +14,7 @@ import dev.tidepool.env.Scheduler;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Priority;
+import dev.tidepool.rpc.Rpc;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -24,8 +25,14 @@ public final class CellDriver {
     private final Driver driver;
     private final Replicas replicas;
     private final RosterView roster;
+    private final RoundGate reads;
 
-    public CellDriver(Driver driver, Replicas replicas, RosterView roster) {
+    /** Apart, so that no swap waits behind the reads of cells that do not answer. */
+    private final RoundGate swaps;
+
+    public CellDriver(Driver driver, Replicas replicas, RosterView roster, Rpc rpc) {
+        reads = new RoundGate(rpc);
+        swaps = new RoundGate(rpc);
         this.roster = roster;
         this.driver = driver;
         this.replicas = replicas;
@@ -48,7 +55,13 @@ public final class CellDriver {
     }
 
     void run(Route route, Action action, Consumer<@Nullable CellState> done) {
+        RoundGate gate = action instanceof Action.Reseat ? swaps : reads;
+        gate.enter(route.location().nodes(), ended -> submit(route, action, ended, done), () -> done.accept(null));
+    }
+
+    private void submit(Route route, Action action, Runnable ended, Consumer<@Nullable CellState> done) {
         driver.submit(route, new Request(action, Priority.BACKGROUND, TIMEOUT_NS), outcome -> {
+            ended.run();
             CellState state = outcome instanceof Outcome.Answered answered ? answered.state() : null;
             learn(state);
             done.accept(state);

@@ -47,7 +47,7 @@ class ReconfigurationTest {
                 node.health(),
                 node.replicas(),
                 new WaveGauge(node.rpc().scheduler()));
-        var cells = new CellDriver(node.driver(), node.replicas(), node.roster().view());
+        var cells = new CellDriver(node.driver(), node.replicas(), node.roster().view(), node.rpc());
         new Reconfiguration(
                         node.rpc(),
                         links,

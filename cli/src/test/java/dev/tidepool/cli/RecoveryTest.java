@@ -145,6 +145,11 @@ class RecoveryTest {
             assertThat(recordOf(yard, "alone").primary()).isEqualTo("barred:s2");
             yard.ok("init", folder.resolve("nodes.csv"), "--servers", folder.resolve("servers.csv"));
             assertThat(yard.ok("servers")).doesNotContain("s2");
+
+            Path later = folder.resolve("later");
+            yard.ok("backup", later);
+            yard.ok("delete alone");
+            assertThat(yard.ok("restore --trust-records", later)).contains("no copy: alone");
         }
     }
 

@@ -53,7 +53,7 @@ public final class ShardRebuild {
         return toSeal;
     }
 
-    /** The names that stay with their cell, although a later era made another for them that shows no sign of use. */
+    /** The names that stay with their cell, although another was made for them that shows no sign of use. */
     public List<String> contested() {
         return contested;
     }
@@ -81,7 +81,7 @@ public final class ShardRebuild {
             candidates = cells.stream()
                     .filter(cell -> !looksUnclaimed(cell, old, cells))
                     .toList();
-            if (candidates.size() < cells.size()) {
+            if (candidates.size() < cells.size() || areUnwrittenRivals(old, candidates)) {
                 contested.add(name);
             }
         }
@@ -108,6 +108,10 @@ public final class ShardRebuild {
         if (old.names(rival.cell()) || rival.wasUsed()) {
             return false;
         }
+        // A later volume of a name starts two epochs above the one before it, and a creation may share a restore's era.
+        if (cells.stream().anyMatch(cell -> cell.wasUsed() && epochOf(cell) == epochOf(rival))) {
+            return true;
+        }
         long earlierEra = decided(rival).record().epoch() - ERA_GAP;
         if (old.location() != null && cells.stream().noneMatch(cell -> old.names(cell.cell()))) {
             return old.epoch() < earlierEra;
@@ -116,6 +120,12 @@ public final class ShardRebuild {
                 .filter(cell -> old.names(cell.cell()) || (cell.wasUsed() && epochOf(cell) > old.epoch()))
                 .filter(cell -> !cell.deleted() && (!isSealed(cell) || isSealed(rival)))
                 .anyMatch(cell -> epochOf(cell) < earlierEra);
+    }
+
+    /** Only the lost shard knew which of two such cells won the name. */
+    private static boolean areUnwrittenRivals(CatalogEntry old, List<Wreck> cells) {
+        return cells.stream().noneMatch(cell -> cell.wasUsed() || old.names(cell.cell()))
+                && cells.stream().map(cell -> decided(cell).record()).distinct().count() > 1;
     }
 
     private static long epochOf(Wreck cell) {

@@ -168,6 +168,18 @@ class BarTest {
         assertThat(change(inventory::unbar, "s3").message()).endsWith("only copy: " + count);
     }
 
+    @Test
+    void aBarThatIsLiftedWhileItRunsDoesNotSayThatItHolds() {
+        var ended = new ArrayList<ServerChange>();
+        inventory.bar("s0", ended::add);
+        while (!roster.shutOut("s0")) {
+            pool.clock.runFor(MS / 10);
+        }
+        pool.change(new RosterChange().barServer("s0", false));
+        pool.within(60 * SECOND, () -> !ended.isEmpty());
+        assertThat(ended.get(0).status()).isEqualTo(Status.UNKNOWN);
+    }
+
     /** The caller loses its network at each point in turn. */
     @Test
     void aBarThatCannotListTheSoleCopiesDoesNotSayThatThereAreNone() {

@@ -16,6 +16,7 @@ import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.consensus.Ballot;
 import dev.tidepool.consensus.Vote;
 import dev.tidepool.member.Replica;
+import dev.tidepool.testing.KnownBug;
 import dev.tidepool.wire.Bytes;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -45,6 +46,26 @@ class ShardRebuildTest {
                 .isEqualTo(live.cell());
         assertThat(named(new ShardRebuild(wreck(emptyShard), List.of(wreck(written), wreck(unclaimed)))))
                 .isEqualTo(live.cell());
+    }
+
+    @Test
+    void norOneThatWasCreatedInItsEraAndWrittenTo() {
+        CellState created = batch(Transaction.put("s0", ERA, KEY, KEY)).applyTo(cell(1, "v", ERA));
+        assertThat(named(new ShardRebuild(wreck(emptyShard), List.of(wreck(created), wreck(unclaimed)))))
+                .isEqualTo(created.cell());
+    }
+
+    @Test
+    void aChoiceBetweenTwoUnwrittenCellsOfOneEpochIsReported() {
+        var elsewhere = CellState.first(2, SEATS, "v", new VolumeRecord(1, "s3", null));
+        var rebuild = new ShardRebuild(wreck(emptyShard), List.of(wreck(live), wreck(elsewhere)));
+        assertThat(rebuild.contested()).containsExactly("v");
+        KnownBug.expect(
+                "recover-tie-goes-to-killed-restore",
+                "the cell that had the name",
+                () -> assertThat(named(rebuild))
+                        .as("the cell that had the name")
+                        .isEqualTo(live.cell()));
     }
 
     @Test

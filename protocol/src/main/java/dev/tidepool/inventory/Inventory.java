@@ -160,7 +160,28 @@ public final class Inventory {
                                 standIn,
                                 "",
                                 new ArrayList<>(),
-                                sole -> then.accept(new ShutOut(server, enforced, unreached, report, sole)))));
+                                sole -> unlessLifted(
+                                        server,
+                                        unreached,
+                                        failed,
+                                        () -> then.accept(new ShutOut(server, enforced, unreached, report, sole))))));
+    }
+
+    /** An unbar that came meanwhile may have looked for the stand-in's volumes before it had them. */
+    private void unlessLifted(String server, Set<Integer> unreached, Consumer<ServerChange> lifted, Runnable then) {
+        if (!unreached.isEmpty()) {
+            then.run(); // The outcome is unknown already.
+            return;
+        }
+        editor.reader().fetchFresh(TIMEOUT_NS, fresh -> {
+            if (fresh && roster().shutOut(server)) {
+                then.run();
+            } else {
+                String doubt = fresh ? " was let back in while this ran" : " may have been let back in while this ran";
+                lifted.accept(ServerChange.of(
+                        ServerChange.Status.UNKNOWN, server + doubt + "; run it again, or unbar it again"));
+            }
+        });
     }
 
     private void evict(String evicted, String heir, UnaryOperator<Listing> search, Consumer<Eviction.Report> done) {

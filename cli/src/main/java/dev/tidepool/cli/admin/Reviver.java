@@ -174,9 +174,9 @@ public final class Reviver {
         } else if (creation.status() == Creation.Status.CREATED) {
             revived++;
             String primary = Objects.requireNonNull(route.record()).primary();
-            if (!primary.equals(volume.primary()) && Names.isStandIn(primary)) {
-                notes.add("no copy: " + volume.name() + " waits for " + volume.primary()
-                        + ", which is shut out; delete it before an `unbar`, unless its blocks are back");
+            if (Names.isStandIn(primary)) {
+                notes.add("no copy: " + volume.name() + " has the stand-in " + primary
+                        + "; delete it before an `unbar`, unless its blocks are back");
             }
         } else if (!creation.problem().isEmpty()) {
             problems.put(volume.name(), creation.problem());

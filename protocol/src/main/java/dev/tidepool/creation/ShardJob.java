@@ -13,6 +13,7 @@ import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.creation.Creation.Status;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
+import dev.tidepool.env.Scheduler;
 import dev.tidepool.roster.Protocol;
 import dev.tidepool.topology.Site;
 import java.util.ArrayList;
@@ -28,6 +29,10 @@ final class ShardJob {
 
     /** And also if its entry changed meanwhile, as each fence and each clean-up of an earlier cell makes it do. */
     private static final int MAX_TRIES = 16;
+
+    private static final int QUICK_TRIES = 4;
+    private static final long FIRST_PAUSE_NS = 25 * Scheduler.MS;
+    private static final long LONGEST_PAUSE_NS = 2 * Scheduler.SECOND;
 
     private static final String SHARD_FULL =
             "its catalog shard is full: the cluster was founded for fewer volumes than this";
@@ -266,8 +271,19 @@ final class ShardJob {
                     cell.order().done.accept(creation);
                 }
             }
-            run();
+            runAfterPause();
         });
+    }
+
+    /** The clean-up of a cell that lost can defeat the next one, so tries in quick succession could all lose. */
+    private void runAfterPause() {
+        if (open.isEmpty() || tries < QUICK_TRIES || tries == MAX_TRIES) {
+            run();
+        } else {
+            long pauseNs = Math.min(FIRST_PAUSE_NS << (tries - QUICK_TRIES), LONGEST_PAUSE_NS);
+            // Half of the time is kept for the next try.
+            shop.rpc().scheduler().after(Math.min(pauseNs, timeoutNs.getAsLong() / 2), this::run);
+        }
     }
 
     /** A refusal for want of room leaves a claim valid, so a late copy of it could yet win the name. */

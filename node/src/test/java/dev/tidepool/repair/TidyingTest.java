@@ -18,6 +18,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TidyingTest {
     private static final long STRAY = 42;
@@ -63,19 +65,35 @@ class TidyingTest {
     @Test
     void anAbandonedOfferIsFreedOnlyByDecidingItsGeneration() {
         List<Integer> members = pool.members(0);
-        int outsider = pool.running.keySet().stream()
-                .filter(node -> !members.contains(node))
-                .findFirst()
-                .orElseThrow();
-        pool.offer(outsider, new Offer(List.of(), List.of(pool.newest(cell))));
-        pool.within(
-                10 * SECOND,
-                () -> !Objects.requireNonNull(
-                                pool.at(outsider).node().replicas().get(cell))
-                        .hasOpenOffer());
+        int outsider = offerToAnOutsider();
+        pool.within(10 * SECOND, () -> !hasOpenOffer(outsider));
         assertThat(pool.newest(cell).generation()).isEqualTo(1);
         assertThat(pool.members(0)).isEqualTo(members);
         pool.within(90 * SECOND, () -> pool.holders(cell) == 7);
+    }
+
+    /** After the heal the cell answers a read while the outsider still takes its members for down. */
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4, 5, 6, 7, 8, 10, 12})
+    void andAlsoAfterACut(int seconds) {
+        int outsider = offerToAnOutsider();
+        pool.network.cut(node -> node == outsider, pool.members(0)::contains);
+        pool.clock.runFor(seconds * SECOND);
+        pool.network.heal();
+        pool.within(60 * SECOND, () -> !hasOpenOffer(outsider));
+    }
+
+    private int offerToAnOutsider() {
+        int outsider = pool.running.keySet().stream()
+                .filter(node -> !pool.members(0).contains(node))
+                .findFirst()
+                .orElseThrow();
+        pool.offer(outsider, new Offer(List.of(), List.of(pool.newest(cell))));
+        return outsider;
+    }
+
+    private boolean hasOpenOffer(int node) {
+        return Objects.requireNonNull(pool.at(node).node().replicas().get(cell)).hasOpenOffer();
     }
 
     @Test

@@ -116,6 +116,22 @@ class KeyedRequestsTest {
     }
 
     @Test
+    void noSuchVolumeHoldsForAServersRetryToo() {
+        write("v0", withKey(new Action.Delete()));
+        Request old = withKey(Transaction.put("s0", 1, KEY, KEY)).forServer("s0");
+        Outcome first = write("v0", old);
+        assertThat(first.reason()).isEqualTo(Outcome.Reason.GONE);
+        assertThat(create("v0", "s1", newKey())).isEqualTo(Creation.Status.CREATED);
+        Outcome retry = write("v0", old);
+        KnownBug.expect(
+                "server-404-turns-into-409",
+                "a definite answer was replaced",
+                () -> assertThat(first instanceof Outcome.NotApplied && retry instanceof Outcome.Answered)
+                        .as("a definite answer was replaced")
+                        .isFalse());
+    }
+
+    @Test
     void aServerThatWasAttachedBehindTheNodesBackIsServedAndADeposedOneFindsItsResult() {
         Request put = withKey(Transaction.put("s0", 1, KEY, KEY)).forServer("s0");
         Result first = result(write("v0", put));

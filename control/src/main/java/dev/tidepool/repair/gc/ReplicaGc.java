@@ -76,7 +76,9 @@ public final class ReplicaGc {
                 queue.add(RepairTask.FOLLOW_UP, state.cell());
                 done.run();
             } else if (now != null && now.hasOpenOffer() && now.seat(replicas.node()) == null) {
-                reconfigurer.fence(newest, done);
+                if (!reconfigurer.fence(newest, done)) {
+                    done.run();
+                }
             } else {
                 locations.publish(newest, published -> {}); // Its driver may have died before it could.
                 done.run();

@@ -129,7 +129,7 @@ Each page has the argument. No second reader has yet tried to refute it.
 | [two-old-disks](bugs/two-old-disks.md) | Two old disks in one cell give an epoch two primaries |
 | [vouch-for-old-disk](bugs/vouch-for-old-disk.md) | A vouch for an old disk gives an epoch two primaries |
 
-### Open, with no fix tried (18)
+### Open, with no fix tried (19)
 
 | page | bug |
 | --- | --- |
@@ -148,11 +148,12 @@ Each page has the argument. No second reader has yet tried to refute it.
 | [restore-under-slow-clock](bugs/restore-under-slow-clock.md) | A restore in place goes unnoticed after the clock was set back |
 | [rogue-holder-grants-twice](bugs/rogue-holder-grants-twice.md) | A server that breaks the protocol can have its own volume's epoch granted twice |
 | [rollout-passes-wrong-answers](bugs/rollout-passes-wrong-answers.md) | A rollout can pass a release that answers wrongly, and two can run at once |
+| [server-404-turns-into-409](bugs/server-404-turns-into-409.md) | A server's 404 turns into a refusal once the name is used again |
 | [slow-after-flood](bugs/slow-after-flood.md) | Some operations still wait for seconds after a flood |
 | [stolen-credential-lives-on](bugs/stolen-credential-lives-on.md) | Expiry does not always end a stolen credential |
 | [unexplained-on-the-fleet](bugs/unexplained-on-the-fleet.md) | Three results on the fleet were never explained |
 
-### Fixed in part (18)
+### Fixed in part (20)
 
 Each page says what is left.
 
@@ -171,13 +172,15 @@ Each page says what is left.
 | [resume-skips-slack](bugs/resume-skips-slack.md) | `rollout --resume` restarted a cell's fourth member |
 | [revoked-watch-goes-on](bugs/revoked-watch-goes-on.md) | A watch outlived the revocation of its credential or token |
 | [silent-node-blocks-bar](bugs/silent-node-blocks-bar.md) | One silent node keeps `bar` from succeeding (partly open) |
+| [slow-machine-stalls-renewal](bugs/slow-machine-stalls-renewal.md) | A zone's renewal did not end beside one slow machine |
+| [slow-node-stays-swamped](bugs/slow-node-stays-swamped.md) | A slow node that quorums need stayed swamped |
 | [small-faults](bugs/small-faults.md) | Six small mismatches between the API and its manual |
 | [unmounted-disk-passes-for-wiped](bugs/unmounted-disk-passes-for-wiped.md) | A disk that was mounted by hand, and is missing after a reboot, passes for wiped |
 | [unreadable-state-blocks-recovery](bugs/unreadable-state-blocks-recovery.md) | One state that throws stopped every recovery |
 | [up-starts-removed-nodes](bugs/up-starts-removed-nodes.md) | Removed nodes that started first granted promotes |
 | [watch-misses-deletion](bugs/watch-misses-deletion.md) | A watch followed the next volume of its name |
 
-### Fixed (125)
+### Fixed (124)
 
 | page | bug |
 | --- | --- |
@@ -211,6 +214,7 @@ Each page says what is left.
 | [drain-returns-too-soon](bugs/drain-returns-too-soon.md) | A drain ended before the new members had the state |
 | [drain-stuck-after-lost-packet](bugs/drain-stuck-after-lost-packet.md) | One lost datagram held up a later drain |
 | [drain-stuck-on-deleted](bugs/drain-stuck-on-deleted.md) | A node that missed a deletion could not be drained |
+| [drain-stuck-on-leaked-follow-up](bugs/drain-stuck-on-leaked-follow-up.md) | A drain stayed at its last replicas after cuts had healed |
 | [erase-deletes-other-clusters-key](bugs/erase-deletes-other-clusters-key.md) | `down --erase` deleted another cluster's key |
 | [error-in-sync-thread-hangs-disk](bugs/error-in-sync-thread-hangs-disk.md) | An unchecked error in the sync thread hung the disk for good |
 | [failed-create-applies-later](bugs/failed-create-applies-later.md) | A creation that had failed took effect later |
@@ -276,9 +280,7 @@ Each page says what is left.
 | [seeds-locks-nodes-out-of-file](bugs/seeds-locks-nodes-out-of-file.md) | `seeds` took the group's access from the cluster file |
 | [server-token-fences-catalog](bugs/server-token-fences-catalog.md) | A server's token could keep a name from being created |
 | [shorter-credential-ignored](bugs/shorter-credential-ignored.md) | An agent ignored a credential that expires sooner |
-| [slow-machine-stalls-renewal](bugs/slow-machine-stalls-renewal.md) | A zone's renewal did not end beside one slow machine |
 | [slow-names-hold-up-good-ones](bugs/slow-names-hold-up-good-ones.md) | Slow host names held up the good ones after a restart |
-| [slow-node-stays-swamped](bugs/slow-node-stays-swamped.md) | A slow node that quorums need stayed swamped |
 | [stale-drain-undoes-removal](bugs/stale-drain-undoes-removal.md) | `drain` or `undrain` brought a removed node back |
 | [stale-mark-voids-good-disks](bugs/stale-mark-voids-good-disks.md) | A stale mark voided a good log |
 | [stale-roster-issues-revoked](bugs/stale-roster-issues-revoked.md) | A credential was issued that had already been revoked |

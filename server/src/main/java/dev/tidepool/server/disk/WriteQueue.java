@@ -132,6 +132,7 @@ final class WriteQueue implements AutoCloseable {
         for (String name : List.copyOf(open.keySet())) {
             forget(name);
         }
+        watch.close();
     }
 
     private void perform(Write write) throws IOException {

@@ -19,6 +19,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 
 /** Judges one node's cells in one {@link Scenario}, a cell at a time. */
 final class Assessment {
@@ -27,9 +28,16 @@ final class Assessment {
     /** The cells that are left to a {@link Recheck}, by what they seem to need. */
     final Map<Prognosis, List<Long>> doubtful = new EnumMap<>(Prognosis.class);
 
+    /** The deleted cells that this member counts if the catalog still lists them, with their names. */
+    final Map<Long, String> deleted = new TreeMap<>();
+
+    /** The volumes that would lose every copy by this member's row, and that another member counts. */
+    final List<Long> endangered = new ArrayList<>();
+
     private final int self;
     private final RosterView roster;
     private final List<Scope> stopping;
+    private final boolean needsProof;
     private final Set<Integer> absent;
     private final Map<Integer, Map<Integer, Standing>> earlierByNode = new HashMap<>();
 
@@ -42,12 +50,21 @@ final class Assessment {
                 .forEach(old -> earlierByNode
                         .computeIfAbsent(old.node(), node -> new HashMap<>())
                         .put(old.incarnation(), old.standing()));
+        needsProof = !stopping.isEmpty() || earlierByNode.values().stream().anyMatch(Assessment::isSupposedLost);
+    }
+
+    private static boolean isSupposedLost(Map<Integer, Standing> standings) {
+        return standings.containsKey(Membership.NO_INCARNATION)
+                && standings.values().stream().allMatch(Standing.VOID::equals);
     }
 
     void judge(CellState state) {
         List<Seat> seats = state.membership().seats();
         CellHealth now = healthOf(seats, List.of());
         if (now.counter() < 0 || seats.get(now.counter()).node() != self) {
+            if (now.counter() >= 0 && losesAllCopies(state)) {
+                endangered.add(state.cell());
+            }
             return;
         }
         // This member may be behind, or the cell may be one that a creator gave up.
@@ -57,6 +74,26 @@ final class Assessment {
         } else {
             count(state);
         }
+    }
+
+    void judgeDeleted(CellState state) {
+        if (needsProof && isCountedBy(state, self)) {
+            deleted.put(state.cell(), state.name());
+        }
+    }
+
+    boolean isCountedBy(CellState state, int node) {
+        List<Seat> seats = state.membership().seats();
+        int counter = healthOf(seats, List.of()).counter();
+        return counter >= 0 && seats.get(counter).node() == node;
+    }
+
+    boolean losesAllCopies(CellState state) {
+        if (stopping.isEmpty() || state.isSystem() || state.deleted()) {
+            return false;
+        }
+        String secondary = state.record().secondary();
+        return stops(state.record().primary()) && (secondary == null || stops(secondary));
     }
 
     boolean answers(int node) {
@@ -104,12 +141,10 @@ final class Assessment {
     private void judgeVolume(CellState state, boolean commits) {
         impact.count(Count.VOLUMES);
         String secondary = state.record().secondary();
-        boolean primaryStops = stops(state.record().primary());
-        boolean secondaryStops = secondary == null ? primaryStops : stops(secondary);
-        boolean noCopyLeft = primaryStops && secondaryStops;
+        boolean noCopyLeft = losesAllCopies(state);
         if (noCopyLeft) {
             impact.count(Count.LOSE_ALL_COPIES);
-        } else if (primaryStops || secondaryStops) {
+        } else if (stops(state.record().primary()) || (secondary != null && stops(secondary))) {
             impact.count(commits ? Count.FAIL_OVER : Count.CANNOT_FAIL_OVER);
         } else if (!commits) {
             impact.count(Count.LOSE_QUORUM);

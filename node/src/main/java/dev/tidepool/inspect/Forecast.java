@@ -9,7 +9,7 @@ import java.util.List;
 
 /**
  * What stopping a part of the fleet would do, on top of all that is down already. The four counts of volumes do not
- * overlap.
+ * overlap, but for a volume whose members disagree on its copies.
  *
  * @param safe whether every volume keeps a copy, every cell keeps a quorum, and most nodes were heard, and every
  *     volume was counted

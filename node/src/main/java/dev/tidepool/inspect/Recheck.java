@@ -4,6 +4,7 @@ import dev.tidepool.catalog.CatalogClient;
 import dev.tidepool.catalog.Entries;
 import dev.tidepool.catalog.Page;
 import dev.tidepool.catalog.Shards;
+import dev.tidepool.cell.CatalogEntry;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Location;
 import dev.tidepool.env.Scheduler;
@@ -14,10 +15,13 @@ import dev.tidepool.recovery.Wreck;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.BoundedWork;
 import dev.tidepool.rpc.Priority;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +34,7 @@ final class Recheck {
 
     private static final int CELLS_AT_ONCE = 128;
     private static final int LOOK_UPS_AT_ONCE = 32;
+    private static final int NAMES_AT_ONCE = 64;
 
     private final Replicas replicas;
     private final CatalogClient catalog;
@@ -48,8 +53,43 @@ final class Recheck {
 
     /** Counts each of the assessment's doubtful cells as what it turns out to be. */
     void run(Runnable done) {
+        var copies = new MissedPromotes(replicas, seats, assessment);
         BoundedWork.over(
-                List.copyOf(assessment.doubtful.keySet()), 1, (seeming, next) -> check(seeming, 0, next), done);
+                List.copyOf(assessment.doubtful.keySet()),
+                1,
+                (seeming, next) -> check(seeming, 0, next),
+                () -> countHalfDeleted(() -> copies.count(done)));
+    }
+
+    /** A deletion that stopped halfway leaves its name in the catalog's total, where it would pass for a missed volume. */
+    private void countHalfDeleted(Runnable done) {
+        int shards = Math.max(1, Shards.count(roster));
+        var byShard = new TreeMap<Integer, List<String>>();
+        var batches = new ArrayList<List<String>>();
+        for (String name : new TreeSet<>(assessment.deleted.values())) {
+            int shard = Shards.keyOf(name) % shards;
+            List<String> batch = byShard.get(shard);
+            if (batch == null || batch.size() == NAMES_AT_ONCE) {
+                batch = new ArrayList<>();
+                byShard.put(shard, batch);
+                batches.add(batch);
+            }
+            batch.add(name);
+        }
+        BoundedWork.over(batches, LOOK_UPS_AT_ONCE, this::countListed, done);
+    }
+
+    private void countListed(List<String> names, Runnable done) {
+        catalog.lookUp(names, false, Priority.BACKGROUND, Inspector.PATIENCE_NS, reply -> {
+            Entries entries = reply.answer();
+            if (entries != null) {
+                entries.list().stream()
+                        .map(CatalogEntry::location)
+                        .filter(listed -> listed != null && assessment.deleted.containsKey(listed.cell()))
+                        .forEach(listed -> assessment.impact.count(Impact.Count.VOLUMES));
+            }
+            done.run();
+        });
     }
 
     private void check(Prognosis seeming, int from, Runnable done) {

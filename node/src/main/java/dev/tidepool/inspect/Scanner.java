@@ -100,10 +100,13 @@ final class Scanner implements Replicas.Listener {
             var assessment = new Assessment(self, roster, scenario);
             pass(
                     (state, seat) -> assessment.judge(asVotedFor(replicas, state)),
+                    assessment::judgeDeleted,
                     () -> rechecks.apply(assessment).run(() -> {
                         scans.remove(scenario);
                         // What a stop would do depends on where the copies are, too, and a loss on the catalog.
-                        if (scenario.stopping().isEmpty() && assessment.doubtful.isEmpty()) {
+                        if (scenario.stopping().isEmpty()
+                                && assessment.doubtful.isEmpty()
+                                && assessment.deleted.isEmpty()) {
                             last = new Finished(scenario, changes, assessment.impact);
                         }
                         waiters.forEach(waiter -> waiter.accept(assessment.impact));
@@ -131,7 +134,7 @@ final class Scanner implements Replicas.Listener {
         }
         long startedAt = seatChanges();
         var counts = new TreeMap<Integer, Long>();
-        pass((state, seat) -> counts.merge(seat.incarnation(), 1L, Long::sum), () -> {
+        pass((state, seat) -> counts.merge(seat.incarnation(), 1L, Long::sum), deleted -> {}, () -> {
             countedIn = trust.incarnation();
             seatsByIncarnation = counts;
             oldSeatsCountedAt = startedAt;
@@ -160,12 +163,14 @@ final class Scanner implements Replicas.Listener {
         waiters.add(waiter);
     }
 
-    private void pass(BiConsumer<CellState, Seat> visitor, Runnable done) {
+    private void pass(BiConsumer<CellState, Seat> visitor, Consumer<CellState> deleted, Runnable done) {
         Store.Visitor seated = (cell, row) -> {
             Replica replica = Replica.decode(row);
             CellState state = replica.state();
             Seat seat = replica.seat(self);
-            if (state != null && seat != null && !state.deleted() && !repair.isLeftover(cell)) {
+            if (state != null && seat != null && state.deleted()) {
+                deleted.accept(state);
+            } else if (state != null && seat != null && !repair.isLeftover(cell)) {
                 visitor.accept(state, seat);
             }
         };

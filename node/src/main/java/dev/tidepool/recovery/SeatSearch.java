@@ -1,7 +1,9 @@
 package dev.tidepool.recovery;
 
 import dev.tidepool.catalog.Page;
+import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
+import dev.tidepool.consensus.Vote;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.health.Health;
 import dev.tidepool.health.NodeState;
@@ -13,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 
 /**
@@ -37,6 +40,13 @@ public final class SeatSearch {
         }
     }
 
+    /**
+     * What each node has of one cell.
+     *
+     * @param held by node, with its pending vote applied
+     */
+    public record Rows(Map<Integer, CellState> held, List<Integer> answered) {}
+
     public SeatSearch(Rpc rpc, RosterView roster, Health health) {
         this.nodes = new RollCall(rpc, roster, PATIENCE_NS);
         this.health = health;
@@ -50,11 +60,21 @@ public final class SeatSearch {
 
     /** Does not stop at the first seat. {@code done} runs later, with all that was found of each cell, by its id. */
     public void gather(List<Page.Volume> cells, IntPredicate worthAsking, Consumer<Map<Long, Wreck>> done) {
+        exhaust(cells, worthAsking, trail -> trail.wreck, done);
+    }
+
+    /** The same, but it keeps the nodes' answers apart. */
+    public void compare(List<Page.Volume> cells, IntPredicate worthAsking, Consumer<Map<Long, Rows>> done) {
+        exhaust(cells, worthAsking, trail -> new Rows(trail.held, trail.answered), done);
+    }
+
+    private <T> void exhaust(
+            List<Page.Volume> cells, IntPredicate worthAsking, Function<Trail, T> view, Consumer<Map<Long, T>> done) {
         List<Trail> trails =
                 cells.stream().map(cell -> new Trail(cell, worthAsking, true)).toList();
-        var wrecks = new TreeMap<Long, Wreck>();
-        trails.forEach(trail -> wrecks.put(trail.wreck.cell(), trail.wreck));
-        nodes.rpc.scheduler().soon(() -> askNext(trails, unseated -> done.accept(wrecks)));
+        var found = new TreeMap<Long, T>();
+        trails.forEach(trail -> found.put(trail.wreck.cell(), view.apply(trail)));
+        nodes.rpc.scheduler().soon(() -> askNext(trails, unseated -> done.accept(found)));
     }
 
     private void askNext(List<Trail> open, Consumer<List<Unseated>> done) {
@@ -78,7 +98,7 @@ public final class SeatSearch {
         Consumer<Remnant> found = remnant -> {
             Trail trail = trails.get(remnant.cell());
             if (trail != null) {
-                trail.wreck.add(remnant);
+                trail.add(remnant);
             }
         };
         nodes.search(
@@ -93,6 +113,7 @@ public final class SeatSearch {
     private final class Trail {
         final Wreck wreck;
         final List<Integer> answered = new ArrayList<>();
+        final Map<Integer, CellState> held = new TreeMap<>();
         private final IntPredicate worthAsking;
         private final boolean exhaustive;
         private boolean begun;
@@ -101,6 +122,15 @@ public final class SeatSearch {
             this.worthAsking = worthAsking;
             this.exhaustive = exhaustive;
             wreck = new Wreck(cell.name(), cell.location());
+        }
+
+        void add(Remnant remnant) {
+            wreck.add(remnant);
+            CellState state = remnant.replica().state();
+            Vote vote = remnant.vote();
+            if (exhaustive && state != null) {
+                held.put(remnant.node(), vote == null ? state : vote.value().applyTo(state));
+            }
         }
 
         List<Integer> next() {

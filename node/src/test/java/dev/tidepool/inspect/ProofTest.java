@@ -3,6 +3,9 @@ package dev.tidepool.inspect;
 import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidepool.cell.Action;
+import dev.tidepool.driver.Outcome;
+import dev.tidepool.driver.Request;
 import dev.tidepool.node.Node;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.roster.RosterChange;
@@ -97,6 +100,48 @@ class ProofTest {
         assertThat(stopOfThree().cannotSee()).contains("No member counted 1 volume of the catalog.");
     }
 
+    /** A bare driver deletes the cell, and leaves its name in the catalog. */
+    @Test
+    void aDeletionThatStoppedHalfwayIsNoMissedVolume() {
+        pool.answer(0, new Action.Delete());
+        pool.run(0, new Action.Delete());
+        pool.clock.runFor(5 * SECOND);
+        assertThat(stopOfThree().volumes()).isEqualTo(VOLUMES);
+        assertThat(stopOfThree().safe()).isTrue();
+        assertThat(removalOfThree().isNothing()).isTrue();
+    }
+
+    @Test
+    void aDeletionThatEndedHidesNoMissedVolume() {
+        Outcome deleted =
+                pool.await(done -> seed().volumes().submit("v1", Request.of(new Action.Delete(), 2 * SECOND), done));
+        assertThat(deleted).isInstanceOf(Outcome.Answered.class);
+        pool.clock.runFor(5 * SECOND);
+        aVolumeThatNoMemberCountedIsNotSafe();
+    }
+
+    @Test
+    void aPromoteThatTheCountingMemberMissedLeavesASoleCopy() {
+        writeWithout(pool.members(0).subList(0, 3), new Action.Promote("s1", 1));
+        assertThat(stopOf(List.of(Scope.parse("server:s1"))).safe()).isFalse();
+        assertThat(stopOf(List.of(Scope.parse("server:s1"))).loseAllCopies()).isEqualTo(1);
+    }
+
+    @Test
+    void aMemberThatMissedTheAttachRaisesNoAlarm() {
+        pool.answer(0, new Action.Promote("s1", 1));
+        assertThat(stopOf(List.of(Scope.parse("server:s1"))).loseAllCopies()).isEqualTo(1);
+        writeWithout(pool.members(0).subList(1, 4), new Action.Attach("s1", 2, "s3"));
+        assertThat(stopOf(List.of(Scope.parse("server:s1"))).safe()).isTrue();
+    }
+
+    private void writeWithout(List<Integer> members, Action action) {
+        pool.network.cut(node -> node == -1, members::contains);
+        pool.answer(0, action);
+        pool.clock.runFor(10 * SECOND);
+        pool.network.heal();
+    }
+
     private void wipeBehindACut(int seconds) {
         int wiped = pool.id(0);
         List<Integer> others = ids(1, 7);
@@ -108,9 +153,12 @@ class ProofTest {
     }
 
     private Forecast stopOfThree() {
-        List<Scope> stopping = IntStream.range(1, 4)
+        return stopOf(IntStream.range(1, 4)
                 .mapToObj(node -> Scope.parse("node:n" + node))
-                .toList();
+                .toList());
+    }
+
+    private Forecast stopOf(List<Scope> stopping) {
         return Forecast.of(
                 stopping,
                 Roll.of(seed().roster().view()),

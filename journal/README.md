@@ -116,32 +116,33 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 
 Models found them all. Each page says which part was under test. The [README](../README.md#known-issues) describes the open ones for users.
 
-### Argued to be impossible to fix (6)
+### Argued to be impossible to fix (4)
 
-Each page has the argument. No second reader has yet tried to refute it.
+Each page has the argument. A second model tried to refute all but that about old releases.
 
 | page | bug |
 | --- | --- |
-| [agent-refusal-not-kept](bugs/agent-refusal-not-kept.md) | The retry of a server with no copy gets a later record |
-| [late-create-revives-volume](bugs/late-create-revives-volume.md) | A late `create` with no key brings a deleted volume back |
 | [old-release-keeps-its-faults](bugs/old-release-keeps-its-faults.md) | Programs of an earlier release keep its faults |
 | [resumed-node-forgets-votes](bugs/resumed-node-forgets-votes.md) | A node that is resumed from a snapshot of its memory forgets its votes |
 | [two-old-disks](bugs/two-old-disks.md) | Two old disks in one cell give an epoch two primaries |
 | [vouch-for-old-disk](bugs/vouch-for-old-disk.md) | A vouch for an old disk gives an epoch two primaries |
 
-### Open, with no fix tried (19)
+### Open, with no fix tried (22)
 
 | page | bug |
 | --- | --- |
+| [agent-refusal-not-kept](bugs/agent-refusal-not-kept.md) | The retry of a server with no copy gets a later record |
 | [cell-counts-lag](bugs/cell-counts-lag.md) | The metrics' counts of cells can be late or wrong |
 | [crash-loop-voids-oldest-seats](bugs/crash-loop-voids-oldest-seats.md) | 257 unclean starts void the seats of a log from before 0.4.0 |
 | [drain-passes-emptied-cell](bugs/drain-passes-emptied-cell.md) | A drain passes the members of a cell that all run on empty folders |
 | [forgotten-refusal-is-granted](bugs/forgotten-refusal-is-granted.md) | A refused keyed attach can be granted to a later try, after fast clocks |
 | [full-member-stops-growth](bugs/full-member-stops-growth.md) | One full member stops the growth of all its volumes |
 | [handshakes-share-a-thread](bugs/handshakes-share-a-thread.md) | TLS handshakes share the gateway's one thread |
+| [late-create-revives-volume](bugs/late-create-revives-volume.md) | A late `create` with no key brings a deleted volume back |
 | [lost-ticks-void-a-zone](bugs/lost-ticks-void-a-zone.md) | Disks that lose their last syncs void an idle zone |
 | [moving-shard-waits-for-heal](bugs/moving-shard-waits-for-heal.md) | A catalog shard whose move is cut takes no writes |
 | [operator-token-not-revocable](bugs/operator-token-not-revocable.md) | An operator's or monitor's token cannot be revoked |
+| [overwritten-segment-unnoticed](bugs/overwritten-segment-unnoticed.md) | A segment that is overwritten in place goes unnoticed |
 | [promote-unknown-on-healthy-cluster](bugs/promote-unknown-on-healthy-cluster.md) | A promote can end as unknown on a healthy cluster |
 | [reader-needs-members-to-meet](bugs/reader-needs-members-to-meet.md) | A reader can need the members to reach each other |
 | [rebooted-members-defer-attaches](bugs/rebooted-members-defer-attaches.md) | Rebooted members defer attaches until they reach three nodes (open) |
@@ -180,7 +181,7 @@ Each page says what is left.
 | [up-starts-removed-nodes](bugs/up-starts-removed-nodes.md) | Removed nodes that started first granted promotes |
 | [watch-misses-deletion](bugs/watch-misses-deletion.md) | A watch followed the next volume of its name |
 
-### Fixed (124)
+### Fixed (127)
 
 | page | bug |
 | --- | --- |
@@ -224,6 +225,7 @@ Each page says what is left.
 | [forecast-counts-quarantined-replica](bugs/forecast-counts-quarantined-replica.md) | `what-if` and `rollout` counted a quarantined replica as a voter |
 | [frozen-gateway-applies-twice](bugs/frozen-gateway-applies-twice.md) | A node whose clocks stood still applied a keyed write twice |
 | [full-shard-blocks-bar](bugs/full-shard-blocks-bar.md) | A full shard kept a server from being barred |
+| [half-deleted-blocks-safe](bugs/half-deleted-blocks-safe.md) | Deletions that stopped halfway blocked every rollout |
 | [hint-hides-moved-cell](bugs/hint-hides-moved-cell.md) | A former member with a failed disk hid a moved cell |
 | [init-again-adds-removed-server](bugs/init-again-adds-removed-server.md) | A repeated `init` brought a removed server back |
 | [keyed-attach-404-not-binding](bugs/keyed-attach-404-not-binding.md) | A keyed attach's 404 did not bind its other tries |
@@ -262,6 +264,7 @@ Each page says what is left.
 | [remove-takes-full-node](bugs/remove-takes-full-node.md) | `remove` took a node that held all its seats |
 | [removed-server-token](bugs/removed-server-token.md) | A revoked token worked at a node that had missed the revocation |
 | [repair-waits-out-storm](bugs/repair-waits-out-storm.md) | A dead node's seats took 13 s in a storm |
+| [replaced-segment-unnoticed](bugs/replaced-segment-unnoticed.md) | A backup unpacked over running nodes went unnoticed |
 | [restart-forgets-reboot](bugs/restart-forgets-reboot.md) | A witness that restarted denied that it had rebooted |
 | [restarted-node-forgets-its-cells](bugs/restarted-node-forgets-its-cells.md) | A node that restarted behind a cut could not find its own cells |
 | [restore-brings-back-removed-server](bugs/restore-brings-back-removed-server.md) | `restore` brought a removed server back |
@@ -301,6 +304,7 @@ Each page says what is left.
 | [watch-listener-deadlocks-in-a-wave](bugs/watch-listener-deadlocks-in-a-wave.md) | A listener that waited for a read hung every future in the JVM |
 | [way-back-takes-new-folder-for-copy](bugs/way-back-takes-new-folder-for-copy.md) | Release 0.4.0 took a folder that a later one had made for a copy |
 | [what-if-counts-wiped-node](bugs/what-if-counts-wiped-node.md) | `what-if` counted a wiped node as a voter |
+| [what-if-misses-sole-copy](bugs/what-if-misses-sole-copy.md) | `what-if` called it safe to stop a volume's only copy |
 | [whole-outlives-blocks](bugs/whole-outlives-blocks.md) | A copy's mark of being whole outlived its blocks |
 | [wiped-recruit-is-attached](bugs/wiped-recruit-is-attached.md) | The manual's re-mirroring attached a wiped server |
 | [wiped-server-unfences-old-primary](bugs/wiped-server-unfences-old-primary.md) | A wiped server let a deposed primary serve again |

@@ -5,6 +5,7 @@ import dev.tidepool.consensus.Standing;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.member.Replica;
 import dev.tidepool.store.DiskException;
+import dev.tidepool.store.DiskVerdict;
 import dev.tidepool.store.LogStore;
 import dev.tidepool.store.Store;
 import dev.tidepool.store.Table;
@@ -73,7 +74,7 @@ public final class Machine {
         return store != null;
     }
 
-    /** Whether its disk has ever gone back in time with no mark to show it. */
+    /** Whether its disk has ever gone back in time with no mark that proves it. */
     public boolean wasRolledBack() {
         return rolledBack;
     }
@@ -171,6 +172,7 @@ public final class Machine {
     /** An honest operator: says that the disk was never restored, if that is so. */
     public void vouch() {
         if (store != null && !rolledBack && port != null) {
+            world.trace.note("%d is vouched for", id);
             Trust vouchedFor = trust;
             port.loop.after(0, vouchedFor::vouch);
         }
@@ -188,6 +190,8 @@ public final class Machine {
     public void restore(boolean reboot) {
         if (backup != null) {
             alterDisk(reboot, disk -> disk.restore(backup));
+            // The mark of a later run or of another log exposes nothing, so the old rows are kept.
+            rolledBack |= store != null && (store.mayBeOld() || store.verdict() == DiskVerdict.NO_MARK);
         }
     }
 

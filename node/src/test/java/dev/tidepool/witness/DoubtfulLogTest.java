@@ -1,0 +1,40 @@
+package dev.tidepool.witness;
+
+import static dev.tidepool.env.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidepool.consensus.Standing;
+import dev.tidepool.repair.Pool;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A log that is restored under the mark of a later run is kept, so only its node's doubt stops it from voting. */
+class DoubtfulLogTest extends DiskStories {
+    @Test
+    void theDoubtOutlastsARebootAndAPlainVouchUntilTheWitnessesFindTheLogOld() {
+        pool = new Pool(1, 7, 7, 1, 5);
+        stopRepair();
+        int old = pool.id(0);
+        image(List.of(old));
+        pool.losePower(old);
+        pool.start(old);
+        pool.clock.runFor(5 * SECOND);
+        write(0);
+
+        pool.kill(old);
+        pool.storage(old).disk().restore(images.get(old));
+        pool.network.cut(node -> node != old, node -> node == old);
+        pool.start(old);
+        assertThat(pool.at(old).store().mayBeOld()).isTrue();
+        pool.clock.runFor(2 * SECOND);
+        pool.losePower(old);
+        pool.start(old);
+        pool.clock.runFor(2 * SECOND);
+        pool.at(old).node().diskCheck().vouch(false);
+        pool.clock.runFor(2 * SECOND);
+        assertThat(standingOfSeat(old)).isEqualTo(Standing.WITHHELD);
+
+        pool.network.heal();
+        pool.within(10 * SECOND, () -> standingOfSeat(old) == Standing.VOID);
+    }
+}

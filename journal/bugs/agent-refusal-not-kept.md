@@ -11,3 +11,10 @@ Storing the refusal is what [let any server stop a volume's writes](stranger-spo
 That answer now shows the record too.
 
 **Test.** `KeyedRequestsTest.aServerWithNoCopyGetsTheSameRecordInEachTry` and `aDeposedServersWriteWithNoEpochIsRefused`, both expected to fail.
+
+**The argument was refuted,** so a fix is possible. None has been built.
+A second model found that the first try leaves nothing only by choice: stored refusals did harm because they shared the holders' 64 receipts and their horizon.
+A cell could keep a second, bounded list with its own horizon for servers with no copy, with room set aside for its last few former copies, and write it at the lowest priority.
+A retry would then get the first record or `forgotten`, and a write with no epoch could be refused for good, since a late try meets that list even if its server is primary again.
+A flood would push out only other strangers' refusals, and could delay a newly attached server's keyed writes by at most the 2 s that a key may be ahead.
+It costs a new stored form, a slot and a sync for each such refusal, and a way for members to propose it for a credential that may not.

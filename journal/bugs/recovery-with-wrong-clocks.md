@@ -16,4 +16,11 @@ A random part could make a repeat unlikely, but the epoch would fall half of the
 **What cannot be fixed: copies.** Three survivors hold "epoch 1, primary s1, secondary s2". In one history the four lost members granted s1's promote, and in the other s2's.
 The survivors were cut off, and hold the same in both. Either choice loses blocks in one history. Only the storage servers know, so nothing changes until the operator names the copies.
 
-**Test.** `LimitsOfRecoveryTest` has the dropped copy as an expected failure, and `AgreedTimeTest` the clocks.
+**Test.** `LimitsOfRecoveryTest` has the dropped copy as an expected failure. No test shows a reused epoch.
+
+**An attempt to refute this** corrected it, and left it standing.
+A second model found two signals that the argument on epochs leaves out.
+The machine that runs the command has a clock too, which `NewEra` never compares with the nodes': refusing when it is over a minute ahead of them would catch nodes that are slow together.
+And the storage servers hold the lost cluster's epochs, which the operator already asks them for, so the new era could start well above a `last_epoch` that is corrected in the plan; today that column is not read.
+Neither helps if that machine is slow too and the servers that saw the later epochs are silent.
+For the copies, letting the servers claim each volume with their saved epochs fails in the same way, as a silent one may be the last primary.

@@ -21,3 +21,10 @@ For a whole cluster, take all seven disks back to T. Then no node knows, and eve
 [Five until renewed](../five-until-renewed.md) has the other options.
 
 **Tests.** `LimitsOfWitnessesTest.twoOldDisksGiveNoEpochTwice` and `norDoesAClusterThatIsRestoredFromImagesOfItsDisks`, expected failures.
+
+**An attempt to refute this** corrected it, and left it standing.
+A second model looked for a signal, and found none that always holds: witnesses outside the cell and `s1` may be as silent as nodes 3 and 4, and a drive's counter of writes or a TPM is missing or goes back with the image on many virtual machines.
+A vote that waits for a fifth node would leave a trace, but nodes 1 to 4 are a majority and must commit alone.
+A quorum of six after a reboot covers two old disks, but fails history A, and does nothing for a whole cluster.
+Epochs that are drawn from the clock after a reboot would keep the two primaries out of one epoch, but the dropped copy would still be granted, and the blocks that `s1` acknowledged would be lost.
+So the promise that no rule can keep in history B is that an acknowledged promote is never undone.

@@ -12,3 +12,10 @@ The empty start itself stays: the node sees just what it would see on a new disk
 **Cost.** Until the disk is mounted, the node counts as wiped, and repair replaces its seats.
 
 **Test.** `VerdictTest.aStartOnAnEmptyFolderDoesNotVoidTheRealOne`.
+
+**The argument was refuted,** so a fix is possible. None has been built.
+A second model found that the node does not see what it would on a new disk: a new disk is mounted, and a missing one is not.
+The node already notes its folder's mount point and refuses to start when nothing is mounted there, but keeps that note in the mark, which a reboot erases.
+A second copy on the root disk, or in the node's entry in the roster, would let `Mounts.missingAbove` refuse after a reboot too, while a new disk at the same point still rejoins unaided.
+The cost is one small file, which an operator who gives the disk up must delete, as with the mark today.
+The systemd unit already refuses this start if the folder is below the mount point, so the gap is in `node` and `up`.

@@ -13,3 +13,10 @@
 **Cost.** A line in the cluster file for each removed node, which 0.5.0 ignores.
 
 **Test.** `RecoveryTest.lostCellsAreReplacedAndTheirOldMajorityCannotComeBack`. `LimitsOfRecoveryTest` has the rest as an expected failure.
+
+**An attempt to refute this** corrected it, and left it standing.
+A second model tried a lease, by which a node votes only while it has lately heard from most of the cluster, and `remove --lost` waits that out.
+It is safe if clocks run true, but stops every majority that is merely cut off; and a wait at each start does the same, and misses nodes that never stopped.
+One rule keeps both promises: `recover` waits until every storage server has saved the removal, since the lost cell may have attached any of them.
+But one dead server then blocks recovery for good, unless the operator gives the same word for that server.
+Rotating the key does not close the case either, as the four nodes and the server still share the old one.

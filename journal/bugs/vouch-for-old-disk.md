@@ -17,3 +17,10 @@ If the operator runs it, or the standing vouch is on, the other copy is granted 
 The four nodes have the same bytes and hear the same messages in both. By default they wait. Without the vouch, history A would need a `recover`, which in history B can name the wrong copy too.
 
 **Test.** `LimitsOfWitnessesTest.norDoesAVouchForAnOldDisk`, an expected failure for each kind of vouch.
+
+**An attempt to refute this** corrected it, and left it standing.
+A second model tried having a vouch start a new era of epochs, as `recover` does.
+Four members would then commit and no epoch would have two primaries, but history B would still grant the dropped copy and lose the blocks that `s1` acknowledged.
+So the promise that no rule can keep there is that an acknowledged promote is never undone.
+A vouch could also ask the storage servers for their epochs, which would show history B whenever `s1` answers.
+That only narrows the case, since `s0` asks for a promote just when `s1` is silent, and waiting for `s1` fails history A.

@@ -104,6 +104,20 @@ class RivalsTest {
     }
 
     @Test
+    void soDoesOneThatWroteLongBeforeAtItsFirstTry() {
+        OneCell.Client writer = cell.client();
+        writer.run(PUT);
+        OneCell.Client far = farClient(900);
+        far.run(Transaction.READ);
+        far.submit(new Action.Promote("east", 1), outcome -> {});
+        cell.clock.runFor(600 * MS);
+        far.host.kill();
+        cell.clock.runFor(10 * SECOND);
+
+        assertThat(writer.run(Request.of(PUT, SECOND))).isInstanceOf(Outcome.Answered.class);
+    }
+
+    @Test
     void aBusyClientThatOnceAttachedLetsOtherWritersHaveTheirTurn() {
         OneCell.Client busy = cell.client();
         keepWriting(busy, 64, WRITE);

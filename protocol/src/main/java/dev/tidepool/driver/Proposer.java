@@ -316,7 +316,7 @@ final class Proposer {
         }
         var tally = new Tally(state, call::replyOf);
         if (tally.votedIn(accepting.vote().ballot())) {
-            route.hasDecided = true;
+            route.decided(rpc.scheduler().nowNs());
             decide(state, accepting.vote());
             nextRound();
         } else if (catchUpMembers(call)) {
@@ -385,12 +385,12 @@ final class Proposer {
     }
 
     /**
-     * A party that has decided nothing here is no busy writer, and may come with a new route in each try, as repair does.
-     * It must get past a dead rival within this one.
+     * A party that has lately decided nothing here is no busy writer, and may come with a new route in each try, as repair
+     * does. It must get past a dead rival within this one.
      */
     private long stoodNs(Ballot rival) {
         long stoodNs = route.stoodNs(rival, rpc.scheduler().nowNs());
-        return route.hasDecided || 2 * stoodNs < backlog.leftNs() ? stoodNs : Long.MAX_VALUE;
+        return route.wasBusy() || 2 * stoodNs < backlog.leftNs() ? stoodNs : Long.MAX_VALUE;
     }
 
     /** Nothing gets past a slot that has votes. Members with no room still vote for a failover, so it goes as one. */

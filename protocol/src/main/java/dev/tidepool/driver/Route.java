@@ -16,7 +16,7 @@ public final class Route {
     private @Nullable VolumeRecord record;
 
     // These outlast a proposer, since each try of a caller with a short timeout has a new one.
-    boolean hasDecided;
+    private long busyUntilNs = Long.MIN_VALUE;
     private long phaseNs;
     private Ballot rival = Ballot.NONE;
     private long rivalSinceNs;
@@ -97,6 +97,15 @@ public final class Route {
             rivalSinceNs = nowNs;
         }
         return nowNs - rivalSinceNs;
+    }
+
+    void decided(long nowNs) {
+        busyUntilNs = nowNs + DuelBackoff.MAX_GIVE_WAY_NS;
+    }
+
+    /** Whether this party had lately decided something here when it met the rival. */
+    boolean wasBusy() {
+        return rivalSinceNs < busyUntilNs;
     }
 
     long slot() {

@@ -181,7 +181,7 @@ Each page says what is left.
 | [up-starts-removed-nodes](bugs/up-starts-removed-nodes.md) | Removed nodes that started first granted promotes |
 | [watch-misses-deletion](bugs/watch-misses-deletion.md) | A watch followed the next volume of its name |
 
-### Fixed (128)
+### Fixed (129)
 
 | page | bug |
 | --- | --- |
@@ -211,6 +211,7 @@ Each page says what is left.
 | [cut-plan-restores-part](bugs/cut-plan-restores-part.md) | A plan that a full disk cut short restored a part |
 | [dead-deleter-stalls-credentials](bugs/dead-deleter-stalls-credentials.md) | A deleter that died halfway left calls under a credential unanswered |
 | [dead-neighbours-fill-send-buffer](bugs/dead-neighbours-fill-send-buffer.md) | A dead rack on the same subnet filled an agent's send buffer |
+| [dead-promote-fails-each-node-once](bugs/dead-promote-fails-each-node-once.md) | A dead promote failed a short write once at each node |
 | [drain-returns-at-once](bugs/drain-returns-at-once.md) | A node that had just started passed for drained |
 | [drain-returns-too-soon](bugs/drain-returns-too-soon.md) | A drain ended before the new members had the state |
 | [drain-stuck-after-lost-packet](bugs/drain-stuck-after-lost-packet.md) | One lost datagram held up a later drain |

@@ -18,7 +18,7 @@ These are simulated runs of 18 nodes on 6 cores, with 1,600 requests a second, o
 
 The second row also made the renewal of a crowded zone take 11.5 s in place of 7.
 
-**Cost.** Failovers share their cores with the repair of a death that falls in their storm. With two deaths and 13,000 seats, clients' p99 rose from 41 to 52 ms to about 80. A silent rack is held, so its own storm still meets no repair.
+**Cost.** Failovers share their cores with the repair of a death that falls in their storm. With two deaths and 13,000 seats, clients' p99 rose from 41 to 52 ms to about 80. That [misses a test's limit](storm-repair-slows-clients.md). A silent rack is held, so its own storm still meets no repair.
 
 **Still true.** Cores that are fuller than these make repair slower than 10 s.
 

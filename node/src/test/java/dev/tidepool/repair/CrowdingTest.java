@@ -5,6 +5,7 @@ import static dev.tidepool.repair.CrowdedPool.FAST_MESSAGE_NS;
 import static dev.tidepool.repair.CrowdedPool.SLOW_MESSAGE_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidepool.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 
 /** Repair by many nodes at once, on cores that it could fill, beside clients. All times are simulated. */
@@ -46,6 +47,20 @@ class CrowdingTest {
         assertThat(crowd.pool.census().swapped()).isGreaterThan(5_000);
         assertThat(course.busy().unanswered()).isZero();
         assertThat(course.busy().longerNs()).isLessThan(8 * course.calm().longerNs());
+    }
+
+    @Test
+    void theRepairOfTwoDeathsInAStormLeavesBusyCoresToClients() {
+        CrowdedPool crowd = new CrowdedPool(1, 18, 20_000, 3, 190_000).serve(1_600);
+        CrowdedPool.Course course = crowd.kill(2, 0, 15 * SECOND);
+        assertThat(crowd.pool.census().swapped()).isGreaterThan(2_000);
+        assertThat(course.busy().unanswered()).isZero();
+        KnownBug.expect(
+                "storm-repair-slows-clients",
+                "the clients' wait",
+                () -> assertThat(course.busy().longerNs())
+                        .as("the clients' wait")
+                        .isLessThan(8 * course.calm().longerNs()));
     }
 
     @Test

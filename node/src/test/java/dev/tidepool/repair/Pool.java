@@ -55,6 +55,7 @@ import org.jspecify.annotations.Nullable;
 public final class Pool {
     static final RepairSettings SETTINGS = new RepairSettings(10 * SECOND, 20 * SECOND, 60 * SECOND, 3_600 * SECOND);
     static final long HOLD_NS = 120 * SECOND;
+    static final long CENSUS_LAG_NS = 5 * SECOND;
     private static final HealthSettings HEALTH = new HealthSettings(HOLD_NS, 10 * SECOND);
 
     public final SimScheduler clock = new SimScheduler();
@@ -304,9 +305,15 @@ public final class Pool {
     /** Fails unless the cells are whole in time, and the census soon says so too. */
     public void becomesWholeWithin(long limitNs) {
         within(limitNs, this::whole);
-        within(
-                5 * SECOND,
-                () -> census().cellsWith(7) == cells() && census().cellsWithAtMost(6) == 0 && !census().counting());
+        within(CENSUS_LAG_NS, this::censusIsSettled);
+    }
+
+    boolean censusIsSettled() {
+        return allWholeIn(census()) && !census().counting();
+    }
+
+    boolean allWholeIn(Census census) {
+        return census.cellsWith(7) == cells() && census.cellsWithAtMost(6) == 0;
     }
 
     public void within(long limitNs, BooleanSupplier condition) {

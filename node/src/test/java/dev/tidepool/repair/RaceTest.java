@@ -8,6 +8,7 @@ import dev.tidepool.antientropy.SyncRequest;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.rpc.Priority;
+import dev.tidepool.testing.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -81,6 +82,36 @@ class RaceTest {
     }
 
     @Test
+    void theCensusSoonShowsARenewalInAStorm() {
+        var pool = new Pool(4, 12, 6, 1, 8_000);
+        storm(pool);
+        reboot(pool, List.copyOf(pool.running.keySet()));
+        Census soonAfter = censusSoonAfterRepair(pool, 11 * SECOND);
+        assertThat(pool.allWholeIn(soonAfter)).isTrue();
+        KnownBug.expect(
+                "census-trails-repair",
+                "still counting",
+                () -> assertThat(soonAfter.counting()).as("still counting").isFalse());
+    }
+
+    @Test
+    void theCensusSoonShowsARepairInAStormThoughACutLasts() {
+        var pool = new Pool(8, 8, 8, 1, 400);
+        storm(pool);
+        List<Integer> stalled = List.of(pool.id(0), pool.id(1), pool.id(2), pool.id(3), pool.id(4));
+        pool.network.cut(stalled::contains, node -> node == pool.id(6));
+        pool.kill(pool.id(7));
+        Census soonAfter = censusSoonAfterRepair(pool, 83 * SECOND);
+        assertThat(soonAfter.counting()).isFalse();
+        KnownBug.expect(
+                "census-trails-repair",
+                "whole cells count as whole",
+                () -> assertThat(pool.allWholeIn(soonAfter))
+                        .as("whole cells count as whole in %s", soonAfter)
+                        .isTrue());
+    }
+
+    @Test
     void deathsOneAfterAnotherInASmallZoneAreNoOutage() {
         var pool = new Pool(5, 18, 9, 3, 200);
         for (int inZone = 0; inZone < 5; inZone++) {
@@ -115,6 +146,16 @@ class RaceTest {
         pool.network.heal();
         pool.within(4 * SECOND, () -> pool.at(leaving).node().repair().census().seats() == 0);
         pool.becomesWholeWithin(0);
+    }
+
+    /** Fails unless the cells are whole by the limit, and the census says so soon after the limit. */
+    private static Census censusSoonAfterRepair(Pool pool, long limitNs) {
+        long endNs = pool.clock.nowNs() + limitNs + Pool.CENSUS_LAG_NS;
+        pool.within(limitNs, pool::whole);
+        pool.clock.runFor(Pool.CENSUS_LAG_NS);
+        Census soonAfter = pool.census();
+        pool.within(endNs - pool.clock.nowNs(), pool::censusIsSettled);
+        return soonAfter;
     }
 
     /** In such a way that their seats must be renewed. */

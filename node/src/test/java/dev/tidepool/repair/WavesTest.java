@@ -30,6 +30,18 @@ class WavesTest {
         assertThat(pool.census().swapped()).isZero();
         assertThat(pool.at(pool.id(0)).node().repair().pace().inStorm()).isTrue();
         pool.within(4 * SECOND, () -> noCellHas(pool.id(5)));
+        pool.becomesWholeWithin(0);
+    }
+
+    @Test
+    void aDeathIsRepairedInAStormWithLulls() {
+        pool.kill(pool.id(5));
+        for (long atMs : List.of(300, 4_900, 6_000, 9_800)) {
+            pool.clock.after(atMs * MS, () -> wave(volume -> true));
+        }
+        pool.clock.runFor(10 * SECOND);
+        assertThat(pool.at(pool.id(0)).node().repair().pace().inStorm()).isTrue();
+        pool.becomesWholeWithin(4 * SECOND);
     }
 
     @Test
@@ -64,6 +76,32 @@ class WavesTest {
     }
 
     @Test
+    void noCellIsLeftWithFourMembersByThreeDeathsInARow() {
+        keepWaving(volume -> true);
+        List<Integer> dead = List.of(pool.id(2), pool.id(5), pool.id(8));
+        for (int node : dead) {
+            pool.kill(node);
+            pool.clock.runFor(node == dead.get(2) ? 0 : 3 * SECOND);
+        }
+        assertThat(volumes(volume -> pool.members(volume).containsAll(dead))).isNotEmpty();
+        pool.within(
+                3_500 * MS,
+                () -> volumes(volume -> pool.members(volume).containsAll(dead)).isEmpty());
+    }
+
+    @Test
+    void noCellIsLeftWithFourMembersByThreeDeathsAtOnce() {
+        keepWaving(volume -> true);
+        pool.clock.runFor(6 * SECOND);
+        List<Integer> dead = List.of(pool.id(2), pool.id(5), pool.id(8));
+        dead.forEach(pool::kill);
+        assertThat(volumes(volume -> pool.members(volume).containsAll(dead))).isNotEmpty();
+        pool.within(
+                3_500 * MS,
+                () -> volumes(volume -> pool.members(volume).containsAll(dead)).isEmpty());
+    }
+
+    @Test
     void aDriverThatMeetsNoWaveLearnsOfItFromTheNodesThatDo() {
         int aside = pool.id(0);
         keepWaving(volume -> !pool.routes.get(volume).location().nodes().contains(aside));
@@ -72,8 +110,18 @@ class WavesTest {
         pool.clock.runFor(7 * SECOND);
         long swappedInStorm = pool.at(aside).node().repair().census().swapped();
         pool.within(6 * SECOND, () -> noCellHas(pool.id(5)));
+        pool.becomesWholeWithin(0);
         assertThat(swappedInStorm)
                 .isLessThan(pool.at(aside).node().repair().census().swapped() / 3);
+    }
+
+    @Test
+    void aDeathIsRepairedThoughOneDriverMeetsNoWave() {
+        int aside = pool.id(0);
+        keepWaving(volume -> !pool.routes.get(volume).location().nodes().contains(aside));
+        pool.kill(pool.id(5));
+        pool.clock.runFor(9 * SECOND);
+        pool.becomesWholeWithin(6 * SECOND);
     }
 
     @Test

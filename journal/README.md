@@ -127,12 +127,13 @@ Each page has the argument. A second model tried to refute all but that about ol
 | [two-old-disks](bugs/two-old-disks.md) | Two old disks in one cell give an epoch two primaries |
 | [vouch-for-old-disk](bugs/vouch-for-old-disk.md) | A vouch for an old disk gives an epoch two primaries |
 
-### Open, with no fix tried (22)
+### Open, with no fix tried (24)
 
 | page | bug |
 | --- | --- |
 | [agent-refusal-not-kept](bugs/agent-refusal-not-kept.md) | The retry of a server with no copy gets a later record |
 | [cell-counts-lag](bugs/cell-counts-lag.md) | The metrics' counts of cells can be late or wrong |
+| [census-trails-repair](bugs/census-trails-repair.md) | In a storm, the census is late to show that repair is done |
 | [crash-loop-voids-oldest-seats](bugs/crash-loop-voids-oldest-seats.md) | 257 unclean starts void the seats of a log from before 0.4.0 |
 | [drain-passes-emptied-cell](bugs/drain-passes-emptied-cell.md) | A drain passes the members of a cell that all run on empty folders |
 | [forgotten-refusal-is-granted](bugs/forgotten-refusal-is-granted.md) | A refused keyed attach can be granted to a later try, after fast clocks |
@@ -152,6 +153,7 @@ Each page has the argument. A second model tried to refute all but that about ol
 | [server-404-turns-into-409](bugs/server-404-turns-into-409.md) | A server's 404 turns into a refusal once the name is used again |
 | [slow-after-flood](bugs/slow-after-flood.md) | Some operations still wait for seconds after a flood |
 | [stolen-credential-lives-on](bugs/stolen-credential-lives-on.md) | Expiry does not always end a stolen credential |
+| [storm-repair-slows-clients](bugs/storm-repair-slows-clients.md) | The repair of two deaths in a storm slows clients too much |
 | [unexplained-on-the-fleet](bugs/unexplained-on-the-fleet.md) | Three results on the fleet were never explained |
 
 ### Fixed in part (20)

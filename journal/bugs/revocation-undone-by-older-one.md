@@ -6,7 +6,7 @@
 
 **Cause.** Entries merge by version, which counts an editor's writes. The entry that was written twice won, with its lower generation.
 
-**Fix.** A revocation's version is at least its generation, so the higher generation wins. Nodes of 0.5.0 merge it the same way. Commands of 0.5.0 still write low versions.
+**Fix.** A revocation's version is at least its generation, so the higher generation wins. Nodes of 0.5.0 merge it the same way. Commands of 0.5.0 still write low versions, which [needed a second fix](old-command-revocation-loses.md).
 
 **Cost.** None.
 

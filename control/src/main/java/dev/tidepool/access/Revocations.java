@@ -1,6 +1,5 @@
 package dev.tidepool.access;
 
-import dev.tidepool.env.Claims;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterListener;
 import dev.tidepool.roster.RosterView;
@@ -35,7 +34,7 @@ public final class Revocations {
     /** Ends all that the holders were issued so far. The time makes it count even if the editor lacks the last revocation. */
     public static RosterChange revoke(List<String> holders, long nowSeconds) {
         var change = new RosterChange();
-        holders.forEach(holder -> change.revoke(holder, Math.min(nowSeconds, Claims.MAX_GENERATION - (1 << 20))));
+        holders.forEach(holder -> change.revoke(holder, nowSeconds));
         return change;
     }
 

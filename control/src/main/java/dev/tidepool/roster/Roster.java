@@ -53,6 +53,7 @@ public final class Roster {
         });
         // Earlier releases wrote a removal with a version that can be beaten.
         view.followRemovals(node -> ledger.merge(List.of(RosterChange.removalEntry(node))));
+        RisingGenerations.keep(view);
         var peers = new Members(self.id(), this.seeds, view);
         gossip = new Gossip(rpc, dispatcher, RosterMethods.TOPIC, ledger, peers);
         freshness = new Freshness(self.id(), view);

@@ -103,6 +103,16 @@ class BarTest {
         assertThat(record()).isEqualTo(FIRST);
     }
 
+    /** A roster that was restored from files lacks the last revocation, whose generation was the time of day. */
+    @Test
+    void aRemovalEndsAGenerationThatTheRosterHasLost() {
+        pool.clock.runFor(10 * SECOND);
+        long lost = (pool.clock.nowNs() + pool.clock.wallOffsetNs()) / SECOND;
+        pool.clock.runFor(SECOND);
+        assertThat(change(inventory::remove, "s3").status()).isEqualTo(Status.OK);
+        assertThat(roster.generationOf("s3")).isGreaterThan(lost);
+    }
+
     /** The attach is decided at each point of the removal in turn. */
     @Test
     void noRemovalSucceedsBesideAnAttach() {

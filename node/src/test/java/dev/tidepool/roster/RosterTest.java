@@ -320,6 +320,27 @@ class RosterTest {
         assertThat(away.view().generationOf("hosts")).isEqualTo(200);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRevocationByAnEarlierReleaseOutlastsAnEarlierOneOfAHigherVersion(boolean restarted) {
+        cluster.founded(0, 0);
+        cluster.network.cut(node -> node > 0, node -> node > 0); // No gossip.
+        RosterView away = cluster.node(20).view();
+        away.ledger.merge(new RosterChange().revoke("hosts", 100).entries(away));
+        Member holder = cluster.node(10);
+        Entry later =
+                new RosterChange().revoke("hosts", 200).entries(holder.view()).get(0);
+        holder.view().ledger.merge(List.of(new Entry(later.key(), 1, later.value())));
+        if (restarted) {
+            cluster.clock.runFor(SECOND);
+            cluster.kill(holder);
+            cluster.start(holder.info(), holder.store());
+        }
+        cluster.network.heal();
+        assertThat(cluster.timeUntilAlike(30 * SECOND)).isNotNegative();
+        assertThat(cluster.running()).allMatch(node -> node.view().generationOf("hosts") == 200);
+    }
+
     @Test
     void aBarThatReachesEveryNodeBeatsAnEarlierUnbarThatFewHaveHeardOf() {
         cluster.founded(10, 0);

@@ -125,8 +125,7 @@ public final class Inventory {
      * comes to name it meanwhile is handed over as by a bar, and the status is then in use.
      */
     public void remove(String server, Consumer<ServerChange> done) {
-        Runnable remove = () ->
-                shutOut(server, new RosterChange().removeServer(server), done, ended -> done.accept(ended.asRemoval()));
+        Runnable remove = () -> shutOut(server, removal(server), done, ended -> done.accept(ended.asRemoval()));
         // A stale copy may show a removal of a server that is back, and has volumes.
         Runnable finish = () -> editor.reader().fetchFresh(TIMEOUT_NS, fresh -> {
             if (!fresh) {
@@ -142,6 +141,12 @@ public final class Inventory {
                 done,
                 () -> ifUnused(server, done, () -> ifUnused(Names.standInFor(server), done, remove)),
                 finish);
+    }
+
+    /** The time ends even a generation that the roster has lost, as in a restore from files. */
+    private RosterChange removal(String server) {
+        long nowSeconds = (rpc.scheduler().nowNs() + rpc.scheduler().wallOffsetNs()) / Scheduler.SECOND;
+        return new RosterChange().removeServer(server).revoke(server, nowSeconds);
     }
 
     /** Has the members veto the server, and then takes it out of every record. */

@@ -1,6 +1,7 @@
 package dev.tidepool.roster;
 
 import dev.tidepool.cell.Location;
+import dev.tidepool.env.Claims;
 import dev.tidepool.gossip.Entry;
 import dev.tidepool.roster.Kind.Server;
 import dev.tidepool.roster.Kind.Setting;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 /** What an operator wants changed. Bad names are refused at once, with {@link IllegalArgumentException}. */
 public final class RosterChange {
     private static final int MAX_SETTING_BYTES = 1_024;
+
+    /** Left for later revocations, however wrong a clock is. */
+    private static final int SPARE_GENERATIONS = 1 << 20;
 
     private final List<NodeInfo> nodes = new ArrayList<>();
     private final Map<String, NodeRole> roles = new LinkedHashMap<>();
@@ -85,7 +89,7 @@ public final class RosterChange {
 
     /** Ends all that the holder was issued so far. Its next generation is at least {@code least}. */
     public RosterChange revoke(String holder, long least) {
-        revoked.put(holder, least);
+        revoked.put(holder, Math.min(least, Claims.MAX_GENERATION - SPARE_GENERATIONS));
         enforced.add(Kind.SETTING.key(RosterView.revokedSetting(holder)));
         return this;
     }

@@ -15,4 +15,4 @@ Bars, unbars and the entries of removed servers are not affected: both releases 
 
 **Cost.** A node keeps one more number in memory for each revoked name.
 
-**Test.** `RosterTest.aRevocationByAnEarlierReleaseOutlastsAnEarlierOneOfAHigherVersion`.
+**Test.** `RosterTest.aRevocationByAnEarlierReleaseOutlastsAnEarlierOneOfAHigherVersion`. What is left is an expected failure: `RosterTest.aRevocationThatOnlyNodesOfAnEarlierReleaseHoldOutlastsAnEarlierOne`.

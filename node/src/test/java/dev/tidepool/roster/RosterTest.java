@@ -4,6 +4,7 @@ import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.gossip.Entry;
+import dev.tidepool.gossip.Ledger;
 import dev.tidepool.roster.SimCluster.Member;
 import dev.tidepool.testing.KnownBug;
 import dev.tidepool.testing.MemoryStore;
@@ -339,6 +340,22 @@ class RosterTest {
         cluster.network.heal();
         assertThat(cluster.timeUntilAlike(30 * SECOND)).isNotNegative();
         assertThat(cluster.running()).allMatch(node -> node.view().generationOf("hosts") == 200);
+    }
+
+    /** A bare copy merges as a node of 0.5.0 does. */
+    @Test
+    void aRevocationThatOnlyNodesOfAnEarlierReleaseHoldOutlastsAnEarlierOne() {
+        var old = new RosterView(new Ledger(Kind.GROUPS));
+        List<Entry> earlier = new RosterChange().revoke("hosts", 100).entries(old);
+        Entry later = new RosterChange().revoke("hosts", 200).entries(old).get(0);
+        old.ledger.merge(List.of(new Entry(later.key(), 1, later.value())));
+        old.ledger.merge(earlier);
+        KnownBug.expect(
+                "old-command-revocation-loses",
+                "the generation after the merge",
+                () -> assertThat(old.generationOf("hosts"))
+                        .as("the generation after the merge")
+                        .isEqualTo(200));
     }
 
     @Test

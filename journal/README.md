@@ -156,7 +156,7 @@ Each page has the argument. A second model tried to refute all but that about ol
 | [storm-repair-slows-clients](bugs/storm-repair-slows-clients.md) | The repair of two deaths in a storm slows clients too much |
 | [unexplained-on-the-fleet](bugs/unexplained-on-the-fleet.md) | Three results on the fleet were never explained |
 
-### Fixed in part (20)
+### Fixed in part (21)
 
 Each page says what is left.
 
@@ -166,6 +166,7 @@ Each page says what is left.
 | [back-restarts-unheard-nodes-at-once](bugs/back-restarts-unheard-nodes-at-once.md) | `rollout --back` restarted at once all nodes that it could not hear |
 | [keyed-promote-fast-clock](bugs/keyed-promote-fast-clock.md) | The retry of a granted promote was refused if its key was ahead |
 | [live-housekeeping-makes-copies](bugs/live-housekeeping-makes-copies.md) | A backup of running nodes, and a power cut, made good disks copies |
+| [old-command-revocation-loses](bugs/old-command-revocation-loses.md) | A revocation by a command of 0.5.0 lost to an earlier one |
 | [overloaded-without-overload](bugs/overloaded-without-overload.md) | Callers were told of an overload that was not there |
 | [plain-link-with-token](bugs/plain-link-with-token.md) | `up` printed a link that sent a token in the clear |
 | [recover-prefers-unclaimed-cell](bugs/recover-prefers-unclaimed-cell.md) | `recover catalog` gave live names to the cells of a killed `restore` |
@@ -183,7 +184,7 @@ Each page says what is left.
 | [up-starts-removed-nodes](bugs/up-starts-removed-nodes.md) | Removed nodes that started first granted promotes |
 | [watch-misses-deletion](bugs/watch-misses-deletion.md) | A watch followed the next volume of its name |
 
-### Fixed (129)
+### Fixed (130)
 
 | page | bug |
 | --- | --- |
@@ -261,6 +262,7 @@ Each page says what is left.
 | [recover-prefers-losing-vote-to-backup](bugs/recover-prefers-losing-vote-to-backup.md) | `recover` preferred a vote that lost to the backup's granted record |
 | [refused-attach-applies-later](bugs/refused-attach-applies-later.md) | An attach took effect after its repeat was refused |
 | [rejected-callback-loses-future](bugs/rejected-callback-loses-future.md) | A future never completed if its executor rejected the task |
+| [removal-revokes-too-little](bugs/removal-revokes-too-little.md) | After a restore from files, a removal left the server's credential working |
 | [remove-counts-copies](bugs/remove-counts-copies.md) | `remove --lost` counted copied folders as survivors |
 | [remove-counts-wiped-node](bugs/remove-counts-wiped-node.md) | `remove --lost` counted a wiped node as a survivor |
 | [remove-server-races-attach](bugs/remove-server-races-attach.md) | A removed server became a secondary |

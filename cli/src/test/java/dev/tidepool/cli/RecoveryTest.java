@@ -256,6 +256,53 @@ class RecoveryTest {
         }
     }
 
+    /** A mark alone leaves living cells that name the server, as a whole bar does with the cells of a killed creation. */
+    @Test
+    void aRecoveryLeavesNoLivingCellToABarredServer() throws IOException, InterruptedException {
+        try (var yard = new Yard(folder)) {
+            yard.ok("repair stop");
+            yard.startAtNewAddresses(8, 9, 10, 11);
+            Yard.await(
+                    "the new nodes",
+                    () -> Stream.of("n8", "n9", "n10", "n11")
+                            .allMatch(yard.run("status --all").out()::contains));
+            yard.createVolumes(40);
+            for (int i = 0; i < 40; i += 2) {
+                yard.ok("put v" + i + " k kept --server s1 --epoch 1");
+            }
+            markBarred(yard, "s1");
+            yard.ok("down --node n1,n2,n3,n4");
+            yard.awaitOk("remove --lost --accept-loss n1 n2 n3 n4");
+            Yard.await("the removal", () -> yard.run("recover catalog").exitCode() == Exit.UNHEALTHY);
+            yard.ok("seeds");
+
+            yard.ok("recover catalog --accept-loss");
+            String lost = yard.run("recover volumes").out();
+            List<String> living = Stream.iterate(0, i -> i < 40, i -> i + 1)
+                    .map(i -> "v" + i)
+                    .filter(name -> !lost.contains(name + ","))
+                    .toList();
+            assertThat(living).isNotEmpty();
+            for (String name : living) {
+                assertThat(recordOf(yard, name)).isEqualTo(new VolumeRecord(2, "s2", null));
+            }
+
+            markBarred(yard, "s2");
+            yard.ok("recover volumes --trust-records");
+            for (String name : living) {
+                assertThat(recordOf(yard, name).primary()).isEqualTo("barred:s2");
+                assertThat(yard.ok("get", name, "k").endsWith("kept"))
+                        .isEqualTo(Integer.parseInt(name.substring(1)) % 2 == 0);
+            }
+        }
+    }
+
+    private static void markBarred(Yard yard, String server) throws IOException {
+        try (var operator = new Operator(ClusterFile.read(yard.file))) {
+            operator.change(new RosterChange().barServer(server, true));
+        }
+    }
+
     @Test
     void lostCellsAreReplacedAndTheirOldMajorityCannotComeBack() throws IOException, InterruptedException {
         try (var yard = new Yard(folder)) {

@@ -22,6 +22,7 @@ public final class ShardRebuild {
 
     private final NavigableMap<Bytes, Bytes> entries = new TreeMap<>();
     private final List<Wreck> toSeal = new ArrayList<>();
+    private final List<Wreck> living = new ArrayList<>();
     private final List<String> contested = new ArrayList<>();
     private final List<String> crowdedOut = new ArrayList<>();
     private final long generation;
@@ -51,6 +52,11 @@ public final class ShardRebuild {
     /** The old shard, and each cell that does not get its name: a client with a route to one must get no answer. */
     public List<Wreck> toSeal() {
         return toSeal;
+    }
+
+    /** The cells that get their names and have their majority, so that no recovery of volumes will replace them. */
+    public List<Wreck> living() {
+        return living;
     }
 
     /** The names that stay with their cell, although another was made for them that shows no sign of use. */
@@ -97,6 +103,9 @@ public final class ShardRebuild {
         sizeBytes += growth;
         entries.put(key, after);
         cells.stream().filter(cell -> !entry.names(cell.cell())).forEach(toSeal::add);
+        cells.stream()
+                .filter(cell -> entry.names(cell.cell()) && !cell.isLost())
+                .forEach(living::add);
     }
 
     /**

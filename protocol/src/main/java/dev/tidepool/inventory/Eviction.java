@@ -1,10 +1,8 @@
 package dev.tidepool.inventory;
 
 import dev.tidepool.catalog.Entries;
-import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Amendment;
 import dev.tidepool.cell.Result;
-import dev.tidepool.cell.Verdict;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
@@ -12,7 +10,6 @@ import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.BoundedWork;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
-import dev.tidepool.topology.Names;
 import dev.tidepool.volumes.Volumes;
 import java.util.ArrayList;
 import java.util.List;
@@ -106,26 +103,10 @@ final class Eviction {
 
     private void handOver(String name, VolumeRecord record, Runnable then) {
         named = true;
-        boolean isPrimary = plan.evicted().equals(record.primary());
-        String other = isPrimary ? record.secondary() : record.primary();
-        if (other != null && !plan.shutOut().test(other)) {
-            submit(name, new Action.Promote(other, record.epoch()), granted -> {
-                handedOver += granted != null && granted.verdict() == Verdict.OK ? 1 : 0;
-                then.run();
-            });
-            return;
-        }
-        // Only the primary can attach. If that is another barred server, the volume goes to its stand-in.
-        String heir = isPrimary ? plan.heir() : Names.standInFor(record.primary());
-        submit(name, new Action.Attach(record.primary(), record.epoch(), heir), attached -> {
-            if (attached != null && attached.verdict() == Verdict.OK) {
-                submit(name, new Action.Promote(heir, attached.record().epoch()), promoted -> {
-                    inherited += promoted != null && promoted.verdict() == Verdict.OK ? 1 : 0;
-                    then.run();
-                });
-            } else {
-                then.run();
-            }
+        new Succession(volumes, plan.shutOut()).handOver(name, record, plan.evicted(), plan.heir(), taker -> {
+            handedOver += taker == Succession.Taker.OTHER_COPY ? 1 : 0;
+            inherited += taker == Succession.Taker.HEIR ? 1 : 0;
+            then.run();
         });
     }
 
@@ -146,10 +127,6 @@ final class Eviction {
                 then.run();
             });
         }
-    }
-
-    private void submit(String name, Action action, Consumer<@Nullable Result> then) {
-        submit(name, new Request(action, Priority.CLIENT, TIMEOUT_NS), then);
     }
 
     private void submit(String name, Request request, Consumer<@Nullable Result> then) {

@@ -1,5 +1,6 @@
 package dev.tidepool.roster;
 
+import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.gossip.Entry;
 import dev.tidepool.roster.Kind.Server;
 import dev.tidepool.roster.Kind.Setting;
@@ -41,6 +42,16 @@ public record ShutOuts(Map<String, String> settings, Map<String, Long> barVersio
 
     public boolean bars(String server) {
         return Boolean.parseBoolean(settings.get(RosterView.barSetting(server)));
+    }
+
+    /** Whether the record names a server that is barred or removed. */
+    public boolean touch(VolumeRecord record) {
+        String secondary = record.secondary();
+        return shutOut(record.primary()) || (secondary != null && shutOut(secondary));
+    }
+
+    private boolean shutOut(String server) {
+        return bars(server) || removals.containsKey(server);
     }
 
     /**

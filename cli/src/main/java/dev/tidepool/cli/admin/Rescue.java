@@ -51,6 +51,7 @@ public final class Rescue implements AutoCloseable {
     private final RollCall nodes;
     private final CopiedSeats copied = new CopiedSeats();
     private final Salvage salvage;
+    private final Clearance clearance;
     private @Nullable Turn turn;
 
     /** It can only look until it has {@link #takeTurn taken the turn}. */
@@ -59,6 +60,11 @@ public final class Rescue implements AutoCloseable {
         operator.fetchRoster();
         nodes = operator.equip(RollCall::new);
         salvage = new Salvage(nodes, copied);
+        clearance = new Clearance(operator);
+    }
+
+    public Clearance clearance() {
+        return clearance;
     }
 
     /** Shuts other recoveries out until this one is closed. Only what is found afterwards may be acted on. */
@@ -181,6 +187,8 @@ public final class Rescue implements AutoCloseable {
                     .forEach(name -> doubts.add(
                             "forgotten: " + name + ", as its shard is full; its creation was probably refused"));
             seal(rebuild.toSeal());
+            // A bar passes over a cell that has no name. So this comes before anyone can find the cell by its name.
+            clearance.clearCells(rebuild.living());
             requireTurn();
             // With the time at which this run began, so that a cell left by an earlier run can never overtake this one.
             long generation = rebuild.sealedGeneration() + era.nowUs();

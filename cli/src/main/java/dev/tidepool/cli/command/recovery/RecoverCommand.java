@@ -12,10 +12,12 @@ import dev.tidepool.cli.console.Exit;
 import dev.tidepool.cli.console.Progress;
 import dev.tidepool.csv.BadInputException;
 import dev.tidepool.recovery.Wreck;
+import dev.tidepool.roster.ShutOuts;
 import dev.tidepool.topology.Words;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -32,7 +34,7 @@ import picocli.CommandLine.Parameters;
         name = "recover",
         header = "Replace cells that have lost their majority for good. It can lose data.",
         description = {
-            "First start every node whose disk is left, and `remove` those whose disks are destroyed; every other node must answer. A cell with 4 surviving members is never touched. The survivors of the others stop voting, and a new cell takes over the newest state that any of them has. What only the lost members had confirmed is lost. A member on an old disk, or on a copied folder that no witness confirms, is no survivor, but its state is used. So this also revives a cluster that was restored from files.",
+            "First start every node whose disk is left, and `remove` those whose disks are destroyed; every other node must answer. A cell with 4 surviving members is never replaced, but is taken from barred and removed servers, as by `bar`. The survivors of the others stop voting, and a new cell takes over the newest state that any of them has. What only the lost members had confirmed is lost. A member on an old disk, or on a copied folder that no witness confirms, is no survivor, but its state is used. So this also revives a cluster that was restored from files.",
             "",
             "Recover the catalog before the volumes. Only one recovery can run at a time; after one that was killed, give --take-over. Exits with 5 while something stays lost.",
             "",
@@ -100,11 +102,12 @@ public final class RecoverCommand extends ClusterCommand {
 
     private int recoverCatalog(Rescue rescue, NavigableMap<Integer, Wreck> lost) throws InterruptedException {
         boolean acts = acceptLoss && !lost.isEmpty();
-        List<String> doubts = List.of();
+        var doubts = new ArrayList<String>();
         if (acts) {
             try (Progress progress = console.progress("shards rebuilt", lost.size())) {
-                doubts = rescue.rebuild(lost, progress::reach);
+                doubts.addAll(rescue.rebuild(lost, progress::reach));
             }
+            doubts.addAll(rescue.clearance().notes());
         }
         var text = new StringBuilder(
                 lost.size() + " catalog shards have lost their majority" + (acts ? ", and are rebuilt\n" : "\n"));
@@ -115,13 +118,21 @@ public final class RecoverCommand extends ClusterCommand {
         }
         doubts.forEach(doubt -> text.append(doubt + "\n"));
         console.result(text.toString(), Map.of("lost_shards", lost.keySet(), "rebuilt", acts, "doubts", doubts));
-        return acts || lost.isEmpty() ? Exit.OK : Exit.UNHEALTHY;
+        return (acts || lost.isEmpty()) && rescue.clearance().isComplete() ? Exit.OK : Exit.UNHEALTHY;
     }
 
     private int recoverVolumes(Operator operator, Rescue rescue, boolean acts, BackupFile.@Nullable Heading saved)
             throws InterruptedException {
-        Harvester.Gaps gaps =
-                new Harvester(operator, console).findSilent(READ_TIMEOUT, image -> copies.excuse(image.name()));
+        var harvester = new Harvester(operator, console);
+        ShutOuts shutOuts = harvester.shutOuts();
+        var toClear = new ArrayList<String>();
+        Harvester.Gaps gaps = harvester.findSilent(READ_TIMEOUT, image -> {
+            copies.excuse(image.name());
+            if (shutOuts.touch(image.record())
+                    || (saved != null && saved.shutOuts().touch(image.record()))) {
+                toClear.add(image.name());
+            }
+        });
         gaps.unread().forEach(volume -> copies.excuse(volume.name()));
         if (gaps.unlistedShards().isEmpty()) {
             copies.requireAllRowsIn("the catalog");
@@ -154,6 +165,12 @@ public final class RecoverCommand extends ClusterCommand {
             text.append(CopiesOptions.describe(tally, "recovered"));
             result.put("recovery", tally);
             whole &= tally.problems().isEmpty();
+        }
+        if (acts) {
+            rescue.clearance().clear(toClear);
+            rescue.clearance().notes().forEach(note -> text.append(note + "\n"));
+            result.put("hand_overs", rescue.clearance().notes());
+            whole &= rescue.clearance().isComplete();
         }
         int unnamed = losses.all().size() - chosen.size();
         if (unnamed > 0) {

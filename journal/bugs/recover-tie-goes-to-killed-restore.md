@@ -8,7 +8,7 @@
 
 **Fix.** An unwritten cell loses to a written one of the same epoch. A write shows that a cell had the name, and a later volume would start two epochs higher.
 
-**Still open.** Two unwritten cells of one epoch, such as a killed creation and its successor on other servers leave, differ only in what the lost shard knew. One is taken, and the name is now reported. Telling a cell that it has won its name would settle it, at a further round for each creation. That was not tried.
+**Still open.** Two unwritten cells of one epoch, such as a killed creation and its successor on other servers leave, differ only in what the lost shard knew. One is taken, and the name is now reported if their records or keys differ. Telling a cell that it has won its name would settle it, at a further round for each creation. That was not tried.
 
 **Cost.** None.
 

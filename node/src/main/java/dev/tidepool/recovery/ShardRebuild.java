@@ -134,7 +134,12 @@ public final class ShardRebuild {
     /** Only the lost shard knew which of two such cells won the name. */
     private static boolean areUnwrittenRivals(CatalogEntry old, List<Wreck> cells) {
         return cells.stream().noneMatch(cell -> cell.wasUsed() || old.names(cell.cell()))
-                && cells.stream().map(cell -> decided(cell).record()).distinct().count() > 1;
+                && cells.stream()
+                                .map(ShardRebuild::decided)
+                                .map(cell -> List.of(cell.record(), cell.keys()))
+                                .distinct()
+                                .count()
+                        > 1;
     }
 
     private static long epochOf(Wreck cell) {

@@ -69,6 +69,14 @@ class ShardRebuildTest {
     }
 
     @Test
+    void soIsOneBetweenCellsThatDifferOnlyInTheirKeys() {
+        var restored =
+                new CellState(2, 0, live.membership(), "v", live.record(), 0, false, written.keys(), live.receipts());
+        assertThat(new ShardRebuild(wreck(emptyShard), List.of(wreck(live), wreck(restored))).contested())
+                .containsExactly("v");
+    }
+
+    @Test
     void aLaterCellGetsTheNameOnAnySignThatItPassedOn() {
         CellState used = Batch.TAKEOVER.applyTo(unclaimed);
         List<List<Wreck>> histories = List.of(

@@ -9,7 +9,7 @@ import java.util.List;
 
 /** A node's side of {@link ServerSearch}: it answers others, and asks them about servers that its own copy lacks. */
 public final class ServerLookUp {
-    /** Any {@link Upload#COPIES} of them include one that saved a change, unless that many were silent at the time. */
+    /** The first nodes that a change is sent to. A search adds the later ones from its own list. */
     private static final int HOLDERS = 2 * Upload.COPIES - 1;
 
     private static final long TIMEOUT_NS = Scheduler.SECOND;
@@ -32,7 +32,7 @@ public final class ServerLookUp {
             then.run();
             return;
         }
-        new ServerSearch(rpc, missing.get(0), this::holders, node -> {}, finding -> {
+        new ServerSearch(rpc, missing.get(0), this::holders, roster.view()::nodes, node -> {}, finding -> {
                     Entry entry = finding.entry();
                     roster.view().ledger.merge(entry == null ? List.of() : List.of(entry));
                     learn(missing.subList(1, missing.size()), then);

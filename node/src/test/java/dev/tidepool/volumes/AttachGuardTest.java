@@ -128,6 +128,30 @@ class AttachGuardTest {
     }
 
     @Test
+    void aServerThatWasAddedBeyondACutIsNotRefused() {
+        run(client, Transaction.READ);
+        List<Integer> beyond = roster.nodeIds().stream()
+                .filter(node -> !members.contains(node) && !seeds.contains(node))
+                .skip(10)
+                .limit(4)
+                .toList();
+        pool.network.isolate(party -> beyond.contains(party) || (party < 0 && party != CLIENT));
+        var editor = new RosterEditor(pool.client, beyond, node -> {});
+        var change = new RosterChange().addServer("new", new Site("z0", "r3"));
+        assertThat(pool.<Boolean>await(done -> editor.apply(change, problem -> done.accept(problem == null))))
+                .isTrue();
+
+        Request attach = keyed(attach("new"));
+        Volumes member = pool.at(members.get(0)).node().volumes();
+        for (Volumes party : List.of(client, member)) {
+            Outcome outcome = pool.await(done -> party.submit("v0", attach, done));
+            assertThat(outcome).isNotInstanceOf(Outcome.Answered.class);
+        }
+        pool.network.heal();
+        assertThat(run(client, attach).record()).isEqualTo(new VolumeRecord(2, "s0", "new"));
+    }
+
+    @Test
     void aPartyThatKnowsNoNodeYetEndsItsAttachUnsent() {
         var lost = new Volumes(rpc, Contacts.among(List::of, roster::node, null));
         Outcome outcome = pool.await(done -> lost.submit("v0", Request.of(attach("s2"), SECOND), done));

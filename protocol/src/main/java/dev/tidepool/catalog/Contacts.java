@@ -14,6 +14,11 @@ public interface Contacts {
     /** A few nodes, best first; none if the party knows of none yet. It is asked again if they all stay silent. */
     List<Integer> toAsk(int shardKey, RandomGenerator random);
 
+    /** Every node that the party knows of, in the roster's order. */
+    default List<NodeInfo> knownNodes() {
+        return List.of();
+    }
+
     /** Hears of nodes that the party is about to send to, so that it can find addresses that it lacks. */
     default void met(int node) {}
 

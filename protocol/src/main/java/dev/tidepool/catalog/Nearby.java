@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -37,6 +38,11 @@ record Nearby(
             drawn.add(all.get(random.nextInt(all.size())));
         }
         return nearAndFar(drawn, labels, site).subList(0, Math.min(drawn.size(), MAX_CONTACTS));
+    }
+
+    @Override
+    public List<NodeInfo> knownNodes() {
+        return nodes.get().stream().map(labels::apply).filter(Objects::nonNull).toList();
     }
 
     @Override

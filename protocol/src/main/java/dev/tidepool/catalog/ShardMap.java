@@ -3,6 +3,7 @@ package dev.tidepool.catalog;
 import dev.tidepool.cell.Location;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.roster.RosterView;
+import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.topology.Site;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -46,6 +47,11 @@ public final class ShardMap implements Contacts {
             return Contacts.among(roster::nodeIds, roster::node, site).toAsk(shardKey, random);
         }
         return inOrder(location, random);
+    }
+
+    @Override
+    public List<NodeInfo> knownNodes() {
+        return roster.nodes();
     }
 
     @Override

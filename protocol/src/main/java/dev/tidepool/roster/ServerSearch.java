@@ -7,6 +7,7 @@ import dev.tidepool.roster.RosterMethods.ServerName;
 import dev.tidepool.roster.RosterMethods.ServerReply;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
+import dev.tidepool.topology.NodeInfo;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds out whether the cluster has a storage server that takes copies. Any node's yes will do. A no may
- * be stale, so it takes most of the nodes that every change is saved on first.
+ * be stale, so it takes all but three of the nodes that a change can be confirmed on.
  */
 public final class ServerSearch implements Rpc.Listener<ServerReply> {
     /** After a rack's death, up to three of a cell's members are silent. Two rounds then reach a live one. */
@@ -38,6 +39,7 @@ public final class ServerSearch implements Rpc.Listener<ServerReply> {
     private final Rpc.Exchange<ServerName, ServerReply> exchange;
     private final ServerName question;
     private final Supplier<List<Integer>> contacts;
+    private final Supplier<List<NodeInfo>> known;
     private final IntConsumer onMet;
     private final Consumer<Finding> done;
     private final ArrayDeque<Integer> unasked = new ArrayDeque<>();
@@ -52,12 +54,21 @@ public final class ServerSearch implements Rpc.Listener<ServerReply> {
     /** With no entry, and not {@code absent}, too few nodes could say. A hint above 0 says that they were busy. */
     public record Finding(@Nullable Entry entry, boolean absent, long retryAfterNs) {}
 
-    /** {@code contacts} are any nodes, best first. {@code onMet} hears of others that are about to be asked. */
+    /**
+     * {@code contacts} are any nodes, best first, and {@code known} all that the party knows of. {@code onMet} hears of
+     * those that are about to be asked.
+     */
     public ServerSearch(
-            Rpc rpc, String server, Supplier<List<Integer>> contacts, IntConsumer onMet, Consumer<Finding> done) {
+            Rpc rpc,
+            String server,
+            Supplier<List<Integer>> contacts,
+            Supplier<List<NodeInfo>> known,
+            IntConsumer onMet,
+            Consumer<Finding> done) {
         this.scheduler = rpc.scheduler();
         this.question = new ServerName(server);
         this.contacts = contacts;
+        this.known = known;
         this.onMet = onMet;
         this.done = done;
         this.exchange = rpc.open(RosterMethods.FIND_SERVER, Priority.CLIENT, this);
@@ -110,7 +121,10 @@ public final class ServerSearch implements Rpc.Listener<ServerReply> {
     }
 
     private void turnTo(List<Integer> first) {
-        holders = first;
+        // An upload passes over silent nodes, so its copies may all lie beyond the first.
+        holders = Upload.order(first, known.get()).stream()
+                .limit(Upload.MAX_NODES_TRIED)
+                .toList();
         holders.forEach(onMet::accept);
         long nowNs = scheduler.nowNs();
         deadlineNs = nowNs + Math.min(HOLDERS_PATIENCE_NS, (deadlineNs - nowNs) / 2);
@@ -146,7 +160,7 @@ public final class ServerSearch implements Rpc.Listener<ServerReply> {
                 .toList();
     }
 
-    /** A majority would do if at most three holders missed the change. Hearing them all covers more. */
+    /** Hearing them all also covers a change whose other copies were lost. */
     private void concludeIfAllHeard() {
         if (unheardHolders().isEmpty()) {
             conclude();
@@ -154,7 +168,8 @@ public final class ServerSearch implements Rpc.Listener<ServerReply> {
     }
 
     private void conclude() {
-        boolean absent = holders.stream().filter(lacking::contains).count() >= Upload.COPIES;
+        long denials = holders.stream().filter(lacking::contains).count();
+        boolean absent = denials >= Upload.COPIES && holders.size() - denials < Upload.COPIES;
         end(new Finding(null, absent, absent ? 0 : hintNs));
     }
 

@@ -70,7 +70,7 @@ final class AttachGuard {
                 unsent.accept(finding.retryAfterNs());
             } else {
                 askStanding(name, server, deadlineNs, standing -> {
-                    if (finding.absent()) {
+                    if (finding.absent() && standing != ServerStanding.ADMITTED) {
                         found.accept(standing == ServerStanding.BARRED ? Verdict.BARRED : Verdict.NO_SUCH_SERVER);
                     } else if (standing != null && standing != ServerStanding.UNKNOWN) {
                         found.accept(Verdict.OK); // It exists, and members veto it if it is barred.
@@ -83,7 +83,8 @@ final class AttachGuard {
                 });
             }
         };
-        new ServerSearch(rpc, server, () -> toAsk(name), contacts::met, decide).start(leftNs(deadlineNs));
+        new ServerSearch(rpc, server, () -> toAsk(name), contacts::knownNodes, contacts::met, decide)
+                .start(leftNs(deadlineNs));
     }
 
     /** A search does not tell a barred server from an unknown one. */

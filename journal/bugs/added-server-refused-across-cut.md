@@ -11,7 +11,7 @@ The asking party adds the later nodes from its own list. A longer list in the re
 
 **Cost.** While 4 or more of those nodes are silent, as when a zone is down, an attach of a mistyped server ends as `no_majority`. A name that the first node lacks is sought on up to 64 nodes instead of 7.
 
-**What is left.** These were read from the code, not run. Clients and nodes of 0.5.0 keep the old rule. The search also misses copies on nodes that it does not ask:
-those that joined beyond the cut, and, in a cluster of over 64 nodes, an operator's seeds that are not among the first 64.
+**What is left.** Clients and nodes of 0.5.0 keep the old rule. The search also misses copies on nodes that it does not ask:
+those that joined beyond the cut (read from the code, not run), and, in a cluster of over 64 nodes, an operator's seeds that are not among the first 64.
 
-**Test.** `AttachGuardTest.aServerThatWasAddedBeyondACutIsNotRefused`.
+**Test.** `AttachGuardTest.aServerThatWasAddedBeyondACutIsNotRefused`. `aServerThatWasAddedThroughTheLastNodesOfALargeClusterIsNotRefused` is an expected failure.

@@ -26,6 +26,7 @@ import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.RequestCount;
 import dev.tidepool.rpc.Rpc;
+import dev.tidepool.testing.KnownBug;
 import dev.tidepool.testing.SimHost;
 import dev.tidepool.topology.Site;
 import java.util.ArrayList;
@@ -149,6 +150,27 @@ class AttachGuardTest {
         }
         pool.network.heal();
         assertThat(run(client, attach).record()).isEqualTo(new VolumeRecord(2, "s0", "new"));
+    }
+
+    @Test
+    void aServerThatWasAddedThroughTheLastNodesOfALargeClusterIsNotRefused() {
+        var large = new Pool(1, 84, 7, 1, 1);
+        Node member = large.at(large.members(0).get(0)).node();
+        List<Integer> beyond = member.roster().view().nodeIds().stream()
+                .skip(72)
+                .filter(node -> !large.members(0).contains(node))
+                .limit(4)
+                .toList();
+        large.network.isolate(party -> beyond.contains(party) || party < 0);
+        var editor = new RosterEditor(large.client, beyond, node -> {});
+        var change = new RosterChange().addServer("new", new Site("z0", "r3"));
+        assertThat(large.<Boolean>await(done -> editor.apply(change, problem -> done.accept(problem == null))))
+                .isTrue();
+        Outcome outcome = large.await(done -> member.volumes().submit("v0", keyed(attach("new")), done));
+        KnownBug.expect(
+                "added-server-refused-across-cut",
+                "NO_SUCH_SERVER",
+                () -> assertThat(outcome).isNotInstanceOf(Outcome.Answered.class));
     }
 
     @Test

@@ -18,3 +18,5 @@ A cell could keep a second, bounded list with its own horizon for servers with n
 A retry would then get the first record or `forgotten`, and a write with no epoch could be refused for good, since a late try meets that list even if its server is primary again.
 A flood would push out only other strangers' refusals, and could delay a newly attached server's keyed writes by at most the 2 s that a key may be ahead.
 It costs a new stored form, a slot and a sync for each such refusal, and a way for members to propose it for a credential that may not.
+
+The soak excuses this only for agents, and its judge was left as it is. So it now fails on this bug: 41 times in 135,366 calls, in a run of 15 minutes that broke nothing else.

@@ -14,6 +14,7 @@ import dev.tidepool.clock.ClusterClock;
 import dev.tidepool.creation.Creation;
 import dev.tidepool.creation.Creator;
 import dev.tidepool.creation.NewVolume;
+import dev.tidepool.driver.Driver;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.node.Node;
@@ -129,6 +130,19 @@ class KeyedRequestsTest {
                 () -> assertThat(first instanceof Outcome.NotApplied && retry instanceof Outcome.Answered)
                         .as("a definite answer was replaced")
                         .isFalse());
+    }
+
+    @Test
+    void aNameWhoseDeleterDiedHalfwayIsCreatedUnderAKey() {
+        var deleter = new Driver(pool.client, (lost, priority) -> {});
+        Outcome deleted =
+                pool.await(done -> deleter.submit(pool.routes.get(0), Request.of(new Action.Delete(), SECOND), done));
+        assertThat(result(deleted).verdict()).isEqualTo(Verdict.OK);
+        Creation.Status status = create("v0", "s1", newKey());
+        KnownBug.expect(
+                "keyed-create-fails-on-half-deleted",
+                "UNKNOWN",
+                () -> assertThat(status).isEqualTo(Creation.Status.CREATED));
     }
 
     @Test

@@ -127,7 +127,7 @@ Each page has the argument. A second model tried to refute all but that about ol
 | [two-old-disks](bugs/two-old-disks.md) | Two old disks in one cell give an epoch two primaries |
 | [vouch-for-old-disk](bugs/vouch-for-old-disk.md) | A vouch for an old disk gives an epoch two primaries |
 
-### Open, with no fix tried (24)
+### Open, with no fix tried (25)
 
 | page | bug |
 | --- | --- |
@@ -139,6 +139,7 @@ Each page has the argument. A second model tried to refute all but that about ol
 | [forgotten-refusal-is-granted](bugs/forgotten-refusal-is-granted.md) | A refused keyed attach can be granted to a later try, after fast clocks |
 | [full-member-stops-growth](bugs/full-member-stops-growth.md) | One full member stops the growth of all its volumes |
 | [handshakes-share-a-thread](bugs/handshakes-share-a-thread.md) | TLS handshakes share the gateway's one thread |
+| [keyed-create-fails-on-half-deleted](bugs/keyed-create-fails-on-half-deleted.md) | A keyed creation of a half-deleted name ends as unknown |
 | [late-create-revives-volume](bugs/late-create-revives-volume.md) | A late `create` with no key brings a deleted volume back |
 | [lost-ticks-void-a-zone](bugs/lost-ticks-void-a-zone.md) | Disks that lose their last syncs void an idle zone |
 | [moving-shard-waits-for-heal](bugs/moving-shard-waits-for-heal.md) | A catalog shard whose move is cut takes no writes |

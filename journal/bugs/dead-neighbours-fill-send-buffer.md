@@ -13,3 +13,7 @@ A larger buffer needs the operator, and only raises the number of dead that it t
 **Cost.** A look in a table for each request and reply, and a system call for each message to a silent node. A burst that fills the buffer within the first 100 ms of silence still costs up to 3 s.
 
 **Test.** `SilencesTest`.
+
+**Still open.** The kernel refused no send in two runs. But the slowest promote took 0.4 s in one, and 1.3 s in the other, on a busy machine.
+The likely cause is the fix itself: a message that expects no reply also makes a living node count as silent, so its next request can be held back.
+`SilencesTest.aLivingNodeThatWasLastSentAMessageWithNoReplyIsNotHeldBack` is the expected failure.

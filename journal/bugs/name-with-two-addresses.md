@@ -11,3 +11,6 @@
 **Cost.** None for a name with one address.
 
 **Test.** `AddressBookTest.ofTwoAddressesTheOneThatAnswersStaysInUse`.
+
+**Still open.** In a second run all 100 promotes were granted, but `status` called 4 of 9 nodes silent. A new process uses the first address for a second, and then chance has too few tries before the survey ends.
+Sending to every address until one has answered should cure that. `AddressBookTest.bothAreTriedAtOnceWhileNeitherHasAnswered` is the expected failure.

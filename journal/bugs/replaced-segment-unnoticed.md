@@ -7,7 +7,7 @@ After a clean restart they set their logs aside, and all 1,264 cells were lost.
 
 **Cause.** `FileWatch` knew a segment by its inode number. `tar` deletes a file and makes it anew, and ext4 gives the new file the number that was just freed.
 
-**Fix.** The node keeps every watched segment open, so no other file can get its number. A write into the same file is [still not noticed](overwritten-segment-unnoticed.md).
+**Fix.** The node keeps every watched segment open, so no other file can get its number. A write into the same file was [another bug](overwritten-segment-unnoticed.md).
 
 **Cost.** One file descriptor for each segment of 1 MiB. They count towards the limit at which a node is full.
 

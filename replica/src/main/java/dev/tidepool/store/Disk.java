@@ -32,7 +32,7 @@ public interface Disk {
     /**
      * Syncs the writes since the last sync began, and the names of new files. Only one runs at a time. After a
      * failure those writes may be lost although they can still be read, and no later sync saves them. It fails with a
-     * {@link LostFileException} if a segment is no longer in the folder.
+     * {@link LostFileException} if a segment is no longer in the folder, or no longer holds what was synced.
      *
      * @param position how much of the log is synced if this succeeds
      */

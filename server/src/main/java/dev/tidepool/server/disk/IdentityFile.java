@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Puts the identity file back under a running node. Its {@link SyncedPosition} makes it look old to a cleaner. */
@@ -24,9 +25,10 @@ final class IdentityFile {
     /** The first call reads the file. */
     void keep() throws IOException {
         Path file = folder.resolve(LogStore.IDENTITY_FILE);
-        if (Files.exists(file)) {
-            contents = contents == null ? Files.readAllBytes(file) : contents;
-        } else if (contents != null) {
+        byte[] found = Files.exists(file) ? Files.readAllBytes(file) : null;
+        if (contents == null) {
+            contents = found;
+        } else if (!Arrays.equals(contents, found)) {
             Path next = folder.resolve(LogStore.IDENTITY_FILE + ".new");
             Files.write(next, contents, CREATE, WRITE, TRUNCATE_EXISTING, SYNC);
             Files.move(next, file, StandardCopyOption.ATOMIC_MOVE);

@@ -20,7 +20,6 @@ final class SegmentList {
     private static final String FILE = "store.inodes";
 
     private final Path folder;
-    private Set<Path> listed = Set.of();
 
     SegmentList(Path folder) {
         this.folder = folder;
@@ -34,34 +33,23 @@ final class SegmentList {
         return found;
     }
 
-    /** Writes only if files have come or gone. */
+    /** Writes only if the list is out of date. A tool may have put back an old one, or replaced a segment. */
     void renew() throws IOException {
-        Set<Path> segments = segments();
-        if (segments.equals(listed)) {
+        var entries = new ArrayList<String>();
+        for (Path segment : segments()) {
+            entries.add(segment.getFileName() + " " + FolderOrigin.inodeOf(segment));
+        }
+        if (entries.equals(listed())) {
             return;
         }
         Path next = folder.resolve(FILE + ".new");
         Files.deleteIfExists(next);
-        var lines = new ArrayList<>(List.of(FolderOrigin.inodeOf(Files.createFile(next))));
-        for (Path segment : segments) {
-            lines.add(segment.getFileName() + " " + FolderOrigin.inodeOf(segment));
-        }
-        Files.move(Files.write(next, lines), folder.resolve(FILE), StandardCopyOption.ATOMIC_MOVE);
-        listed = segments;
+        entries.add(0, FolderOrigin.inodeOf(Files.createFile(next)));
+        Files.move(Files.write(next, entries), folder.resolve(FILE), StandardCopyOption.ATOMIC_MOVE);
     }
 
     boolean anyWasReplaced() throws IOException {
-        Path file = folder.resolve(FILE);
-        List<String> lines;
-        try {
-            lines = Files.readAllLines(file, StandardCharsets.ISO_8859_1);
-        } catch (IOException missingOrUnreadable) {
-            return false;
-        }
-        // It begins with its own inode, or it is torn, or the file system numbers its files anew at each mount.
-        if (lines.isEmpty() || !lines.get(0).equals(FolderOrigin.inodeOf(file))) {
-            return false;
-        }
+        List<String> lines = listed();
         for (Path segment : segments()) {
             String name = segment.getFileName() + " ";
             String now = name + FolderOrigin.inodeOf(segment);
@@ -70,5 +58,19 @@ final class SegmentList {
             }
         }
         return false;
+    }
+
+    private List<String> listed() throws IOException {
+        Path file = folder.resolve(FILE);
+        List<String> lines;
+        try {
+            lines = Files.readAllLines(file, StandardCharsets.ISO_8859_1);
+        } catch (IOException missingOrUnreadable) {
+            return List.of();
+        }
+        // It begins with its own inode, or it is torn, or the file system numbers its files anew at each mount.
+        return lines.isEmpty() || !lines.get(0).equals(FolderOrigin.inodeOf(file))
+                ? List.of()
+                : lines.subList(1, lines.size());
     }
 }

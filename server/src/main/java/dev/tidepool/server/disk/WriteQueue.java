@@ -4,7 +4,6 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.tidepool.store.DiskException;
-import dev.tidepool.store.LogStore;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -46,7 +45,11 @@ final class WriteQueue implements AutoCloseable {
     @SuppressWarnings("ArrayRecordComponent") // Never compared or printed.
     private record Write(String name, int offset, byte[] bytes) {}
 
-    private record OpenFile(FileChannel channel, WriteStamps stamps) {}
+    /** Only a segment is watched. */
+    private record OpenFile(
+            FileChannel channel,
+            WriteStamps stamps,
+            @Nullable WatchedSegment segment) {}
 
     WriteQueue(Path folder) {
         this.folder = folder;
@@ -80,11 +83,14 @@ final class WriteQueue implements AutoCloseable {
 
     void sync() throws IOException {
         writeQueued();
-        List<FileChannel> files = new ArrayList<>(dirty.size());
-        dirty.forEach(name -> files.add(Objects.requireNonNull(open.get(name)).channel));
+        List<OpenFile> files = new ArrayList<>(dirty.size());
+        dirty.forEach(name -> files.add(Objects.requireNonNull(open.get(name))));
         dirty.clear();
-        for (FileChannel file : files) {
-            file.force(false);
+        for (OpenFile file : files) {
+            file.channel.force(false);
+            if (file.segment != null) {
+                file.segment.noteSynced();
+            }
         }
         watch.requireAll();
         lastSyncMadeFile = namesDirty;
@@ -108,7 +114,7 @@ final class WriteQueue implements AutoCloseable {
         }
     }
 
-    /** From now on a sync fails if the file has gone. */
+    /** From now on a sync fails if the file has gone or changed. */
     void watch(String name) throws IOException {
         watch.watch(name);
     }
@@ -137,19 +143,31 @@ final class WriteQueue implements AutoCloseable {
 
     private void perform(Write write) throws IOException {
         OpenFile file = open.get(write.name);
-        if (file == null) {
-            Path path = folder.resolve(write.name);
-            namesDirty |= Files.notExists(path);
-            file = new OpenFile(FileChannel.open(path, CREATE, WRITE), new WriteStamps(path));
+        if (file == null || write.offset == 0) {
+            forget(write.name); // A lost file may come back as a spare, and is then watched anew.
+            file = openFile(write.name);
             open.put(write.name, file);
-            watch.watch(write.name);
         }
         lastWritten = write.name;
         dirty.add(write.name);
-        boolean isSegment = write.name.startsWith(LogStore.SEGMENT_PREFIX);
-        FileDisk.writeFully(
-                file.channel,
-                write.offset,
-                isSegment ? file.stamps.stamp(write.offset, write.bytes) : ByteBuffer.wrap(write.bytes));
+        if (file.segment == null) {
+            FileDisk.writeFully(file.channel, write.offset, ByteBuffer.wrap(write.bytes));
+        } else {
+            file.segment.beforeWrite(write.offset);
+            FileDisk.writeFully(file.channel, write.offset, file.stamps.stamp(write.offset, write.bytes));
+            file.segment.afterWrite(write.bytes);
+        }
+    }
+
+    private OpenFile openFile(String name) throws IOException {
+        Path path = folder.resolve(name);
+        namesDirty |= Files.notExists(path);
+        FileChannel channel = FileChannel.open(path, CREATE, WRITE);
+        try {
+            return new OpenFile(channel, new WriteStamps(path), watch.watch(name));
+        } catch (IOException failed) {
+            channel.close();
+            throw failed;
+        }
     }
 }

@@ -182,6 +182,34 @@ class DiskStoreTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "cp backup/segment-* data",
+                "cp -a backup/. data",
+                "for f in data/segment-*; do : >$f; done",
+                "for f in data/segment-*; do printf rot | dd of=$f bs=1 seek=99 conv=notrunc; done",
+                "cp another/store.id data"
+            })
+    void soIsWhatIsConfirmedAfterFilesWereOverwritten(String script) throws Exception {
+        new Node("another", 2).close();
+        try (var node = new Node("data", 1)) {
+            node.save(1, LogStore.MOST_VALUE_BYTES);
+            copy(root.resolve("data"), root.resolve("backup"));
+            for (int round = 0; round < 3; round++) {
+                node.save(2, LogStore.MOST_VALUE_BYTES);
+            }
+            var shell = new ProcessBuilder("bash", "-c", "sleep 0.1; " + script).directory(root.toFile());
+            assertThat(shell.start().waitFor()).isZero();
+            node.save(3, 20);
+            assertThat(node.call(node.store::fault)).isNull();
+        }
+        try (var node = new Node("data", 1)) {
+            assertThat(node.store.verdict()).isEqualTo(DiskVerdict.WHOLE);
+            assertThat(node.store.size(REPLICAS)).isEqualTo(3);
+        }
+    }
+
     @Test
     void dataFolderIsPrivate() throws Exception {
         new Node("data", 1).close();

@@ -2,7 +2,6 @@ package dev.tidepool.server.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.tidepool.store.LostFileException;
 import java.io.IOException;
@@ -36,7 +35,17 @@ class FileWatchTest {
         Files.writeString(segment, "old");
         Throwable noticed = catchThrowable(watch::requireAll);
         watch.forget(SEGMENT);
-        assumeTrue(noticed != null, "known bug overwritten-segment-unnoticed: the overwrite is not noticed");
         assertThat(noticed).isInstanceOf(LostFileException.class);
+    }
+
+    @Test
+    void oneThatKeepsItsBytesIsNot(@TempDir Path folder) throws IOException {
+        Path segment = Files.writeString(folder.resolve(SEGMENT), "new");
+        try (var watch = new FileWatch(folder)) {
+            watch.watch(SEGMENT);
+            Files.createLink(folder.resolve("snapshot"), segment);
+            Files.writeString(segment, "new, and unused space");
+            assertThat(catchThrowable(watch::requireAll)).isNull();
+        }
     }
 }

@@ -127,7 +127,7 @@ Each page has the argument. A second model tried to refute all but that about ol
 | [two-old-disks](bugs/two-old-disks.md) | Two old disks in one cell give an epoch two primaries |
 | [vouch-for-old-disk](bugs/vouch-for-old-disk.md) | A vouch for an old disk gives an epoch two primaries |
 
-### Open, with no fix tried (25)
+### Open, with no fix tried (24)
 
 | page | bug |
 | --- | --- |
@@ -144,7 +144,6 @@ Each page has the argument. A second model tried to refute all but that about ol
 | [lost-ticks-void-a-zone](bugs/lost-ticks-void-a-zone.md) | Disks that lose their last syncs void an idle zone |
 | [moving-shard-waits-for-heal](bugs/moving-shard-waits-for-heal.md) | A catalog shard whose move is cut takes no writes |
 | [operator-token-not-revocable](bugs/operator-token-not-revocable.md) | An operator's or monitor's token cannot be revoked |
-| [overwritten-segment-unnoticed](bugs/overwritten-segment-unnoticed.md) | A segment that is overwritten in place goes unnoticed |
 | [promote-unknown-on-healthy-cluster](bugs/promote-unknown-on-healthy-cluster.md) | A promote can end as unknown on a healthy cluster |
 | [reader-needs-members-to-meet](bugs/reader-needs-members-to-meet.md) | A reader can need the members to reach each other |
 | [rebooted-members-defer-attaches](bugs/rebooted-members-defer-attaches.md) | Rebooted members defer attaches until they reach three nodes (open) |
@@ -188,7 +187,7 @@ Each page says what is left.
 | [up-starts-removed-nodes](bugs/up-starts-removed-nodes.md) | Removed nodes that started first granted promotes |
 | [watch-misses-deletion](bugs/watch-misses-deletion.md) | A watch followed the next volume of its name |
 
-### Fixed (129)
+### Fixed (130)
 
 | page | bug |
 | --- | --- |
@@ -254,6 +253,7 @@ Each page says what is left.
 | [null-argument-stops-client](bugs/null-argument-stops-client.md) | One null argument stopped the whole client |
 | [old-copy-voids-real-folder](bugs/old-copy-voids-real-folder.md) | One start on an old copy voided the real folder |
 | [once-a-copy-refuses-vouch](bugs/once-a-copy-refuses-vouch.md) | A node that was once a copy refused a plain vouch for ever |
+| [overwritten-segment-unnoticed](bugs/overwritten-segment-unnoticed.md) | A segment that was overwritten in place went unnoticed |
 | [own-stand-in-attached](bugs/own-stand-in-attached.md) | A primary could attach its own stand-in |
 | [paused-gateway-applies-twice](bugs/paused-gateway-applies-twice.md) | A paused node applied a keyed write twice |
 | [promote-stuck-on-unprovable-vote](bugs/promote-stuck-on-unprovable-vote.md) | A promote stuck in its second phase |

@@ -11,7 +11,19 @@ The asking party adds the later nodes from its own list. A longer list in the re
 
 **Cost.** While 4 or more of those nodes are silent, as when a zone is down, an attach of a mistyped server ends as `no_majority`. A name that the first node lacks is sought on up to 64 nodes instead of 7.
 
-**What is left.** Clients and nodes of 0.5.0 keep the old rule. The search also misses copies on nodes that it does not ask:
-those that joined beyond the cut (read from the code, not run), and, in a cluster of over 64 nodes, an operator's seeds that are not among the first 64.
+**A second fix.** The first 64 began with the asker's seeds, so the two sets could still miss each other. There were four ways, each found by reading and shown by a test:
 
-**Test.** `AttachGuardTest.aServerThatWasAddedBeyondACutIsNotRefused`. `aServerThatWasAddedThroughTheLastNodesOfALargeClusterIsNotRefused` is an expected failure.
+| The server was on | Now |
+| --- | --- |
+| An operator's seeds, beyond the first 64 nodes | An addition is also confirmed on four `Keepers`: 64 nodes that depend on nobody's seeds |
+| Three nodes, and one that joined through them | Only a node that is past its introduction counts as a copy |
+| A node that the asker's list lacked | Each denial names the keepers that its node knows of, and the search adds them |
+| Any four nodes but the seeds, when a volume was created on it | A creation makes the same search. Without proof it fails, and is not called bad input |
+
+Asking every node would need no keepers. But it costs 2,800 requests for each mistyped name, and four dead nodes anywhere would leave it unanswered.
+
+It costs an addition a second upload. In a cluster of over 64 nodes, `add-servers` exits with 4 if it reaches fewer than four keepers.
+
+**What is left.** Commands, clients and nodes of 0.5.0 keep the old rules. Above 64 nodes, a node that joins through four others beyond a cut can be a keeper there before the other side hears of it (by reading).
+
+**Tests.** `AttachGuardTest.aServerThatWasAddedBeyondACutIsNotRefused`, and the four tests after it.

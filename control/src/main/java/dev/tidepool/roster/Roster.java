@@ -64,6 +64,11 @@ public final class Roster {
         dispatcher.serve(
                 Introduction.METHOD,
                 (page, responder) -> save(page, responder, newer -> new Introduction.Held(rows.known())));
+        dispatcher.serve(RosterMethods.IS_KNOWN, (nothing, responder) -> {
+            if (rows.known()) {
+                responder.answer(nothing);
+            }
+        });
         introduction = new Introduction(self.id(), view, rpc, this::markKnown);
         dispatcher.serve(TokenFacts.METHOD, (query, responder) -> {
             if (whole()) {

@@ -6,6 +6,8 @@ import dev.tidepool.roster.RosterMethods.ServerReply;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Rpc;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** A node's side of {@link ServerSearch}: it answers others, and asks them about servers that its own copy lacks. */
 public final class ServerLookUp {
@@ -22,29 +24,39 @@ public final class ServerLookUp {
         this.roster = roster;
         this.seeds = seeds;
         this.rpc = rpc;
-        dispatcher.serve(RosterMethods.FIND_SERVER, (server, responder) -> responder.answer(reply(server.name())));
+        dispatcher.serve(
+                RosterMethods.FIND_SERVER,
+                (server, responder) -> responder.answer(reply(server.name(), this::holders)));
+        dispatcher.serve(
+                RosterMethods.DENY_SERVER,
+                (server, responder) -> responder.answer(
+                        reply(server.name(), () -> Keepers.of(roster.view().nodes()))));
     }
 
-    /** Runs the task once this copy has each of the servers that others are found to have; at once if it has all. */
-    public void learn(List<String> servers, Runnable then) {
+    /**
+     * Brings each of the servers that others are found to have into this copy. {@code sure} hears false if too few nodes
+     * answered to tell of one, and runs at once if the copy has all.
+     */
+    public void learn(List<String> servers, Consumer<Boolean> sure) {
         List<String> missing = roster.view().missingServers(servers);
         if (missing.isEmpty()) {
-            then.run();
+            sure.accept(true);
             return;
         }
         new ServerSearch(rpc, missing.get(0), this::holders, roster.view()::nodes, node -> {}, finding -> {
                     Entry entry = finding.entry();
                     roster.view().ledger.merge(entry == null ? List.of() : List.of(entry));
-                    learn(missing.subList(1, missing.size()), then);
+                    boolean told = entry != null || finding.absent();
+                    learn(missing.subList(1, missing.size()), rest -> sure.accept(told && rest));
                 })
                 .start(TIMEOUT_NS);
     }
 
-    private ServerReply reply(String server) {
+    private ServerReply reply(String server, Supplier<List<Integer>> holders) {
         RosterView view = roster.view();
         return view.takesCopies(server)
                 ? new ServerReply(view.ledger.get(Kind.SERVER.key(server)), List.of())
-                : new ServerReply(null, roster.ready() ? holders() : List.of());
+                : new ServerReply(null, roster.ready() ? holders.get() : List.of());
     }
 
     private List<Integer> holders() {

@@ -186,7 +186,7 @@ public final class Pool {
         return Objects.requireNonNull(running.get(id));
     }
 
-    int addNode() {
+    public int addNode() {
         describeNext();
         int id = id(infos.size() - 1);
         startEmpty(id);

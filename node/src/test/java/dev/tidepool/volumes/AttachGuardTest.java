@@ -26,7 +26,6 @@ import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.RequestCount;
 import dev.tidepool.rpc.Rpc;
-import dev.tidepool.testing.KnownBug;
 import dev.tidepool.testing.SimHost;
 import dev.tidepool.topology.Site;
 import java.util.ArrayList;
@@ -98,12 +97,12 @@ class AttachGuardTest {
         var reader = new RosterReader(rpc, seeds);
         pool.await(done -> reader.fetchFrom(stale, done::accept));
         assertThat(reader.view().server("new")).isNull();
-        pool.await(done -> reader.seekServers(List.of("s0", "new"), () -> done.accept(true)));
+        pool.await(done -> reader.seekServers(List.of("s0", "new"), done::accept));
         assertThat(reader.view().server("new")).isNotNull();
 
         Node node = pool.at(stale).node();
         pool.network.heal();
-        pool.await(done -> node.roster().servers().learn(List.of("new", "mistyped"), () -> done.accept(true)));
+        pool.await(done -> node.roster().servers().learn(List.of("new", "mistyped"), done::accept));
         assertThat(node.roster().view().missingServers(List.of("new", "mistyped")))
                 .containsExactly("mistyped");
     }
@@ -152,25 +151,83 @@ class AttachGuardTest {
         assertThat(run(client, attach).record()).isEqualTo(new VolumeRecord(2, "s0", "new"));
     }
 
+    /** The operator's seeds are the last nodes. It reaches either them alone, or any four others too. */
     @Test
     void aServerThatWasAddedThroughTheLastNodesOfALargeClusterIsNotRefused() {
         var large = new Pool(1, 84, 7, 1, 1);
         Node member = large.at(large.members(0).get(0)).node();
-        List<Integer> beyond = member.roster().view().nodeIds().stream()
-                .skip(72)
-                .filter(node -> !large.members(0).contains(node))
-                .limit(4)
-                .toList();
-        large.network.isolate(party -> beyond.contains(party) || party < 0);
-        var editor = new RosterEditor(large.client, beyond, node -> {});
-        var change = new RosterChange().addServer("new", new Site("z0", "r3"));
-        assertThat(large.<Boolean>await(done -> editor.apply(change, problem -> done.accept(problem == null))))
-                .isTrue();
-        Outcome outcome = large.await(done -> member.volumes().submit("v0", keyed(attach("new")), done));
-        KnownBug.expect(
-                "added-server-refused-across-cut",
-                "NO_SUCH_SERVER",
-                () -> assertThat(outcome).isNotInstanceOf(Outcome.Answered.class));
+        List<Integer> others = new ArrayList<>(member.roster().view().nodeIds());
+        others.removeAll(large.members(0));
+        int confirmed = 0;
+        for (int from = 0; from + 8 <= others.size(); from += 23) {
+            List<Integer> last = others.subList(others.size() - 4, others.size());
+            List<Integer> more = others.subList(from, from + 4);
+            String server = "new" + from;
+            large.network.isolate(party -> last.contains(party) || more.contains(party) || party < 0);
+            if (add(large, last, server)) {
+                confirmed++;
+                Outcome outcome = large.await(done -> member.volumes().submit("v0", keyed(attach(server)), done));
+                assertThat(outcome).isNotInstanceOf(Outcome.Answered.class);
+            }
+            large.network.heal();
+            large.clock.runFor(30 * SECOND);
+        }
+        assertThat(confirmed).as("the additions that were confirmed").isBetween(1, 3);
+    }
+
+    @Test
+    void aNodeThatJoinedBeyondACutDoesNotConfirmAServer() {
+        List<Integer> beyond = new ArrayList<>(seeds);
+        List<Integer> before = roster.nodeIds();
+        pool.network.isolate(party -> seeds.contains(party) || !before.contains(party));
+        beyond.add(pool.addNode());
+        pool.clock.runFor(10 * SECOND);
+        assertThat(roster.nodeIds()).containsAll(beyond);
+        assertThat(add(pool, beyond, "new")).isFalse();
+    }
+
+    @Test
+    void aServerIsSoughtOnANodeThatTheClientHasNotHeardOf() {
+        List<Integer> ids = roster.nodeIds();
+        var behind = new Volumes(rpc, Contacts.among(() -> ids, roster::node, null));
+        var beyond = new ArrayList<>(ids.stream()
+                .filter(node -> !members.contains(node))
+                .skip(15)
+                .limit(3)
+                .toList());
+        do {
+            beyond.subList(3, beyond.size()).clear();
+            beyond.add(pool.addNode());
+            pool.clock.runFor(10 * SECOND);
+        } while (roster.nodeIds().indexOf(beyond.get(3)) < ids.size() / 2);
+        pool.network.isolate(party -> beyond.contains(party) || (party < 0 && party != CLIENT));
+        assertThat(add(pool, beyond, "new")).isTrue();
+        Outcome outcome = pool.await(done -> behind.submit("v0", keyed(attach("new")), done));
+        assertThat(outcome).isNotInstanceOf(Outcome.Answered.class);
+    }
+
+    @Test
+    void aCreatorDoesNotCallAServerUnknownThatWasAddedBeyondACut() {
+        List<Integer> beyond = IntStream.range(20, 24).mapToObj(pool::id).toList();
+        pool.network.isolate(party -> beyond.contains(party) || (party < 0 && party != CLIENT));
+        assertThat(add(pool, beyond, "new")).isTrue();
+        var reader = new RosterReader(rpc, seeds);
+        Node node = pool.at(pool.id(0)).node();
+        pool.<Boolean>await(done -> reader.fetch(SECOND, done));
+        assertThat(pool.<Boolean>await(done -> reader.seekServers(List.of("new"), done)))
+                .isFalse();
+        assertThat(pool.<Boolean>await(done -> node.roster().servers().learn(List.of("new"), done)))
+                .isFalse();
+        pool.network.heal();
+        List<String> names = List.of("new", "mistyped");
+        assertThat(pool.<Boolean>await(done -> reader.seekServers(names, done))).isTrue();
+        assertThat(reader.view().missingServers(names)).containsExactly("mistyped");
+    }
+
+    private static boolean add(Pool to, List<Integer> through, String server) {
+        var editor = new RosterEditor(to.client, through, node -> {});
+        var change = new RosterChange().addServer(server, new Site("z0", "r3"));
+        return to.<Boolean>await(done -> editor.apply(change, problem -> done.accept(problem == null)));
     }
 
     @Test

@@ -18,6 +18,10 @@ public record Creation(Status status, @Nullable Route route, String problem) {
 
     public static final Creation LATE = without(Status.UNKNOWN, "its time ran out");
 
+    public static final Creation SERVER_IN_DOUBT = without(
+            Status.FAILED,
+            "no node that answers knows one of its storage servers, and too few answer to tell whether it exists");
+
     public static final Creation FULL = without(
             Status.FAILED,
             "too few nodes have room: the others are short of memory, disk space or file descriptors, and `tidepool status` names them");

@@ -7,6 +7,7 @@ import dev.tidepool.rpc.BoundedWork;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.topology.NodeInfo;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -148,12 +149,12 @@ public final class RosterEditor {
         }
         change.nodes().stream().filter(node -> view.node(node.id()) == null).forEach(addressBook);
         List<Entry> entries = change.entries(view);
-        var upload = new Upload(rpc, entries, founds, holders(change));
-        upload.start(() -> {
+        boolean needsKeepers = !founds && change.addsServersTo(view);
+        Consumer<Upload> judge = upload -> {
             view.ledger.merge(upload.newer());
             if (upload.shortfall() != null) {
                 done.accept(upload.shortfall());
-            } else if (upload.newer().stream().allMatch(entry -> Kind.of(entry) == Kind.SHARD)) {
+            } else if (stands(upload)) {
                 view.ledger.merge(entries);
                 done.accept(null);
             } else if (round < MAX_ROUNDS) {
@@ -161,7 +162,26 @@ public final class RosterEditor {
             } else {
                 done.accept(CONTESTED);
             }
+        };
+        var first = new Upload(rpc, entries, founds, holders(change));
+        first.start(() -> {
+            if (needsKeepers && first.shortfall() == null && stands(first)) {
+                Upload second = toKeepers(entries, first);
+                second.start(() -> judge.accept(second));
+            } else {
+                judge.accept(first);
+            }
         });
+    }
+
+    private static boolean stands(Upload upload) {
+        return upload.newer().stream().allMatch(entry -> Kind.of(entry) == Kind.SHARD);
+    }
+
+    private Upload toKeepers(List<Entry> entries, Upload earlier) {
+        var keepers = new ArrayList<>(Keepers.of(reader.view().nodes()));
+        keepers.sort(Comparator.comparing(node -> !earlier.savedOn().contains(node)));
+        return new Upload(rpc, entries, false, keepers).onlyToKnownNodes();
     }
 
     private List<Integer> holders(RosterChange change) {

@@ -4,6 +4,7 @@ import dev.tidepool.env.Role;
 import dev.tidepool.gossip.Entry;
 import dev.tidepool.gossip.Topic;
 import dev.tidepool.rpc.Method;
+import dev.tidepool.rpc.Nothing;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
@@ -23,6 +24,13 @@ final class RosterMethods {
     static final Method<ServerName, ServerReply> FIND_SERVER = new Method<>(
                     95, "roster.find-server", in -> new ServerName(in.text()), ServerReply::read)
             .openTo(Role.SERVER);
+
+    /** The same, but a denial names all the {@link Keepers} that its node knows of. */
+    static final Method<ServerName, ServerReply> DENY_SERVER =
+            new Method<>(39, "roster.deny-server", FIND_SERVER.request(), ServerReply::read).openTo(Role.SERVER);
+
+    /** Answered only by a node that four others are sure to know of, and that has had their rosters. */
+    static final Method<Nothing, Nothing> IS_KNOWN = new Method<>(38, "roster.is-known", Nothing::read, Nothing::read);
 
     private RosterMethods() {}
 

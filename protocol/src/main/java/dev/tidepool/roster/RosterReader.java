@@ -84,12 +84,25 @@ public final class RosterReader {
         pull.from(node, false, done);
     }
 
-    /** After a fetch: a server that the copy lacks may have been added a moment ago, and changes go to the seeds first. */
-    public void seekServers(Collection<String> names, Runnable done) {
+    /**
+     * After a fetch: a server that the copy lacks may have been added a moment ago, or beyond a cut. {@code sure} hears
+     * false if some are still missing, and too few nodes answered to tell that they do not exist.
+     */
+    public void seekServers(Collection<String> names, Consumer<Boolean> sure) {
         if (view.missingServers(names).isEmpty() || view.nodeIds().isEmpty()) {
-            done.run();
+            sure.accept(true);
             return;
         }
+        Runnable done = () -> {
+            if (view.missingServers(names).isEmpty()) {
+                sure.accept(true);
+            } else {
+                mergeHolders(
+                        new HashSet<>(),
+                        rpc.scheduler().nowNs(),
+                        fresh -> sure.accept(fresh || view.missingServers(names).isEmpty()));
+            }
+        };
         var awaited =
                 new HashSet<>(holdersBut(Set.of()).stream().limit(seeds.size()).toList());
         for (int seed : List.copyOf(awaited)) {
@@ -150,8 +163,7 @@ public final class RosterReader {
     }
 
     private List<Integer> holdersBut(Set<Integer> merged) {
-        return Upload.order(remainingSeeds(), view.nodes()).stream()
-                .limit(Upload.MAX_NODES_TRIED)
+        return Keepers.after(remainingSeeds(), view.nodes()).stream()
                 .filter(node -> !merged.contains(node))
                 .toList();
     }

@@ -10,6 +10,7 @@ import dev.tidepool.rpc.Rpc;
 import dev.tidepool.topology.NodeInfo;
 import java.util.ArrayDeque;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -37,6 +38,7 @@ public final class ServerSearch implements Rpc.Listener<ServerReply> {
 
     private final Scheduler scheduler;
     private final Rpc.Exchange<ServerName, ServerReply> exchange;
+    private final Rpc.Exchange<ServerName, ServerReply> denials;
     private final ServerName question;
     private final Supplier<List<Integer>> contacts;
     private final Supplier<List<NodeInfo>> known;
@@ -45,7 +47,10 @@ public final class ServerSearch implements Rpc.Listener<ServerReply> {
     private final ArrayDeque<Integer> unasked = new ArrayDeque<>();
     private final Set<Integer> lacking = new HashSet<>();
     private final Set<Integer> unable = new HashSet<>();
-    private List<Integer> holders = List.of();
+    private final Set<Integer> holders = new LinkedHashSet<>();
+    /** The nodes of 0.5.0, whose denials name no keepers. */
+    private final Set<Integer> older = new HashSet<>();
+
     private Scheduler.Timer timer = () -> {};
     private long deadlineNs;
     private long hintNs;
@@ -72,6 +77,7 @@ public final class ServerSearch implements Rpc.Listener<ServerReply> {
         this.onMet = onMet;
         this.done = done;
         this.exchange = rpc.open(RosterMethods.FIND_SERVER, Priority.CLIENT, this);
+        this.denials = rpc.open(RosterMethods.DENY_SERVER, Priority.CLIENT, new Denials());
     }
 
     /** The finding comes once, and never from within this call. */
@@ -86,13 +92,10 @@ public final class ServerSearch implements Rpc.Listener<ServerReply> {
             end(new Finding(reply.entry(), false, 0));
         } else if (reply.holders().isEmpty()) {
             cannotSay(node);
-        } else {
-            lacking.add(node);
-            if (holders.isEmpty()) {
-                turnTo(reply.holders());
-            } else {
-                concludeIfAllHeard();
-            }
+        } else if (holders.isEmpty()) {
+            turnTo(reply.holders());
+        } else if (older.contains(node)) {
+            lackedBy(node, List.of());
         }
     }
 
@@ -122,9 +125,7 @@ public final class ServerSearch implements Rpc.Listener<ServerReply> {
 
     private void turnTo(List<Integer> first) {
         // An upload passes over silent nodes, so its copies may all lie beyond the first.
-        holders = Upload.order(first, known.get()).stream()
-                .limit(Upload.MAX_NODES_TRIED)
-                .toList();
+        holders.addAll(Keepers.after(first, known.get()));
         holders.forEach(onMet::accept);
         long nowNs = scheduler.nowNs();
         deadlineNs = nowNs + Math.min(HOLDERS_PATIENCE_NS, (deadlineNs - nowNs) / 2);
@@ -133,11 +134,18 @@ public final class ServerSearch implements Rpc.Listener<ServerReply> {
         ask();
     }
 
+    /** The party's own list may lack a node that has joined, and that has the server. */
+    private void lackedBy(int node, List<Integer> itsKeepers) {
+        lacking.add(node);
+        itsKeepers.stream().filter(holders::add).forEach(onMet::accept);
+        concludeIfAllHeard();
+    }
+
     private void ask() {
         if (holders.isEmpty()) {
             askContacts(NODES_PER_ROUND);
         } else {
-            exchange.send(unheardHolders(), question);
+            denials.send(unheardHolders(), question);
         }
         long leftNs = Math.max(0, deadlineNs - scheduler.nowNs());
         timer = leftNs > pauseNs ? scheduler.after(pauseNs, this::ask) : scheduler.after(leftNs, this::conclude);
@@ -168,14 +176,36 @@ public final class ServerSearch implements Rpc.Listener<ServerReply> {
     }
 
     private void conclude() {
-        long denials = holders.stream().filter(lacking::contains).count();
-        boolean absent = denials >= Upload.COPIES && holders.size() - denials < Upload.COPIES;
+        boolean absent = lacking.size() >= Upload.COPIES && holders.size() - lacking.size() < Upload.COPIES;
         end(new Finding(null, absent, absent ? 0 : hintNs));
     }
 
     private void end(Finding finding) {
         timer.cancel();
         exchange.close();
+        denials.close();
         done.accept(finding);
+    }
+
+    private final class Denials implements Rpc.Listener<ServerReply> {
+        @Override
+        public void answered(int node, ServerReply reply) {
+            if (reply.holders().isEmpty()) {
+                ServerSearch.this.answered(node, reply);
+            } else {
+                lackedBy(node, reply.holders());
+            }
+        }
+
+        @Override
+        public void busy(int node, long retryAfterNs) {
+            ServerSearch.this.busy(node, retryAfterNs);
+        }
+
+        @Override
+        public void notUnderstood(int node) {
+            older.add(node);
+            exchange.send(List.of(node), question);
+        }
     }
 }

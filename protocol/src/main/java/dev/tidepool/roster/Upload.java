@@ -3,6 +3,7 @@ package dev.tidepool.roster;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.gossip.Entry;
 import dev.tidepool.gossip.Topic;
+import dev.tidepool.rpc.Nothing;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.topology.NodeInfo;
@@ -12,6 +13,7 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Sends entries to several nodes at once, page by page, and replaces a node that stops answering by the next. */
@@ -32,9 +34,10 @@ final class Upload {
     private final Iterator<Integer> candidates;
     private final int needed;
     private final List<Entry> newer = new ArrayList<>();
+    private final List<Integer> savedOn = new ArrayList<>();
     private Runnable done = () -> {};
     private int running;
-    private int copies;
+    private boolean onlyKnown;
 
     Upload(Rpc rpc, List<Entry> entries, boolean founds, List<Integer> nodes) {
         this.rpc = rpc;
@@ -65,10 +68,20 @@ final class Upload {
         return List.copyOf(holders);
     }
 
+    /** Passes over each node that has just joined, as the others may not know that they must ask it. */
+    Upload onlyToKnownNodes() {
+        onlyKnown = true;
+        return this;
+    }
+
+    List<Integer> savedOn() {
+        return savedOn;
+    }
+
     void start(Runnable done) {
         this.done = done;
         for (running = 0; running < needed; running++) {
-            new Copy(candidates.next()).sendMore();
+            new Copy(candidates.next()).start();
         }
     }
 
@@ -80,17 +93,15 @@ final class Upload {
     /** Why the entries are not safely stored, or null. */
     @Nullable
     String shortfall() {
-        return copies >= needed
+        return savedOn.size() >= needed
                 ? null
-                : "only " + copies + " nodes saved the change, and " + needed
+                : "only " + savedOn.size() + " nodes saved the change, and " + needed
                         + " must; it may still take effect, and it is safe to repeat";
     }
 
     private void ended(boolean saved) {
-        if (saved) {
-            copies++;
-        } else if (candidates.hasNext()) {
-            new Copy(candidates.next()).sendMore();
+        if (!saved && candidates.hasNext()) {
+            new Copy(candidates.next()).start();
             return;
         }
         if (--running == 0) {
@@ -108,7 +119,30 @@ final class Upload {
             this.node = node;
         }
 
-        void sendMore() {
+        void start() {
+            if (!onlyKnown) {
+                sendMore();
+                return;
+            }
+            Consumer<@Nullable Nothing> heard = known -> {
+                if (known == null) {
+                    ended(false);
+                } else {
+                    sendMore();
+                }
+            };
+            // A node of 0.5.0 cannot say.
+            rpc.askOrElse(
+                    node,
+                    RosterMethods.IS_KNOWN,
+                    Priority.CLIENT,
+                    Nothing.NOTHING,
+                    PAGE_TIMEOUT_NS,
+                    heard,
+                    this::sendMore);
+        }
+
+        private void sendMore() {
             // The last page may declare the roster whole, so it waits for all the others.
             int last = pages.size() - 1;
             while (sent < last ? sent - saved < PAGES_IN_FLIGHT : sent == last && saved == last) {
@@ -133,6 +167,7 @@ final class Upload {
             }
             newer.addAll(reply.newer());
             if (++saved == pages.size()) {
+                savedOn.add(node);
                 ended(true);
             } else {
                 sendMore();

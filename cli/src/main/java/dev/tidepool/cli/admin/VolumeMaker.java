@@ -1,5 +1,7 @@
 package dev.tidepool.cli.admin;
 
+import dev.tidepool.cli.console.CommandFailure;
+import dev.tidepool.cli.console.Exit;
 import dev.tidepool.creation.Creation;
 import dev.tidepool.creation.Creator;
 import dev.tidepool.creation.NewVolume;
@@ -29,9 +31,15 @@ public final class VolumeMaker {
     /** Fetches a roster that has these storage servers, or says which one the cluster lacks. */
     void requireServers(Collection<String> names) {
         operator.fetchRoster();
-        List<String> missing = connection.await(done ->
-                reader.seekServers(names, () -> done.accept(reader.view().missingServers(names))));
+        boolean sure = connection.<Boolean>await(done -> reader.seekServers(names, done));
+        List<String> missing = operator.fromRoster(roster -> roster.missingServers(names));
         missing.stream().findFirst().ifPresent(name -> {
+            if (!sure) {
+                throw new CommandFailure(
+                        Exit.NOT_APPLIED,
+                        "no node that answers knows the storage server '" + name
+                                + "', and too few answer to tell whether it exists");
+            }
             throw new BadInputException(
                     "there is no storage server named '" + name + "'; `tidepool add-servers` adds it");
         });

@@ -74,7 +74,13 @@ final class NodeBackend implements Backend {
     @Override
     public void create(NewVolume volume, Request.@Nullable Key key, long timeoutNs, Consumer<Creation> done) {
         var deadline = new Deadline<>(loop, timeoutNs, Creation.LATE, done);
-        node.roster().servers().learn(volume.servers(), () -> creator.create(volume, key, deadline.leftNs(), deadline));
+        node.roster().servers().learn(volume.servers(), sure -> {
+            if (sure) {
+                creator.create(volume, key, deadline.leftNs(), deadline);
+            } else {
+                deadline.accept(Creation.SERVER_IN_DOUBT);
+            }
+        });
     }
 
     @Override

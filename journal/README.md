@@ -156,13 +156,12 @@ Each page has the argument. A second model tried to refute all but that about ol
 | [storm-repair-slows-clients](bugs/storm-repair-slows-clients.md) | The repair of two deaths in a storm slows clients too much |
 | [unexplained-on-the-fleet](bugs/unexplained-on-the-fleet.md) | Three results on the fleet were never explained |
 
-### Fixed in part (24)
+### Fixed in part (23)
 
 Each page says what is left.
 
 | page | bug |
 | --- | --- |
-| [added-server-refused-across-cut](bugs/added-server-refused-across-cut.md) | A server that was added beyond a cut was refused as unknown |
 | [attach-passes-in-doubt](bugs/attach-passes-in-doubt.md) | An attach of an unknown server passed when too few nodes could deny it |
 | [back-restarts-unheard-nodes-at-once](bugs/back-restarts-unheard-nodes-at-once.md) | `rollout --back` restarted at once all nodes that it could not hear |
 | [dead-neighbours-fill-send-buffer](bugs/dead-neighbours-fill-send-buffer.md) | A dead rack on the same subnet filled an agent's send buffer |
@@ -187,10 +186,11 @@ Each page says what is left.
 | [up-starts-removed-nodes](bugs/up-starts-removed-nodes.md) | Removed nodes that started first granted promotes |
 | [watch-misses-deletion](bugs/watch-misses-deletion.md) | A watch followed the next volume of its name |
 
-### Fixed (130)
+### Fixed (131)
 
 | page | bug |
 | --- | --- |
+| [added-server-refused-across-cut](bugs/added-server-refused-across-cut.md) | A server that was added beyond a cut was refused as unknown |
 | [agent-cannot-carry-move](bugs/agent-cannot-carry-move.md) | An agent could not carry a move to the new members |
 | [agent-connections](bugs/agent-connections.md) | The agent closed promotes' connections far below its limits |
 | [agent-goes-back-to-old-credential](bugs/agent-goes-back-to-old-credential.md) | One node's refusal sent an agent back to its old credential |

@@ -110,6 +110,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | [growth](growth.md) | Runs with 300 nodes and with 20,000,000 volumes on one machine | A record |
 | [layout](layout.md) | A node's jar has no load generator, `Node` builds every part, and why the code did not shrink | Current |
 | [review](review.md) | Readings of the code before 0.2.0, and what they found | A record |
+| [contradictions](contradictions.md) | How 14 disagreements between the documents of 0.5.0 were settled | A record |
 | [independent-check](independent-check.md) | Each release's promises, tried on real processes | A record |
 
 ## Bugs since 0.5.0

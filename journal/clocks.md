@@ -71,7 +71,7 @@ A write that names an epoch is safe even so once that epoch has ended, and a pro
 
 A backup that is dated in the future is the same kind of case. Either its date is wrong or the nodes' clocks are slow, and slow clocks
 would give out epochs twice. Starting the epochs at the backup's date is no cure, as two restores of it would then start alike. So `restore` still
-refuses, and `--ignore-backup-date` lets the operator say which it is.
+refuses, and `--ignore-backup-date` (now also `--trust-node-clocks`) lets the operator say which it is.
 
 ## Expiry when the clocks are set back
 

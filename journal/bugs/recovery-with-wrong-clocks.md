@@ -2,11 +2,17 @@
 
 **Found by** reasoning, when recovery was built. It is only narrowed.
 
-**How it shows.** If most nodes' clocks are slow together, a `restore` or `recover` can give out an epoch that a lost cell had granted.
+**How it shows.** If most nodes' clocks and the operator's are slow together, a `restore` or `recover` can give out an epoch that a lost cell had granted.
 If the plan is not checked, it can name a copy that was dropped after the last state that is left.
 
 **What was fixed.** Every trace of a later time or epoch now counts. `recover --backup` checks the backup's date. Backups keep the cluster's
 first epoch. The new epoch is above every one in the backup and the survivors. The plan marks a record that is only a vote.
+The command's own clock is a witness too: it refuses if the nodes are over a minute behind it. And the new epoch is above each `last_epoch` of the plan, which the operator can take from the storage servers.
+With seven real nodes a day slow, `restore` gave an epoch a day below true time before that, and now exits with 3.
+
+**Not chosen.** Taking the later of the two clocks needs no refusal, but one fast laptop would then put an era above that of a later restore.
+
+**Cost.** An operator whose own clock is fast must set it, or give `--trust-node-clocks`. A `last_epoch` that is no number is now bad input.
 
 **What cannot be fixed: epochs.** Take a backup made at time T, and a new cluster whose clocks all say T + 1 hour. In one history they are right, and
 this is the first restore. In the other, another cluster restored the same backup at T + 1 hour, ran for a day and was destroyed, and these clocks are a day slow.
@@ -16,11 +22,9 @@ A random part could make a repeat unlikely, but the epoch would fall half of the
 **What cannot be fixed: copies.** Three survivors hold "epoch 1, primary s1, secondary s2". In one history the four lost members granted s1's promote, and in the other s2's.
 The survivors were cut off, and hold the same in both. Either choice loses blocks in one history. Only the storage servers know, so nothing changes until the operator names the copies.
 
-**Test.** `LimitsOfRecoveryTest` has the dropped copy as an expected failure. No test shows a reused epoch.
+**Test.** `LimitsOfRecoveryTest` has the dropped copy as an expected failure. `CopiesOptionsTest` and `RecoveryTest.aNewEraIsAboveTheEpochsThatThePlanSaysServersHaveSeen` have the two witnesses.
 
 **An attempt to refute this** corrected it, and left it standing.
-A second model found two signals that the argument on epochs leaves out.
-The machine that runs the command has a clock too, which `NewEra` never compares with the nodes': refusing when it is over a minute ahead of them would catch nodes that are slow together.
-And the storage servers hold the lost cluster's epochs, which the operator already asks them for, so the new era could start well above a `last_epoch` that is corrected in the plan; today that column is not read.
-Neither helps if that machine is slow too and the servers that saw the later epochs are silent.
+A second model found the two witnesses above, which the first fix had left out.
+Neither helps if the operator's machine is slow too and the servers that saw the later epochs are silent.
 For the copies, letting the servers claim each volume with their saved epochs fails in the same way, as a silent one may be the last primary.

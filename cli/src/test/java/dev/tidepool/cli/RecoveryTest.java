@@ -67,7 +67,10 @@ class RecoveryTest {
         }
         try (var fresh = new Yard(folder.resolve("new"))) {
             try (var operator = new Operator(ClusterFile.read(fresh.file))) {
-                assertThatThrownBy(() -> NewEra.begin(operator, Instant.now().plusSeconds(3_600), 0))
+                assertThatThrownBy(() -> NewEra.begin(
+                                operator,
+                                new NewEra.Past(Instant.now().plusSeconds(3_600), "the backup was made at"),
+                                0))
                         .as("clocks that are behind the backup")
                         .hasMessageContaining("the backup was made at");
             }
@@ -118,13 +121,38 @@ class RecoveryTest {
         }
     }
 
+    /** As after an earlier restore in a cluster whose clocks were a day ahead of these. */
+    @Test
+    void aNewEraIsAboveTheEpochsThatThePlanSaysServersHaveSeen() throws IOException {
+        try (var yard = new Yard(folder)) {
+            yard.createVolumes(2);
+            Path backup = folder.resolve("backup");
+            yard.ok("backup", backup);
+            yard.ok("delete v0");
+            yard.ok("delete v1");
+            String header = "volume,primary,secondary,last_epoch\n";
+            Path plan = folder.resolve("plan.csv");
+            Run typo = yard.run("restore", backup, "--copies", Files.writeString(plan, header + "v0,s1,,1O\n"));
+            typo.exitsWith(Exit.BAD_INPUT);
+            assertThat(typo.err()).contains("plan.csv:2: last_epoch is '1O'");
+
+            long nowUs = System.currentTimeMillis() * 1_000;
+            yard.ok("restore", backup, "--copies", Files.writeString(plan, header + "v1,s1,,1.7E+15\n"));
+            assertThat(recordOf(yard, "v1").epoch()).isBetween(nowUs, System.currentTimeMillis() * 1_000);
+
+            long seen = nowUs + 86_400_000_000L;
+            yard.ok("restore", backup, "--copies", Files.writeString(plan, header + "v0,s1,," + seen + "\n"));
+            assertThat(recordOf(yard, "v0").epoch()).isGreaterThan(seen);
+        }
+    }
+
     @Test
     void anEraThatIsJustAheadOfTheClocksIsWaitedFor() throws IOException, InterruptedException {
         try (var yard = new Yard(folder);
                 var operator = new Operator(ClusterFile.read(yard.file))) {
-            long ahead = NewEra.begin(operator, Instant.EPOCH, 0).firstEpoch() + 4_000_000;
+            long ahead = NewEra.begin(operator, NewEra.Past.UNKNOWN, 0).firstEpoch() + 4_000_000;
             operator.change(new RosterChange().raiseFirstEpoch(ahead));
-            NewEra next = NewEra.begin(operator, Instant.EPOCH, 0);
+            NewEra next = NewEra.begin(operator, NewEra.Past.UNKNOWN, 0);
             assertThat(next.firstEpoch()).isGreaterThan(ahead).isEqualTo(next.nowUs());
         }
     }
@@ -410,7 +438,7 @@ class RecoveryTest {
                 assertThat(yard.ok("recover catalog --accept-loss --take-over")).startsWith("63 catalog shards");
                 yard.ok("create fresh s1 s2");
             };
-            assertThatThrownBy(() -> slow.rebuild(slow.lostShards(), afterItsFirstShard))
+            assertThatThrownBy(() -> slow.rebuild(slow.lostShards(), NewEra.Past.UNKNOWN, afterItsFirstShard))
                     .hasMessageContaining("stopped midway");
         }
         yard.run("create fresh s1 s2").exitsWith(Exit.REFUSED);

@@ -19,13 +19,17 @@ public record NewEra(long nowUs, long firstEpoch) {
     private static final long TOLERANCE_US = AgreedTime.TOLERANCE_SECONDS * 1_000_000L;
     private static final long POLL_MS = 500;
 
+    /** A time that the nodes' clocks must have reached, and the words that introduce it. */
+    public record Past(Instant time, String source) {
+        public static final Past UNKNOWN = new Past(Instant.EPOCH, "time began at");
+    }
+
     /**
      * Also makes every later volume start in this era, as the last epochs of lost names are unknown.
      *
-     * @param past a time that is known to have passed: that of the backup, if there is one
-     * @param lastEpoch the highest that the backup or a survivor shows
+     * @param lastEpoch the highest that the backup, a survivor or the plan shows
      */
-    public static NewEra begin(Operator operator, Instant past, long lastEpoch) throws InterruptedException {
+    public static NewEra begin(Operator operator, Past past, long lastEpoch) throws InterruptedException {
         // Before the clocks, or a run that overlaps this one would seem to be ahead of them.
         long lastEra = operator.setting(RosterView.FIRST_EPOCH, 1);
         long nowUs = agreedUs(operator, past);
@@ -46,7 +50,7 @@ public record NewEra(long nowUs, long firstEpoch) {
         return epoch >= nowUs && epoch - nowUs <= 2 * TOLERANCE_US;
     }
 
-    private static long agreedUs(Operator operator, Instant past) {
+    private static long agreedUs(Operator operator, Past past) {
         List<Long> clocksUs = clocksUs(operator);
         long nowUs = AgreedTime.of(clocksUs)
                 .orElseThrow(() -> new CommandFailure(
@@ -54,11 +58,11 @@ public record NewEra(long nowUs, long firstEpoch) {
                         "new epochs come from the nodes' clocks, and of the " + clocksUs.size()
                                 + " that answer, too few agree to within " + AgreedTime.TOLERANCE_SECONDS + " s"));
         Instant now = Instant.EPOCH.plus(nowUs, ChronoUnit.MICROS);
-        if (now.plusSeconds(AgreedTime.TOLERANCE_SECONDS).isBefore(past)) {
+        if (now.plusSeconds(AgreedTime.TOLERANCE_SECONDS).isBefore(past.time)) {
             throw new CommandFailure(
                     Exit.NOT_APPLIED,
-                    "new epochs come from the nodes' clocks, which say " + now + ", but the backup was made at " + past
-                            + "; set the clocks, or give --ignore-backup-date if they are right and that date is wrong");
+                    "new epochs come from the nodes' clocks, which say " + now + ", but " + past.source + " "
+                            + past.time + "; set the clocks, or give --trust-node-clocks if the nodes are right");
         }
         return nowUs;
     }

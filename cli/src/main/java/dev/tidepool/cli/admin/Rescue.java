@@ -165,9 +165,10 @@ public final class Rescue implements AutoCloseable {
     }
 
     /** Gives each of the shards a new cell, with the entries that the nodes' replicas call for. Returns its doubts. */
-    public List<String> rebuild(NavigableMap<Integer, Wreck> lost, LongConsumer progress) throws InterruptedException {
+    public List<String> rebuild(NavigableMap<Integer, Wreck> lost, NewEra.Past past, LongConsumer progress)
+            throws InterruptedException {
         requireNodes();
-        NewEra era = NewEra.begin(operator, Instant.EPOCH, 0);
+        NewEra era = NewEra.begin(operator, past, 0);
         int shards = operator.fromRoster(Shards::count);
         List<Wreck> volumes = unanimous(done -> salvage.volumesOf(List.copyOf(lost.keySet()), done));
         Map<Integer, List<Wreck>> byShard =

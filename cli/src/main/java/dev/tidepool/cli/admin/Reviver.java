@@ -17,7 +17,6 @@ import dev.tidepool.recovery.Wreck;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.topology.Names;
 import dev.tidepool.volumes.Volumes;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -59,12 +58,16 @@ public final class Reviver {
 
         public void add(Image image, Copies copies) {
             servers.addAll(copies.servers());
-            lastEpoch = Math.max(lastEpoch, image.record().epoch());
+            lastEpoch = Math.max(lastEpoch, Math.max(image.record().epoch(), copies.lastEpoch));
         }
     }
 
-    /** Who holds a volume from now on. */
-    public record Copies(String primary, @Nullable String secondary) {
+    /**
+     * Who holds a volume from now on.
+     *
+     * @param lastEpoch the highest that the operator knows a server to have seen, or 0
+     */
+    public record Copies(String primary, @Nullable String secondary, long lastEpoch) {
         public List<String> servers() {
             return secondary == null ? List.of(primary) : List.of(primary, secondary);
         }
@@ -81,11 +84,14 @@ public final class Reviver {
      * Changes nothing unless the servers are known and the clocks are good. Then it begins the era, and takes over what
      * the backup says of servers.
      *
-     * @param past see {@link NewEra#begin}
      * @param rosterMayBeOlder than the backup, as in a recovery
      */
     public static Reviver begin(
-            Operator operator, BackupFile.@Nullable Heading backup, Needs needs, Instant past, boolean rosterMayBeOlder)
+            Operator operator,
+            BackupFile.@Nullable Heading backup,
+            Needs needs,
+            NewEra.Past past,
+            boolean rosterMayBeOlder)
             throws InterruptedException {
         if (!operator.fetchFreshRoster()) {
             throw new CommandFailure(

@@ -30,7 +30,7 @@ import picocli.CommandLine.Option;
         name = "node",
         header = "Run one node in the foreground.",
         description =
-                "It logs to standard error, and stops on SIGTERM. With an empty folder it joins the cluster of the cluster file; it never founds one.",
+                "It logs to standard error, and stops on SIGTERM. With an empty folder it joins the cluster of the cluster file; it never founds one. If it runs out of memory, Java ends it with 3.",
         sortOptions = false)
 public final class NodeCommand implements Callable<Integer> {
     private static final Duration MAX_DISK_CHECK_WAIT = Duration.ofSeconds(10);

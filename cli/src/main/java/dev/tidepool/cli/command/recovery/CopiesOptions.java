@@ -1,6 +1,7 @@
 package dev.tidepool.cli.command.recovery;
 
 import dev.tidepool.cli.admin.BackupFile;
+import dev.tidepool.cli.admin.NewEra;
 import dev.tidepool.cli.admin.Reviver;
 import dev.tidepool.csv.BadInputException;
 import dev.tidepool.recovery.Image;
@@ -29,7 +30,7 @@ final class CopiesOptions {
             names = "--copies",
             paramLabel = "FILE",
             description =
-                    "Bring back only these, with these copies. A CSV file: volume,primary,secondary. A row that matches no volume is refused.")
+                    "Bring back only these, with these copies. A CSV file: volume,primary,secondary, and last_epoch if known. A row that matches no volume is refused.")
     private @Nullable Path file;
 
     @Option(
@@ -38,10 +39,10 @@ final class CopiesOptions {
     private boolean trust;
 
     @Option(
-            names = "--ignore-backup-date",
+            names = {"--trust-node-clocks", "--ignore-backup-date"},
             description =
-                    "Use a backup that is dated in the future. Check the nodes' clocks first: if they are slow, epochs can be given out twice.")
-    private boolean ignoreDate;
+                    "Go on though this machine's clock or the backup's date is ahead of the nodes' clocks. Check those first: if they are slow, epochs can be given out twice.")
+    private boolean trustClocks;
 
     private @Nullable Plan listed;
 
@@ -62,7 +63,7 @@ final class CopiesOptions {
     /** Null if the volume is to be left alone. */
     Reviver.@Nullable Copies of(Image image) {
         if (listed == null) {
-            return image.isBlank() ? null : new Reviver.Copies(image.record().primary(), null);
+            return image.isBlank() ? null : new Reviver.Copies(image.record().primary(), null, 0);
         }
         return listed.match(image.name());
     }
@@ -81,9 +82,15 @@ final class CopiesOptions {
         }
     }
 
-    /** A time that the nodes' clocks must have passed. */
-    Instant past(BackupFile.@Nullable Heading backup) {
-        return backup == null || ignoreDate ? Instant.EPOCH : backup.begun();
+    /** The nodes' clocks may be slow together, as when they share a time server, so every other clock is a witness. */
+    NewEra.Past past(BackupFile.@Nullable Heading backup) {
+        if (trustClocks) {
+            return NewEra.Past.UNKNOWN;
+        }
+        Instant now = Instant.now();
+        return backup != null && backup.begun().isAfter(now)
+                ? new NewEra.Past(backup.begun(), "the backup was made at")
+                : new NewEra.Past(now, "this machine's clock says");
     }
 
     void writePlan(Consumer<BiConsumer<Image, String>> imagesAndNotes) {

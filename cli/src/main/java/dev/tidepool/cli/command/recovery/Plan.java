@@ -9,8 +9,10 @@ import dev.tidepool.recovery.Image;
 import dev.tidepool.transport.PrivateFile;
 import java.io.IOException;
 import java.io.OutputStreamWriter;
+import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
@@ -24,8 +26,12 @@ final class Plan {
     private static final List<String> WRITTEN =
             List.of("volume", "primary", "secondary", "last_epoch", "last_secondary", "note");
 
+    /** The most that a JSON number holds exactly, and the clock's microseconds in the year 2255. */
+    private static final BigDecimal MAX_EPOCH = BigDecimal.valueOf(1L << 53);
+
     private final Path file;
     private final Volumes rows = new Volumes(List.of());
+    private final List<Long> lastEpochs = new ArrayList<>();
     private final BitSet matched = new BitSet();
 
     /** Names are taken as they are, as each must match one that exists. */
@@ -37,7 +43,23 @@ final class Plan {
                 throw new BadInputException("primary is empty");
             }
             rows.add(row.verbatim("volume"), row.verbatim("primary"), row.verbatim("secondary"));
+            lastEpochs.add(lastEpochOf(row));
         });
+    }
+
+    /** A spreadsheet rounds an epoch to 1.79935E+15, which counts as the least that it can stand for. */
+    private static long lastEpochOf(CsvInput row) {
+        String text = row.text("last_epoch");
+        if (text.isEmpty()) {
+            return 0;
+        }
+        if (text.matches("\\d{1,19}|\\d([.,]\\d{1,18})?[eE]\\+?\\d\\d?")) {
+            var written = new BigDecimal(text.replace(',', '.'));
+            if (written.compareTo(MAX_EPOCH) <= 0) {
+                return (written.scale() < 0 ? written.subtract(written.ulp()) : written).longValue();
+            }
+        }
+        throw row.notA("last_epoch", "empty, or an epoch of at most " + MAX_EPOCH);
     }
 
     /**
@@ -70,7 +92,8 @@ final class Plan {
             return null;
         }
         matched.set(row);
-        return new Reviver.Copies(rows.primary(row), rows.secondary(row).isEmpty() ? null : rows.secondary(row));
+        return new Reviver.Copies(
+                rows.primary(row), rows.secondary(row).isEmpty() ? null : rows.secondary(row), lastEpochs.get(row));
     }
 
     /** Refuses the plan, at the line of its first row that matched nothing in {@code where}. */

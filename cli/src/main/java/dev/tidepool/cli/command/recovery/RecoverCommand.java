@@ -105,7 +105,7 @@ public final class RecoverCommand extends ClusterCommand {
         var doubts = new ArrayList<String>();
         if (acts) {
             try (Progress progress = console.progress("shards rebuilt", lost.size())) {
-                doubts.addAll(rescue.rebuild(lost, progress::reach));
+                doubts.addAll(rescue.rebuild(lost, copies.past(null), progress::reach));
             }
             doubts.addAll(rescue.clearance().notes());
         }

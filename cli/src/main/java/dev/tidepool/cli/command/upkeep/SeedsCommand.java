@@ -15,7 +15,7 @@ import picocli.CommandLine.Command;
         name = "seeds",
         header = "Write the present nodes' addresses, and the removed nodes' names, into the cluster file.",
         description =
-                "Run it after nodes were removed or changed their addresses, and copy the file to every node and Java client. They need one seed that answers when they next start. A node that the file names as removed does not start.")
+                "Run it after nodes were removed or changed their addresses, and copy the file to every node and Java client. One that has saved no addresses needs a seed that answers. A node that the file names as removed does not start.")
 public final class SeedsCommand extends ClusterCommand {
     @Override
     public Integer call() throws IOException {

@@ -7,7 +7,8 @@ import picocli.CommandLine.Mixin;
 @Command(
         name = "promote",
         header = "Make one of a volume's copies its only one, in the next epoch.",
-        description = "A repeat of a granted request is granted, so it is safe to run again.")
+        description =
+                "It is safe to run again. A repeat of a granted request is granted while the epoch that it made is current.")
 public final class PromoteCommand extends VolumeCommand {
     @Mixin
     private final Claim claim = new Claim();

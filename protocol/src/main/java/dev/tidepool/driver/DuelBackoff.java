@@ -62,8 +62,11 @@ final class DuelBackoff {
         return Ballot.draw(Math.max(leastRound + seniority(waitedNs), roundToBeat) + 1, false, random);
     }
 
-    /** {@code slownessNs} is no less than the proposer's round trip, if it has seen one. */
-    Ballot urgentBallot(boolean promote, long slownessNs) {
+    /**
+     * @param slownessNs no less than the proposer's round trip, if it has seen one
+     * @param ownRound of a promise that an earlier try has left, to which this one would otherwise give way
+     */
+    Ballot urgentBallot(boolean promote, long slownessNs, long ownRound) {
         // Members carry an urgent promise into the next slot, so the next one must outrank it.
         if (givingWay && !promote && urgentRound > 0) {
             roundToBeat++;
@@ -71,6 +74,7 @@ final class DuelBackoff {
             long leads = Math.max(leastRound, roundToBeat) / ATTACH_LEAD;
             roundToBeat = leads * ATTACH_LEAD + (promote ? PROMOTE_LEAD : ATTACH_LEAD) + seniority(slownessNs);
         }
+        roundToBeat = Math.max(roundToBeat, ownRound + 1);
         urgentRound = roundToBeat;
         return Ballot.draw(roundToBeat, true, random);
     }
@@ -79,7 +83,7 @@ final class DuelBackoff {
         return Math.min(ns / NS_PER_ROUND, ATTACH_LEAD / 2);
     }
 
-    private static long giveWayNs(Ballot urgent) {
+    static long giveWayNs(Ballot urgent) {
         long slownessNs = urgent.round() % ATTACH_LEAD * NS_PER_ROUND;
         return Math.min(GIVE_WAY_NS + GIVE_WAY_ROUND_TRIPS * slownessNs, MAX_GIVE_WAY_NS);
     }

@@ -144,9 +144,13 @@ final class Proposer {
 
     private Ballot nextBallot() {
         custody.ballotDrawn();
-        return urgent
-                ? duels.urgentBallot(priority == Priority.FAILOVER, Math.max(route.phaseNs(), backlog.ageNs()))
-                : duels.ordinaryBallot(backlog.ageNs());
+        if (!urgent) {
+            return duels.ordinaryBallot(backlog.ageNs());
+        }
+        Ballot ballot = duels.urgentBallot(
+                priority == Priority.FAILOVER, Math.max(route.phaseNs(), backlog.ageNs()), route.openUrgentRound());
+        route.drewUrgent(ballot);
+        return ballot;
     }
 
     /** An outline is taken only from a phase that asked for one. */
@@ -213,6 +217,8 @@ final class Proposer {
             chooseValue(state, tally, ballot.lifted());
         } else if (!wantsSlot && backlog.any(each -> each.sidelined && !each.isOutsiderTo(route.record()))) {
             nextRound();
+        } else if (ballot.isUrgent() && call.isOvertaken() && call.ageNs() > DuelBackoff.giveWayNs(ballot)) {
+            nextRound(); // Writers have stopped waiting for this ballot, and the next says how slow its proposer is.
         } else if (catchUpMembers(call)) {
             if (wantsSlot) {
                 standBackIfOutbid(call, tally, ballot);

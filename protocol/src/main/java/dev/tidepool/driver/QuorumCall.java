@@ -149,6 +149,11 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
         return behind > 0 && behind + sends > Seat.PER_CELL - Seat.MAJORITY;
     }
 
+    /** Whether the cell has gone past a state that this call has carried to a member. */
+    boolean isOvertaken() {
+        return Arrays.stream(members).anyMatch(member -> member.carriedSlot >= 0 && member.carriedSlot < route.slot());
+    }
+
     void close() {
         closed = true;
         timer.cancel();

@@ -20,6 +20,7 @@ public final class Route {
     private long phaseNs;
     private Ballot rival = Ballot.NONE;
     private long rivalSinceNs;
+    private long openUrgentRound;
 
     /** With a record that the cell really had, its secondary's promote takes one round trip instead of two. */
     public Route(String name, Location location, @Nullable VolumeRecord record) {
@@ -99,7 +100,17 @@ public final class Route {
         return nowNs - rivalSinceNs;
     }
 
+    /** That of this party's last urgent ballot, if it has decided nothing since and the epoch is the same; or else 0. */
+    long openUrgentRound() {
+        return openUrgentRound;
+    }
+
+    void drewUrgent(Ballot ballot) {
+        openUrgentRound = ballot.round();
+    }
+
     void decided(long nowNs) {
+        openUrgentRound = 0;
         busyUntilNs = nowNs + DuelBackoff.MAX_GIVE_WAY_NS;
     }
 
@@ -134,6 +145,7 @@ public final class Route {
         rival = Ballot.NONE;
         if (record == null || record.epoch() < newer.record().epoch()) {
             record = newer.record();
+            openUrgentRound = 0;
         }
         if (newer.generation() > location.generation()) {
             location = newer.location();

@@ -1,12 +1,14 @@
 package dev.tidepool.sim;
 
 import dev.tidepool.sim.cell.CellRun;
+import dev.tidepool.sim.cell.RivalsRun;
 import dev.tidepool.sim.fleet.FleetRun;
 import dev.tidepool.sim.world.World;
 
 /** How much of the product a run holds. */
 enum Level {
     CELL,
+    RIVALS,
     FLEET,
     FULL_SIZE;
 
@@ -14,6 +16,7 @@ enum Level {
     void run(World world) {
         switch (this) {
             case CELL -> CellRun.run(world);
+            case RIVALS -> RivalsRun.run(world);
             case FLEET -> FleetRun.runSmall(world);
             case FULL_SIZE -> FleetRun.runFullSize(world);
         }

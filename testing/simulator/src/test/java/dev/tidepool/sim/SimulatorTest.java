@@ -40,6 +40,11 @@ class SimulatorTest {
     }
 
     @Test
+    void aFarCallerGetsPastWritersThatNeverRest() throws InterruptedException {
+        assertClean(Sweep.run(Level.RIVALS, 1, 300, 1), "rivals: 3 members are dead", "slot: takeover");
+    }
+
+    @Test
     void wholeNodesKeepEveryPromiseAndHeal() throws InterruptedException {
         var situations = new ArrayList<>(List.of(
                 "creation: EXISTS",

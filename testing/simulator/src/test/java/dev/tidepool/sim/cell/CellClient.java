@@ -1,11 +1,13 @@
 package dev.tidepool.sim.cell;
 
+import dev.tidepool.cell.Action;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.driver.Driver;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.ProtocolMode;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
+import dev.tidepool.retry.KeyedPromote;
 import dev.tidepool.retry.KeyedWrite;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.sim.check.Traffic;
@@ -71,6 +73,16 @@ final class CellClient implements Traffic.Client {
                         .start();
             }
         });
+    }
+
+    /** Where a keyed promote goes on though its key is forgotten. */
+    void submitAsGateway(Request request, Consumer<Outcome> done) {
+        Request.Key key = request.key();
+        if (key != null && request.action() instanceof Action.Promote) {
+            port.loop.after(0, () -> new KeyedPromote(port.loop, target().submit(), request).start(key.stamp(), done));
+        } else {
+            submit(request, done);
+        }
     }
 
     private KeyedWrite.Target target() {

@@ -33,6 +33,7 @@ public final class Wires {
 
     private final World world;
     private final Map<Integer, Port> ports = new HashMap<>();
+    private final Map<Integer, Long> distancesNs = new HashMap<>();
     private final List<Cut> cuts = new ArrayList<>();
     private final Set<List<Integer>> clearLinks = new HashSet<>();
     private final List<Packet> recorded = new ArrayList<>();
@@ -142,6 +143,11 @@ public final class Wires {
         clearLinks.add(List.of(other, one));
     }
 
+    /** Each message to or from the party takes that much longer. */
+    public void setDistance(int party, long oneWayNs) {
+        distancesNs.put(party, oneWayNs);
+    }
+
     private void transmit(Packet packet) {
         Violation.unless(packet.bytes.length <= Network.MAX_MESSAGE_BYTES, "a message is too large");
         if (packet.bytes != lastMessage) {
@@ -187,7 +193,7 @@ public final class Wires {
         long ownNs = world.chance(weather.latenessOf(packet))
                 ? world.anyScale(weather.usualDelayNs(), weather.longestDelayNs())
                 : world.random.nextLong(LEAST_DELAY_NS, weather.usualDelayNs());
-        return stallNs + ownNs;
+        return stallNs + ownNs + distancesNs.getOrDefault(packet.from, 0L) + distancesNs.getOrDefault(packet.to, 0L);
     }
 
     private void recordAndReplay(Packet packet) {

@@ -68,7 +68,7 @@ public final class RivalsRun {
         long startNs = world.clock.nowNs();
         ask(newClient(roundTripNs), question, world.chance(0.3), outcomes::add);
         world.runUntil(() -> !outcomes.isEmpty(), 2 * TIMEOUT_NS);
-        double roundTrips = Math.max(0.0, world.clock.nowNs() - startNs - RESENDS_NS) / (roundTripNs + syncNs);
+        double roundTrips = (double) Math.max(0, world.clock.nowNs() - startNs - RESENDS_NS) / (roundTripNs + syncNs);
         Violation.unless(
                 outcomes.size() == 1
                         && outcomes.get(0) instanceof Outcome.Answered answered

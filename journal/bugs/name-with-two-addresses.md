@@ -6,11 +6,11 @@
 
 **Cause.** Each look-up replaced the address in use with the first of its answer.
 
-**Fix.** The address in use stays while the name has it. After 1 s of silence each message goes to one of the addresses by chance, and the source of a reply becomes the one in use. Taking turns each second was ruled out: one lost packet would have sent a whole second's requests to the wrong card.
+**Fix.** Each message goes to all of a name's addresses until the node answers from one. That one stays in use while the name has it, and until it has been silent for 100 ms.
 
-**Cost.** None for a name with one address.
+**Fixes that failed.** Taking turns each second was ruled out: one lost packet would have sent a whole second's requests to the wrong card.
+Picking an address by chance after 1 s of silence kept the cluster up, but `status` called 4 of 9 nodes silent. A new process spent its first second on one address, and then had too few tries.
 
-**Test.** `AddressBookTest.ofTwoAddressesTheOneThatAnswersStaysInUse`.
+**Cost.** None for a name with one address. A node that listens on several may get a message twice. If it answers from an address that its name lacks, it always does.
 
-**Still open.** In a second run all 100 promotes were granted, but `status` called 4 of 9 nodes silent. A new process uses the first address for a second, and then chance has too few tries before the survey ends.
-Sending to every address until one has answered should cure that. `AddressBookTest.bothAreTriedAtOnceWhileNeitherHasAnswered` is the expected failure.
+**Test.** `AddressBookTest.ofTwoAddressesTheOneThatAnswersStaysInUse` and `bothAreTriedAtOnceWhileNeitherHasAnswered`. On real processes with busy cores, three runs of three passed.

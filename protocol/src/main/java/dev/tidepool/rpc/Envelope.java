@@ -1,5 +1,6 @@
 package dev.tidepool.rpc;
 
+import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
 
@@ -10,6 +11,9 @@ import dev.tidepool.wire.Writable;
 final class Envelope {
     /** The exchange id of a request that wants no reply. */
     static final long ONE_WAY = 0;
+
+    /** An id that is answered, and that no exchange has, since theirs are odd. */
+    static final long UNAWAITED = 2;
 
     static final int ANSWER = 0;
     static final int BUSY = 1;
@@ -35,6 +39,12 @@ final class Envelope {
                 .int64(exchange)
                 .value(body)
                 .toArray();
+    }
+
+    static Priority priorityOf(byte[] request) {
+        var in = new WireReader(request);
+        in.int8();
+        return in.oneOf(Priority.ALL);
     }
 
     static byte[] reply(WireWriter scratch, long exchange, Priority priority, int delayMs, int kind, Writable body) {

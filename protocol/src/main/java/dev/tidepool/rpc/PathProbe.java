@@ -59,6 +59,11 @@ public final class PathProbe {
         return rpc.claims() == null ? Priority.HEARTBEAT : Priority.CLIENT;
     }
 
+    /** A small request whose reply no exchange waits for. It only shows that the node is there. */
+    public static byte[] echoAsUrgentAs(byte[] request) {
+        return Envelope.request(ECHO, Envelope.priorityOf(request), Envelope.UNAWAITED, Echo.EMPTY);
+    }
+
     /** {@code done} hears true if the node answers nearly all small requests, and none of the large ones between them. */
     public static void dropsLargeDatagrams(Rpc rpc, int node, Consumer<Boolean> done) {
         rpc.ask(List.of(node), ECHO, priorityFor(rpc), LARGE, PATIENCE_NS, back -> {

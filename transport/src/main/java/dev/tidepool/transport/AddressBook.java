@@ -17,7 +17,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.SynchronousQueue;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -29,8 +28,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Where each node listens. Any thread may use it, and none waits for a name server: host names are looked up in the
- * background, and again when their nodes stop answering, while the last address found stays in use. A silent
- * node whose name has several addresses is tried at each.
+ * background, and again when their nodes stop answering, while the last address found stays in use. A node
+ * whose name has several addresses is tried at all of them, until it answers from one.
  */
 public final class AddressBook implements AutoCloseable {
     private static final Pattern HOST_AND_PORT = Pattern.compile("(\\[[0-9a-fA-F:.]+]|[\\w.-]+):(\\d{1,5})");
@@ -38,6 +37,7 @@ public final class AddressBook implements AutoCloseable {
             Pattern.compile("\\[.*]|((25[0-5]|2[0-4]\\d|1\\d\\d|[1-9]?\\d)(\\.(?!$)|$)){4}");
     private static final int LOOK_AGAIN_SECONDS = 10;
     private static final long SILENCE_NS = TimeUnit.SECONDS.toNanos(1);
+    private static final long TRY_ALL_AFTER_NS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long NEVER = Long.MIN_VALUE;
     private static final int MAX_LOOKUPS_AT_ONCE = 4;
     private static final int MAX_WANTED_AT_ONCE = 64;
@@ -160,12 +160,13 @@ public final class AddressBook implements AutoCloseable {
         return true;
     }
 
-    public @Nullable Endpoint get(int node) {
+    /** Where to send a message for the node: to each of these. */
+    public List<Endpoint> get(int node) {
         Entry entry = entries.get(node);
         if (entry == null || banned.contains(node)) {
-            return null;
+            return List.of();
         }
-        return entry.named ? entry.use() : entry.address;
+        return entry.named ? entry.use() : entry.all;
     }
 
     /** Whether the node has a {@code host:port}, found or not. */
@@ -190,8 +191,9 @@ public final class AddressBook implements AutoCloseable {
         Entry entry = entries.get(node);
         if (entry != null && entry.named) {
             entry.unansweredSinceNs = NEVER;
-            if (entry.all.size() > 1 && entry.all.contains(source)) {
+            if (entry.all.contains(source)) {
                 entry.address = source;
+                entry.answersThere = true;
             }
         }
     }
@@ -251,6 +253,7 @@ public final class AddressBook implements AutoCloseable {
         private boolean awaited;
         volatile List<Endpoint> all = List.of();
         volatile @Nullable Endpoint address;
+        volatile boolean answersThere;
         volatile boolean notFound;
         volatile long unansweredSinceNs = NEVER;
         volatile long lookedUpNs = NEVER;
@@ -260,24 +263,24 @@ public final class AddressBook implements AutoCloseable {
             this.named = named;
         }
 
-        @Nullable
-        Endpoint use() {
+        List<Endpoint> use() {
             long nowNs = clockNs.getAsLong();
             long sinceNs = unansweredSinceNs;
             if (sinceNs == NEVER) {
                 unansweredSinceNs = nowNs;
             }
-            boolean silent = sinceNs != NEVER && nowNs - sinceNs >= SILENCE_NS;
+            long silentNs = sinceNs == NEVER ? 0 : nowNs - sinceNs;
             long lastNs = lookedUpNs;
             boolean due = lastNs == NEVER || nowNs - lastNs >= TimeUnit.SECONDS.toNanos(LOOK_AGAIN_SECONDS);
-            if ((silent || address == null) && due && claimLookUp(lastNs)) {
+            if ((silentNs >= SILENCE_NS || address == null) && due && claimLookUp(lastNs)) {
                 lookUpNow();
             }
-            // By chance, since turns could fall into step with the caller's repeats.
-            List<Endpoint> choice = all;
-            return silent && choice.size() > 1
-                    ? choice.get(ThreadLocalRandom.current().nextInt(choice.size()))
-                    : address;
+            if (silentNs >= TRY_ALL_AFTER_NS) {
+                answersThere = false;
+            }
+            Endpoint inUse = address;
+            List<Endpoint> known = all;
+            return inUse != null && (answersThere || known.isEmpty()) ? List.of(inUse) : known;
         }
 
         /** False if one is under way, or has ended since that of {@code lastNs}. */
@@ -302,11 +305,14 @@ public final class AddressBook implements AutoCloseable {
 
         void lookUp() {
             List<Endpoint> found =
-                    nameServer.apply(text).stream().map(Endpoint::of).toList();
+                    nameServer.apply(text).stream().map(Endpoint::of).distinct().toList();
             if (!found.isEmpty()) {
                 all = found;
                 Endpoint inUse = address;
-                address = inUse != null && found.contains(inUse) ? inUse : found.get(0);
+                if (inUse == null || !found.contains(inUse)) {
+                    answersThere = false;
+                    address = found.get(0);
+                }
             }
             notFound = address == null;
             endLookUp(clockNs.getAsLong());

@@ -4,9 +4,11 @@ import dev.tidepool.env.Claims;
 import dev.tidepool.env.Network;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.Method;
+import dev.tidepool.rpc.PathProbe;
 import dev.tidepool.transport.Traffic.Count;
 import dev.tidepool.transport.system.Endpoint;
 import dev.tidepool.transport.system.Entropy;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +23,7 @@ public final class Party implements Network {
     final int node;
     final @Nullable LinkFilter filter;
     final Transport transport;
+    private final Wire wire = new Wire();
 
     // Everyone who answers a session seals under its key. Each counts from a random point among 2^96 nonces.
     private long counter;
@@ -54,15 +57,15 @@ public final class Party implements Network {
     public void send(int destination, byte[] request) {
         if (destination == node && node != CLIENT) {
             transport.loop().soon(() -> requests.heard(new Self(), request));
-            return;
+        } else {
+            transport.silences.send(wire, destination, request);
         }
-        Endpoint address = transport.addresses().get(destination);
-        if (address == null) {
+    }
+
+    private void transmit(int destination, byte[] request) {
+        List<Endpoint> addresses = transport.addresses().get(destination);
+        if (addresses.isEmpty()) {
             transport.traffic().add(Count.UNADDRESSED);
-            return;
-        }
-        if (!transport.silences.maySend(destination)) {
-            transport.traffic().add(Count.UNSENT);
             return;
         }
         if (!enrolled) {
@@ -73,7 +76,9 @@ public final class Party implements Network {
         int keyId = credential == null ? transport.sealer.activeKeyId() : credential.keyId();
         key = credential == null ? Objects.requireNonNull(keyFor(session, keyId)) : keyUnder(credential);
         var header = new Header(false, false, keyId, session, node, destination, claims());
-        transport.send(new Addressee(this, header, key, address), request);
+        for (int i = 0; i < addresses.size(); i++) {
+            transport.send(new Addressee(this, header, key, addresses.get(i)), request);
+        }
     }
 
     /** A renewed credential takes a new session, so that replies under the old one can still be opened. */
@@ -180,6 +185,18 @@ public final class Party implements Network {
                 transport.onHolder.accept(claims, header.keyId());
             }
             requests.heard(new Addressee(this, header.ofReply(), sealedWith, source), message);
+        }
+    }
+
+    private final class Wire implements Silences.Path {
+        @Override
+        public void send(int destination, byte[] message) {
+            transmit(destination, message);
+        }
+
+        @Override
+        public void probe(int destination, byte[] held) {
+            transmit(destination, PathProbe.echoAsUrgentAs(held));
         }
     }
 

@@ -40,7 +40,7 @@ public final class Traffic {
         SENT,
         /** Read from the socket, whatever became of them. */
         RECEIVED,
-        /** The kernel had no route, or its buffer was full, or too full for a message to a silent node. */
+        /** The kernel had no route, or its buffer was full, or a message was held for a silent node in vain. */
         UNSENT,
         /** Messages to a node whose address is unknown. */
         UNADDRESSED,

@@ -64,7 +64,7 @@ public final class Transport {
         this.sealer = new Sealer(cluster.clusterId());
         take(cluster);
         this.rejections = new Rejections(loop);
-        this.silences = new Silences(loop::nowNs, socket::sendEighthsInUse);
+        this.silences = new Silences(loop::nowNs, socket::sendEighthsInUse, () -> traffic.add(Count.UNSENT));
         var detours = new Detours(loop, traffic);
         this.inbox = new Inbox(loop, sealer, traffic, detours);
         this.sender = new Sender(socket, sealer, traffic, detours);

@@ -1,7 +1,6 @@
 package dev.tidepool.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.transport.system.Endpoint;
@@ -14,7 +13,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -75,7 +73,7 @@ class AddressBookTest {
                         : List.of(endpoint(1).toSocketAddress()))) {
             for (int node = 2; node < 20; node++) {
                 book.put(node, "far" + node + ":7400");
-                assertThat(book.get(node)).isNull();
+                assertThat(book.get(node)).isEmpty();
             }
             book.put(1, "near:7400");
             awaitPortOfFirst(book, 1);
@@ -91,7 +89,7 @@ class AddressBookTest {
         try (var book = new AddressBook(nowNs::get, address -> List.of())) {
             book.remember(Map.of("n1:7400", earlier));
             book.put(1, "n1:7400");
-            assertThat(book.get(1)).isEqualTo(endpoint(1));
+            assertThat(book.get(1)).containsExactly(endpoint(1));
         }
     }
 
@@ -108,7 +106,7 @@ class AddressBookTest {
             nowNs.addAndGet(2 * Scheduler.SECOND);
             awaitPortOfFirst(book, 2);
             book.answered(1, endpoint(2));
-            assertThat(book.get(1)).isEqualTo(endpoint(2));
+            assertThat(book.get(1)).containsExactly(endpoint(2));
 
             answer.set(List.of(3, 2));
             nowNs.addAndGet(60 * Scheduler.SECOND);
@@ -125,9 +123,16 @@ class AddressBookTest {
                 address -> List.of(endpoint(1).toSocketAddress(), endpoint(2).toSocketAddress()))) {
             book.put(1, "n1:7400");
             awaitPortOfFirst(book, 1);
-            assumeTrue(
-                    IntStream.range(0, 100).anyMatch(use -> endpoint(2).equals(book.get(1))),
-                    "known bug name-with-two-addresses: only the first is used for a second");
+            assertThat(book.get(1)).containsExactly(endpoint(1), endpoint(2));
+
+            book.answered(1, endpoint(3));
+            assertThat(book.get(1)).as("a third source tells nothing").containsExactly(endpoint(1), endpoint(2));
+
+            book.answered(1, endpoint(2));
+            assertThat(book.get(1)).containsExactly(endpoint(2));
+
+            nowNs.addAndGet(100 * Scheduler.MS);
+            assertThat(book.get(1)).as("that one has fallen silent").containsExactly(endpoint(1), endpoint(2));
         }
     }
 
@@ -141,7 +146,7 @@ class AddressBookTest {
     }
 
     private static void awaitPortOfFirst(AddressBook book, int port) throws InterruptedException {
-        while (!endpoint(port).equals(book.get(1))) {
+        while (!book.get(1).contains(endpoint(port))) {
             Thread.sleep(1);
         }
     }

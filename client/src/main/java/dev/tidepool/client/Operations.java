@@ -16,7 +16,7 @@ public interface Operations<R> {
 
     /**
      * Makes {@code server} the only copy, in the next epoch, if it is one of the two copies of {@code epoch} and that is
-     * current. A repeat of a granted request is granted while the epoch that it made is current. It goes before all other work.
+     * current. A repeat of a granted request is granted while the epoch that it made is current. It goes before all other work, but takes this client's earlier writes to the volume along.
      */
     default R promote(String volume, String server, long epoch) {
         return submit(volume, new Action.Promote(server, epoch));

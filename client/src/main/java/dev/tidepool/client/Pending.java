@@ -23,6 +23,7 @@ final class Pending {
     private static final Reply CUT_SHORT = new Reply.Unknown(Reply.Reason.CLIENT_CLOSED, Effort.NONE);
 
     private final ClientLoop loop;
+    private final WritesInTransit writes = new WritesInTransit();
 
     /** The open tickets are linked to each other, and guarded by this object's lock. */
     private @Nullable Ticket newest;
@@ -34,8 +35,12 @@ final class Pending {
         this.loop = loop;
     }
 
-    /** Runs {@code work} on the loop with a ticket, or else tells {@code unanswered} why not, now or later. */
-    void admit(boolean failover, Consumer<Reply> unanswered, Consumer<Ticket> work) {
+    /**
+     * Runs {@code work} on the loop with a ticket, or else tells {@code unanswered} why not, now or later.
+     *
+     * @param written the volume, if the work is a write
+     */
+    void admit(boolean failover, @Nullable String written, Consumer<Reply> unanswered, Consumer<Ticket> work) {
         var ticket = new Ticket(unanswered);
         Reply refusal = enter(ticket, failover);
         if (refusal != null) {
@@ -43,7 +48,12 @@ final class Pending {
             return;
         }
         try {
-            loop.run(() -> work.accept(ticket), failover);
+            Runnable task = () -> work.accept(ticket);
+            if (written == null) {
+                loop.run(task, failover);
+            } else {
+                writes.handOver(written, task, all -> loop.run(all, failover));
+            }
         } catch (RejectedExecutionException e) {
             ticket.end(FULL);
         }
@@ -54,6 +64,7 @@ final class Pending {
         var result = new CompletableFuture<T>();
         admit(
                 false,
+                null,
                 reply -> callbacks.execute(() -> result.complete(ifUnanswered.apply(reply))),
                 ticket -> work.accept(value -> {
                     if (ticket.claim()) {

@@ -254,6 +254,7 @@ public final class TidepoolClient implements Operations<CompletableFuture<Reply>
         request.checkedSizeBytes();
         pending.admit(
                 request.priority() == Priority.FAILOVER,
+                request.action().readOnly() ? null : volume,
                 done,
                 ticket -> volumes.submit(volume, request, outcome -> ticket.end(home.note(Replies.of(outcome)))));
     }

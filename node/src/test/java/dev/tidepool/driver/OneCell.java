@@ -137,6 +137,10 @@ final class OneCell {
             driver.submit(route, request, done);
         }
 
+        void submit(Route other, Action action, Consumer<Outcome> done) {
+            driver.submit(other, Request.of(action, TIMEOUT_NS), done);
+        }
+
         void submitKeyed(Request request, Request.Key key, LongSupplier timeUs, Consumer<Outcome> done) {
             var target = new KeyedWrite.Target((next, then) -> driver.submit(route, next, then), route::state);
             new KeyedWrite(rpc, then -> then.accept(timeUs.getAsLong()), target, request, key, done).start();

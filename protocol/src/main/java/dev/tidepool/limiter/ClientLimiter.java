@@ -122,12 +122,27 @@ public final class ClientLimiter {
         var line = new ArrayList<>(held);
         List<Place> waiting = setAside.stream().filter(Place::isHeld).toList();
         setAside.clear();
+        var overdue = new ArrayList<Place>(0);
         for (Place place : waiting) {
-            (isSilenced(place, LONG_SILENCE_NS, nowNs) ? setAside : line).add(place);
+            if (isSilenced(place, UNREPORTED_NS, nowNs)) {
+                overdue.add(place);
+            } else {
+                (isSilenced(place, LONG_SILENCE_NS, nowNs) ? setAside : line).add(place);
+            }
         }
         line.sort(Comparator.comparingLong(place -> place.sinceNs - nowNs));
         held.clear();
         held.addAll(line);
+        overdue.forEach(place -> tryOutsideWindow(place, nowNs));
+    }
+
+    /** No queue explains this silence, and the round's cell may have left the silent nodes. Only asking can tell. */
+    private static void tryOutsideWindow(Place place, long nowNs) {
+        if (place.isHeld()) {
+            place.stage = Stage.STALLED;
+            place.sinceNs = nowNs;
+            place.round.go();
+        }
     }
 
     /** Then even one crowded member brakes a round: the route may be stale, and lead on to more. */

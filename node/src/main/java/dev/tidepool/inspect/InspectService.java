@@ -107,6 +107,7 @@ public final class InspectService {
         dispatcher.serve(InspectMethods.OPINION, (nothing, responder) -> responder.answer(opinion()));
         var shards = new ShardCounter(store, replicas, roster.view(), scheduler);
         dispatcher.serve(InspectMethods.SHARD_SIZES, (nothing, responder) -> shards.count(responder::answer));
+        dispatcher.serve(OutOfReach.METHOD, new OutOfReach(replicas, roster.view(), scheduler)::count);
         dispatcher.serve(InspectMethods.SCAN, this::count);
         dispatcher.serve(InspectMethods.HOLDING, (id, responder) -> responder.answer(holding(id.cell())));
         dispatcher.serve(InspectMethods.SURVEY, (nothing, responder) -> survey(responder::answer));

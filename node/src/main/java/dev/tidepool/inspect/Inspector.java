@@ -3,6 +3,7 @@ package dev.tidepool.inspect;
 import dev.tidepool.catalog.Shards;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.inspect.InspectMethods.Vouch;
+import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.FanOut;
 import dev.tidepool.rpc.Nothing;
@@ -112,7 +113,10 @@ public final class Inspector {
             Consumer<Consumer<Sighting>> count = then -> count(judges, scenario, List.copyOf(vitals.values()), then);
             if (question.needsProof()) {
                 // Volumes that are created during the count must not pass for missed ones.
-                countListed(judges, before -> count.accept(sighting -> done.accept(sighting.listingAtMost(before))));
+                countListed(
+                        judges,
+                        before ->
+                                count.accept(sighting -> addOutOfReach(judges, sighting.listingAtMost(before), done)));
             } else {
                 count.accept(done);
             }
@@ -181,7 +185,7 @@ public final class Inspector {
                     List.copyOf(impacts.keySet()),
                     listed -> askOpinion(
                             vitals,
-                            opinion -> done.accept(new Sighting(vitals, opinion, total, uncounted, listed, 0))));
+                            opinion -> done.accept(new Sighting(vitals, opinion, total, uncounted, listed, 0, 0))));
         });
     }
 
@@ -194,6 +198,24 @@ public final class Inspector {
                 Nothing.NOTHING,
                 PATIENCE_NS,
                 sizes -> done.accept(ShardSizes.total(sizes.values(), Shards.count(roster))));
+    }
+
+    private void addOutOfReach(List<Integer> present, Sighting sighting, Consumer<Sighting> done) {
+        if (roster.protocol() < Protocol.V4) {
+            done.accept(sighting);
+            return;
+        }
+        FanOut.ask(
+                rpc,
+                present.stream()
+                        .filter(node -> !sighting.uncounted().contains(node))
+                        .toList(),
+                OutOfReach.METHOD,
+                Priority.BACKGROUND,
+                new OutOfReach.Present(present),
+                SCAN_PATIENCE_NS,
+                counts ->
+                        done.accept(sighting.withOutOfReach(ShardSizes.total(counts.values(), Shards.count(roster)))));
     }
 
     /** A node that is cut off holds every other, which tells nothing. */

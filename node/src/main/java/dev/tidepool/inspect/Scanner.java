@@ -34,7 +34,7 @@ final class Scanner implements Replicas.Listener {
     /** For one pass. Most are repeats of one request, so the oldest is dropped. */
     private static final int MAX_WAITERS = 64;
 
-    private static final int BUSY_RETRY_MS = 200;
+    static final int BUSY_RETRY_MS = 200;
 
     private final int self;
     private final Replicas replicas;

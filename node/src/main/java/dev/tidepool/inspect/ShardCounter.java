@@ -1,6 +1,5 @@
 package dev.tidepool.inspect;
 
-import dev.tidepool.catalog.Page;
 import dev.tidepool.catalog.Shards;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Location;
@@ -22,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** Works out a node's {@link ShardSizes}. It reads a shard again only after a vote or a decision in it. */
 final class ShardCounter {
     /** About a millisecond of the loop. */
-    private static final int SLICE_SHARDS = 8;
+    static final int SLICE_SHARDS = 8;
 
     private final Store store;
     private final Replicas replicas;
@@ -88,12 +87,7 @@ final class ShardCounter {
         if (decided == null) {
             return null;
         }
-        CellState state = Scanner.asVotedFor(replicas, decided);
-        var size = new Size(
-                shard,
-                state.generation(),
-                state.slot(),
-                Page.allOf(state.keys()).size());
+        Size size = Size.of(shard, Scanner.asVotedFor(replicas, decided), listed -> true);
         byCell.put(cell, new Counted(pledgeHash, size));
         return size;
     }

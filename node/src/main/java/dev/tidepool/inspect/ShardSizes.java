@@ -1,5 +1,8 @@
 package dev.tidepool.inspect;
 
+import dev.tidepool.catalog.Page;
+import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Location;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
@@ -8,6 +11,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.function.BinaryOperator;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +24,14 @@ record ShardSizes(List<Size> sizes) implements Writable {
             Comparator.comparingLong(Size::generation).thenComparingLong(Size::slot);
 
     record Size(int shard, long generation, long slot, long volumes) implements Writable {
+        static Size of(int shard, CellState state, Predicate<Location> counted) {
+            long volumes = Page.allOf(state.keys()).stream()
+                    .map(Page.Volume::location)
+                    .filter(counted)
+                    .count();
+            return new Size(shard, state.generation(), state.slot(), volumes);
+        }
+
         @Override
         public void write(WireWriter out) {
             out.varint(shard).varint(generation).varint(slot).varint(volumes);

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param vitals of the nodes that answered
  * @param uncounted nodes that answered, but then did not count their cells
  * @param listedVolumes by the catalog, or null unless a member of each shard answered
+ * @param outOfReach how many of those it lists on fewer than 4 of the nodes that counted. Only a survey that needs proof
+ *     asks, and it is not sent
  * @param ageMs how long before it was handed over the survey began
  */
 public record Sighting(
@@ -22,25 +24,34 @@ public record Sighting(
         Impact impact,
         List<Integer> uncounted,
         @Nullable Long listedVolumes,
+        long outOfReach,
         long ageMs)
         implements Writable {
     long volumes() {
         return listedVolumes == null ? impact.get(Count.VOLUMES) : listedVolumes;
     }
 
-    /** How many more volumes the catalog lists than the members counted. */
+    /** How many of the catalog's volumes, at least, no member counted. */
     long missedVolumes() {
-        return Math.max(0, volumes() - impact.get(Count.VOLUMES));
+        long byTotal = volumes() - impact.get(Count.VOLUMES);
+        return Math.max(0, Math.max(byTotal, outOfReach - impact.get(Count.STUCK_ALREADY)));
+    }
+
+    /** Null says that some shard gave no count, which leaves the catalog's volumes unknown. */
+    Sighting withOutOfReach(@Nullable Long count) {
+        return count == null
+                ? new Sighting(vitals, opinion, impact, uncounted, null, 0, ageMs)
+                : new Sighting(vitals, opinion, impact, uncounted, listedVolumes, count, ageMs);
     }
 
     Sighting listingAtMost(@Nullable Long most) {
         return most == null || (listedVolumes != null && listedVolumes <= most)
                 ? this
-                : new Sighting(vitals, opinion, impact, uncounted, most, ageMs);
+                : new Sighting(vitals, opinion, impact, uncounted, most, outOfReach, ageMs);
     }
 
     Sighting olderBy(long ms) {
-        return new Sighting(vitals, opinion, impact, uncounted, listedVolumes, ageMs + ms);
+        return new Sighting(vitals, opinion, impact, uncounted, listedVolumes, outOfReach, ageMs + ms);
     }
 
     static Sighting read(WireReader in) {
@@ -51,6 +62,7 @@ public record Sighting(
                 Impact.read(in),
                 in.list(WireReader::int32),
                 in.optional(WireReader::varint),
+                0,
                 vitals.isEmpty() ? 0 : vitals.get(0).facts().number(Fact.SURVEY_AGE_MS, 0));
     }
 

@@ -1,0 +1,78 @@
+package dev.tidepool.inspect;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Seat;
+import dev.tidepool.cell.VolumeRecord;
+import dev.tidepool.consensus.Consensus;
+import dev.tidepool.consensus.Install;
+import dev.tidepool.consensus.Offer;
+import dev.tidepool.node.Node;
+import dev.tidepool.repair.Pool;
+import dev.tidepool.roster.RosterChange;
+import dev.tidepool.testing.KnownBug;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** The operator reaches no member of the only volume, and a cell that a killed creator left makes up the total. */
+class UnclaimedCellsTest {
+    private static final long UNCLAIMED = 4711;
+
+    private final Pool pool = new Pool(1, 63, 21, 3, 1);
+    private final List<Integer> hidden = pool.members(0);
+    private final List<Integer> others = pool.running.keySet().stream()
+            .filter(node -> !hidden.contains(node))
+            .toList();
+    private final Node seed = pool.at(others.get(0)).node();
+    private final Inspector operator = new Inspector(pool.client, seed.roster().view(), seed.volumes());
+
+    @Test
+    void theyDoNotMakeAStopSafe() {
+        List<Scope> stopping = List.of(Scope.parse("server:s0"), Scope.parse("server:s1"));
+        hideTheVolume();
+        Sighting seen = pool.await(done -> operator.survey(stopping, done));
+        assertThat(seen.missedVolumes()).isEqualTo(1);
+        assertThat(Forecast.of(stopping, Roll.of(seed.roster().view()), seen).safe())
+                .isFalse();
+    }
+
+    @Test
+    void norARemovalFree() {
+        hideTheVolume();
+        RemovalCost cost = pool.await(done -> operator.costOfRemoving(Set.copyOf(hidden), done));
+        assertThat(cost.volumes()).isEqualTo(1);
+    }
+
+    /** The member that would count it has no row, as when it missed the creation. */
+    @Test
+    void norHideAVolumeThatItsCounterLacks() {
+        pool.change(new RosterChange().stopRepair(true));
+        leaveAnUnclaimedCell();
+        pool.at(hidden.get(0)).node().replicas().drop(pool.routes.get(0).cell());
+        List<Scope> stopping = List.of(Scope.parse("server:s0"), Scope.parse("server:s1"));
+        Sighting seen = pool.await(done -> operator.survey(stopping, done));
+        KnownBug.expect(
+                "leftover-cells-hide-volumes",
+                "safe=true",
+                () -> assertThat(Forecast.of(stopping, Roll.of(seed.roster().view()), seen))
+                        .matches(forecast -> !forecast.safe()));
+    }
+
+    private void hideTheVolume() {
+        leaveAnUnclaimedCell();
+        pool.network.cut(party -> party == -1, hidden::contains);
+    }
+
+    private void leaveAnUnclaimedCell() {
+        List<Integer> nodes = others.subList(0, Seat.PER_CELL);
+        var offer = new Offer(List.of(UNCLAIMED), List.of());
+        List<Seat> seats = nodes.stream()
+                .map(node ->
+                        pool.ask(node, Consensus.OFFER, offer).seats().get(0).orElseThrow())
+                .toList();
+        var install = new Install(List.of(CellState.first(UNCLAIMED, seats, "w", new VolumeRecord(1, "s5", "s6"))));
+        nodes.forEach(node -> pool.ask(node, Consensus.INSTALL, install));
+    }
+}

@@ -41,7 +41,7 @@ On seven real nodes with XFS, a backup, a promote, a power cut and that restore 
 
 Allowing for the notes makes this blind for 0.7 s after the last of them. No power cut and restore is that fast, but a kill and a restore are. They lose no unsynced
 metadata, so a second check covers them with no clock: after each sync, the log's position becomes the modification time of `store.id`. A tool that compares contents leaves it ahead of the log,
-and a power cut can only leave it behind. It is set after the replies are released. When a segment is created it is also synced in the background, as deleting that segment would leave no other trace.
+and a power cut can only leave it behind. At first it was set after the replies, with no sync.
 
 My first version excused 0.4.0's writes by the time of its note. But when 0.4.0 refused a folder at level 3, it had already written into a stamped spare, and left no note.
 All seven real nodes were then taken for copies. So a stamp now counts only beside the header that it was written with, which needs no rule for 0.4.0.
@@ -90,7 +90,7 @@ A segment counted as backdated only if its change time was later than both its m
 The order had also excused a `chown` from before the node's last run. Instead a running node sets such a file's times anew.
 
 The stamps cannot be compared for difference: a sync does not save a file's times, so a true power cut leaves them earlier than the stamp. A tool that sets no times, under a clock that was set back, leaves the same.
-Only the position can then show it, if that had reached the disk.
+Only the position can then show it, so that is [now synced before the replies](bugs/restore-under-slow-clock.md).
 
 `testing/kernel/disks` ran both sides on seven real nodes, with kills and deleted marks for power cuts. A restore in place with its times and a `chown -R` left seven copies and no majority.
 A `chown -R` alone needed no operator with the marks or on one rack, and on all seven the command that `status` printed.

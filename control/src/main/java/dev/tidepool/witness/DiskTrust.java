@@ -76,6 +76,7 @@ public final class DiskTrust implements Trust {
         lineage.run = store.incarnation();
         lineage.beginBranch(random.nextLong());
         lineage.save(store);
+        store.doubtIsSaved();
     }
 
     private void keepWhatRowsName(HeldLabels held) {

@@ -3,19 +3,21 @@ package dev.tidepool.store;
 import static dev.tidepool.store.Table.REPLICAS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.tidepool.consensus.Standing;
 import dev.tidepool.env.Invariant;
 import dev.tidepool.env.Scheduler;
-import dev.tidepool.testing.KnownBug;
 import dev.tidepool.testing.SimDisk;
 import dev.tidepool.testing.SimScheduler;
 import dev.tidepool.testing.SimStorage;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -60,10 +62,21 @@ class VerdictTest {
             process = time.party();
             store = storage.open(process);
         }
-        KnownBug.expect(
-                "crash-loop-voids-oldest-seats",
-                "VOID",
-                () -> assertThat(store.standing(first)).isEqualTo(Standing.INTACT));
+        assertThat(store.standing(first)).isEqualTo(Standing.INTACT);
+    }
+
+    @Test
+    void allThatARelease03CouldKeepOutlastAnyNumberOfStartsInABoundedRow() {
+        var random = new SplittableRandom(1);
+        var drawn = new ArrayList<Integer>();
+        Incarnations kept = Incarnations.NONE;
+        for (int start = 0; start < 2_000; start++) {
+            kept = kept.next(random, true);
+            drawn.add(kept.current());
+        }
+        assertThat(drawn.subList(0, 257)).map(kept::standing).containsOnly(Standing.INTACT);
+        assertThat(drawn.subList(1_999 - 256, 1_999)).map(kept::standing).containsOnly(Standing.INTACT);
+        assertThat(kept.encode().length).isLessThan(3_000);
     }
 
     @Test
@@ -208,6 +221,30 @@ class VerdictTest {
         }
         restartFinds(
                 rebooted ? DiskVerdict.IN_DOUBT : DiskVerdict.BEHIND_MARK, rebooted ? Standing.SUSPECT : Standing.VOID);
+    }
+
+    @Test
+    void aStartThatDiesAtAnyStepKeepsItsDoubtAboutAnUnreadableSegment() {
+        save(1);
+        process.kill();
+        var files = disk.snapshot();
+        files.put("segment-99", new byte[SimStorage.SEGMENT_BYTES]);
+        disk.makeUnreadable("segment-99", 0);
+        for (int steps = 0; steps < 10; steps++) {
+            disk.restore(files);
+            storage.mark().lose();
+            var left = new AtomicInteger(steps);
+            disk.beforeEachStep(() -> Invariant.check(left.getAndDecrement() > 0, "killed"));
+            SimScheduler.Party doomed = time.party();
+            var unused = catchThrowable(() -> storage.open(doomed));
+            doomed.kill();
+            disk.beforeEachStep(() -> {});
+            process = time.party();
+            assertThat(storage.open(process).mayBeOld())
+                    .as("after %s steps", steps)
+                    .isTrue();
+            process.kill();
+        }
     }
 
     @Test

@@ -6,12 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidepool.consensus.Standing;
 import dev.tidepool.repair.Pool;
 import java.util.List;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A log that is restored under the mark of a later run is kept, so only its node's doubt stops it from voting. */
 class DoubtfulLogTest extends DiskStories {
-    @Test
-    void theDoubtOutlastsARebootAndAPlainVouchUntilTheWitnessesFindTheLogOld() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theDoubtOutlastsARebootAndAPlainVouchUntilTheWitnessesFindTheLogOld(boolean killedAtOnce) {
         pool = new Pool(1, 7, 7, 1, 5);
         stopRepair();
         int old = pool.id(0);
@@ -26,6 +28,10 @@ class DoubtfulLogTest extends DiskStories {
         pool.network.cut(node -> node != old, node -> node == old);
         pool.start(old);
         assertThat(pool.at(old).store().mayBeOld()).isTrue();
+        if (killedAtOnce) {
+            pool.kill(old);
+            pool.start(old);
+        }
         pool.clock.runFor(2 * SECOND);
         pool.losePower(old);
         pool.start(old);

@@ -11,8 +11,11 @@ import java.util.random.RandomGenerator;
 final class Incarnations {
     static final long KEY = 1;
 
-    /** Older ones become void. Their seats were renewed or replaced long before. */
-    private static final int MOST_EARLIER = 256;
+    /** So many of the newest are kept, for the marks and rows that name a recent run. */
+    private static final int NEWEST_KEPT = 256;
+
+    /** Only releases before 0.4.0 gave these to seats, and kept no more than this. So no later start pushes one out. */
+    private static final int OLDEST_KEPT = 257;
 
     static final Incarnations NONE = new Incarnations(0, List.of());
 
@@ -67,7 +70,10 @@ final class Incarnations {
         if (current != 0) {
             all.add(new Earlier(current, proven));
         }
-        newestFirst.stream().limit(MOST_EARLIER - 1).forEach(old -> all.add(new Earlier(old.id, old.intact && proven)));
+        newestFirst.forEach(old -> all.add(new Earlier(old.id, old.intact && proven)));
+        if (all.size() > NEWEST_KEPT + OLDEST_KEPT) {
+            all.remove(NEWEST_KEPT);
+        }
         return new Incarnations(drawn, all);
     }
 

@@ -6,8 +6,12 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** The start-up comparison of a disk with its mark, and the log to go on with. */
-record Inspection(DiskVerdict verdict, LogReader log, List<String> earlierFiles) {
+/**
+ * The start-up comparison of a disk with its mark, and the log to go on with.
+ *
+ * @param headless the segments whose headers cannot be read, which are yet to be set aside
+ */
+record Inspection(DiskVerdict verdict, LogReader log, List<String> earlierFiles, List<String> headless) {
     /** Data is set aside, and an empty log begun, only if it is shown to have lost something that was synced. */
     static Inspection of(LogStore.Host host, Mark.@Nullable Level mark, long cluster, int node, Runnable ifNotTheLast) {
         Disk disk = host.disk();
@@ -34,10 +38,8 @@ record Inspection(DiskVerdict verdict, LogReader log, List<String> earlierFiles)
                 }
                 // With no mark to say where the log ends, what cannot be read may be its last syncs.
                 boolean mayBeCutShort = verdict == DiskVerdict.NO_MARK && log.mayGoOn();
-                if (!files.headless().isEmpty()) {
-                    disk.setAside(files.headless());
-                }
-                return new Inspection(mayBeCutShort ? DiskVerdict.IN_DOUBT : verdict, log, files.names);
+                return new Inspection(
+                        mayBeCutShort ? DiskVerdict.IN_DOUBT : verdict, log, files.names, files.headless());
             }
         }
         files.requireAnyReadable();
@@ -47,7 +49,8 @@ record Inspection(DiskVerdict verdict, LogReader log, List<String> earlierFiles)
         voided.addAll(files.identityFile());
         var fresh = new Identity(cluster, node, random.nextLong());
         begin(disk, voided, fresh);
-        return new Inspection(verdict, new LogReader(fresh.logId(), new Tables(random), List.of()), files.names);
+        return new Inspection(
+                verdict, new LogReader(fresh.logId(), new Tables(random), List.of()), files.names, List.of());
     }
 
     private static void begin(Disk disk, List<String> voided, Identity identity) {

@@ -5,6 +5,7 @@ import dev.tidepool.env.Invariant;
 import dev.tidepool.env.Network;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.metrics.Histogram;
+import java.util.function.LongPredicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -21,9 +22,12 @@ public final class LogStore implements Store {
 
     public static final String SEGMENT_PREFIX = "segment-";
 
+    /** In the store's own table, from the first frame of a start in doubt until {@link #doubtIsSaved}. */
+    private static final long DOUBT_KEY = 3;
+
     private final Tables tables;
     private final DiskVerdict verdict;
-    private final long recoveredPosition;
+    private final boolean mayBeOld;
     private final Segments segments;
     private final GroupCommit commits;
     private final Checkpointer checkpointer;
@@ -44,21 +48,26 @@ public final class LogStore implements Store {
      *     cases the disk and the mark are left as they were
      */
     public static LogStore open(Host host, long cluster, int node) {
-        return open(host, cluster, node, () -> {});
+        return open(host, cluster, node, () -> {}, end -> false);
     }
 
-    /** {@code ifNotTheLast} runs if the log is void or in doubt. It runs before any change, and may throw to refuse it. */
-    public static LogStore open(Host host, long cluster, int node, Runnable ifNotTheLast) {
+    /**
+     * @param ifNotTheLast runs if the log is void or in doubt. It runs before any change, and may throw to refuse it
+     * @param looksRestored says whether the folder shows a restore, given the position at which its log ends
+     */
+    public static LogStore open(Host host, long cluster, int node, Runnable ifNotTheLast, LongPredicate looksRestored) {
         Mark.Level marked = host.mark.read();
         Inspection found = Inspection.of(host, marked, cluster, node, ifNotTheLast);
+        boolean inDoubt = found.verdict() == DiskVerdict.IN_DOUBT
+                || (found.verdict().keepsData()
+                        && looksRestored.test(found.log().end().position()));
         return new LogStore(
-                host, marked, found, new Identity(cluster, node, found.log().logId()));
+                host, marked, found, new Identity(cluster, node, found.log().logId()), inDoubt);
     }
 
-    private LogStore(Host host, Mark.@Nullable Level marked, Inspection found, Identity identity) {
+    private LogStore(Host host, Mark.@Nullable Level marked, Inspection found, Identity identity, boolean inDoubt) {
         LogReader recovered = found.log();
         verdict = found.verdict();
-        recoveredPosition = recovered.end().position();
         tables = recovered.tables();
         segments = new Segments(host.disk, recovered.logId(), host.segmentBytes, tables, found.earlierFiles());
         recovered.files().forEach(segments::adopt);
@@ -74,12 +83,26 @@ public final class LogStore implements Store {
             tables.change(Tables.OWN, Identity.KEY, identity.encode());
             log.append(Tables.OWN, Identity.KEY, identity.encode());
         }
+        if (inDoubt) {
+            // This start wipes out the signs, and may be killed at any moment.
+            tables.change(Tables.OWN, DOUBT_KEY, new byte[1]);
+            log.append(Tables.OWN, DOUBT_KEY, new byte[1]);
+        }
+        mayBeOld = tables.rows(Tables.OWN).get(DOUBT_KEY) != null;
         LogPoint start = log.seal();
         if (marked != null && verdict == DiskVerdict.SYNCED_ONLY) {
             // A crash from here on leaves either incarnation in the log, and the next start must know both as its own.
             host.mark.set(new Mark.Level(incarnations.current(), before.current(), marked.synced(), start));
         }
         log.begin();
+        // Such files are a sign too, so they stay until the doubt is on the disk.
+        if (!found.headless().isEmpty()) {
+            DiskException failure = log.failure();
+            if (failure != null && verdict == DiskVerdict.IN_DOUBT) {
+                throw failure;
+            }
+            host.disk.setAside(found.headless());
+        }
 
         commits = new GroupCommit(host.scheduler, log, host.segmentBytes);
         checkpointer = new Checkpointer(host.scheduler, tables, segments, log, commits);
@@ -99,12 +122,12 @@ public final class LogStore implements Store {
 
     @Override
     public boolean mayBeOld() {
-        return verdict == DiskVerdict.IN_DOUBT;
+        return mayBeOld;
     }
 
-    /** Where the log ended at this start. */
-    public long recoveredPosition() {
-        return recoveredPosition;
+    @Override
+    public void doubtIsSaved() {
+        change(Tables.OWN, DOUBT_KEY, null);
     }
 
     /** How long each sync of the log has taken, as the loop saw it. */

@@ -44,10 +44,13 @@ public interface Store extends Trust {
     @Nullable
     String fault();
 
-    /** Whether this start found a sign, but no proof, that the log lacks something that the node had synced. */
+    /** Whether a start found a sign, but no proof, that the log lacks something that the node had synced. */
     default boolean mayBeOld() {
         return false;
     }
+
+    /** The changes so far record what {@link #mayBeOld} says, so later starts need not repeat it. */
+    default void doubtIsSaved() {}
 
     /** Sees rows. */
     interface Visitor {

@@ -16,6 +16,7 @@ import dev.tidepool.server.faults.Headless;
 import dev.tidepool.server.gateway.access.TokenLog;
 import dev.tidepool.server.log.LogQueue;
 import dev.tidepool.store.DiskException;
+import dev.tidepool.store.DiskVerdict;
 import dev.tidepool.store.LogStore;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.transport.AddressBook;
@@ -221,12 +222,12 @@ public final class NodeProcess implements AutoCloseable {
         int id = self.id();
         FaultBoard board = faults;
         Party party = socket.node(id, board == null ? null : board.filterOf(id));
-        boolean looksCopied = origin.isCopy();
         disk = DiskStore.open(
                 config.dataDir(),
                 config.markDir(),
                 cluster.clusterId(),
                 id,
+                origin.isCopy(),
                 loop,
                 this::diskFinished,
                 () -> board == null ? 0 : board.extraSyncMs(id));
@@ -235,8 +236,8 @@ public final class NodeProcess implements AutoCloseable {
                 self.name(),
                 config.dataDir(),
                 disk.store().verdict().explanation());
-        boolean copied = disk.store().verdict().keepsData() && (looksCopied || disk.wasRolledBack());
-        if (copied) {
+        boolean copied = disk.store().mayBeOld();
+        if (copied && disk.store().verdict() != DiskVerdict.IN_DOUBT) {
             LOG.info("{} was copied, restored or moved here, or a chown or chmod changed its files", config.dataDir());
         }
         var faultLog = new FaultLog(loop, LOG);

@@ -21,18 +21,17 @@ public final class DiskStore implements AutoCloseable {
     private final LogStore store;
     private final FileDisk disk;
     private final SharedMemoryMark mark;
-    private final boolean rolledBack;
 
-    private DiskStore(LogStore store, FileDisk disk, SharedMemoryMark mark) throws IOException {
+    private DiskStore(LogStore store, FileDisk disk, SharedMemoryMark mark) {
         this.store = store;
         this.disk = disk;
         this.mark = mark;
-        rolledBack = disk.syncedPosition.isAheadOf(store.recoveredPosition());
     }
 
     /**
      * Recovers the store and syncs it. Call this on the event loop, or before the loop starts.
      *
+     * @param looksCopied what {@link FolderOrigin#isCopy} has said
      * @param loop runs a task on the scheduler's thread; it is called from other threads
      * @param extraSyncMs how much longer each sync takes, to imitate a slow disk; it is called from another thread
      * @throws DiskException if the folder or mark is in use, of another node or version, or cannot be read or written
@@ -42,6 +41,7 @@ public final class DiskStore implements AutoCloseable {
             Path markDir,
             long cluster,
             int node,
+            boolean looksCopied,
             Scheduler scheduler,
             Executor loop,
             IntSupplier extraSyncMs) {
@@ -69,7 +69,13 @@ public final class DiskStore implements AutoCloseable {
             opened.add(disk);
             var random = new KernelRandom();
             var host = new LogStore.Host(disk, mark, scheduler, random, LogStore.DEFAULT_SEGMENT_BYTES);
-            LogStore store = LogStore.open(host, cluster, node, () -> refuseWrongFolder(dataDir, lastHome));
+            LogStore store = LogStore.open(
+                    host,
+                    cluster,
+                    node,
+                    () -> refuseWrongFolder(dataDir, lastHome),
+                    end -> looksCopied || new SyncedPosition(dataDir).isAheadOf(end));
+            disk.keepIdentity();
             mark.noteHome(new SharedMemoryMark.Home(dataDir.toRealPath(), mounts.holding(dataDir)));
             return new DiskStore(store, disk, mark);
         } catch (IOException failure) {
@@ -96,11 +102,6 @@ public final class DiskStore implements AutoCloseable {
 
     public LogStore store() {
         return store;
-    }
-
-    /** Whether this folder once held more of the log than this start found. */
-    public boolean wasRolledBack() {
-        return rolledBack;
     }
 
     public SetAside setAside() {

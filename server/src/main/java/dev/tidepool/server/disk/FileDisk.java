@@ -32,7 +32,6 @@ final class FileDisk implements Disk, AutoCloseable {
     private static final int BLOCK_BYTES = 4096;
 
     final SetAside setAside;
-    final SyncedPosition syncedPosition;
 
     private final Path folder;
     private final Executor loop;
@@ -50,7 +49,6 @@ final class FileDisk implements Disk, AutoCloseable {
         this.extraSyncMs = extraSyncMs;
         writes = new WriteQueue(folder);
         identity = new IdentityFile(folder);
-        syncedPosition = new SyncedPosition(folder);
         createDurably(folder.toAbsolutePath());
         lock = LockedFile.open(folder, LOCK_FILE, "another node is using the data folder " + folder);
         setAside = new SetAside(folder, choreThread);
@@ -123,20 +121,12 @@ final class FileDisk implements Disk, AutoCloseable {
 
     @Override
     public void sync(long position, Done done) {
-        syncThread.execute(() -> {
-            if (attemptAndTell("sync the log in " + folder, this::syncLog, done)) {
-                // The replies are on their way by now. A position that lags only says less.
-                attempt("note the log's position", () -> notePosition(position));
-            }
-        });
-    }
-
-    /** A tool that deletes a new segment leaves no trace in the others, so the position must then outlast a power cut. */
-    private void notePosition(long position) throws IOException {
-        syncedPosition.set(position);
-        if (writes.lastSyncMadeFile()) {
-            choreThread.execute(() -> attempt("sync the log's position", syncedPosition::sync));
-        }
+        Work work = () -> {
+            syncLog();
+            // After the log, or a power cut could leave it ahead. Before the replies, or a restore could hide them.
+            identity.notePosition(position);
+        };
+        syncThread.execute(() -> attemptAndTell("sync the log in " + folder, work, done));
     }
 
     @Override
@@ -147,10 +137,13 @@ final class FileDisk implements Disk, AutoCloseable {
         }
     }
 
+    /** Call this once the store has opened, and so has checked or written the identity file. */
+    void keepIdentity() throws IOException {
+        identity.adopt();
+    }
+
     private void syncLog() throws IOException, InterruptedException {
         writes.sync();
-        // A start can do without this file, so a failure loses nothing.
-        attempt("put back the log's identity", identity::keep);
         // Their data is by now synced or given up, so a failure to close loses nothing.
         attempt("close a segment", writes::closeFinishedFiles);
         int extraMs = extraSyncMs.getAsInt();
@@ -216,12 +209,11 @@ final class FileDisk implements Disk, AutoCloseable {
         }
     }
 
-    private boolean attemptAndTell(String what, Work work, Done done) {
+    private void attemptAndTell(String what, Work work, Done done) {
         DiskException failure = attempt(what, work);
         if (!closed) {
             loop.execute(() -> done.done(failure));
         }
-        return failure == null;
     }
 
     private static @Nullable DiskException attempt(String what, Work work) {

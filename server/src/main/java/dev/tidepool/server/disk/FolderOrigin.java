@@ -67,6 +67,7 @@ public final class FolderOrigin implements AutoCloseable {
     private final ScheduledExecutorService renewer =
             Executors.newSingleThreadScheduledExecutor(Daemons.named("folder-origin"));
     private final SegmentList segments;
+    private final SyncedPosition position;
     private final Steps steps;
     private int noteLength = ThreadLocalRandom.current().nextInt(LONGEST_NOTE);
     private volatile boolean started;
@@ -89,6 +90,7 @@ public final class FolderOrigin implements AutoCloseable {
         this.steps = steps;
         this.folder = folder;
         segments = new SegmentList(folder);
+        position = new SyncedPosition(folder);
     }
 
     /** Whether the files are not those that the node last ran in. Ask before the log is opened. */
@@ -99,6 +101,7 @@ public final class FolderOrigin implements AutoCloseable {
             }
             if (has(FILE_NOTE)) {
                 return anyNoteWasTouched()
+                        || position.isErased()
                         || segments.anyWasReplaced()
                         || !touchedSegments().isEmpty()
                         || anySegmentWasRewritten();
@@ -159,6 +162,9 @@ public final class FolderOrigin implements AutoCloseable {
             // While the node runs its files are its own, whatever touched them.
             List<Path> touched = touchedSegments();
             touched.removeIf(segment -> !segment.toFile().setLastModified(System.currentTimeMillis()));
+            if (position.isErased()) {
+                position.save(0);
+            }
             boolean mended = !touched.isEmpty() || anyNoteWasTouched();
             // A stall inside an install spoils its note.
             int tries = 0;

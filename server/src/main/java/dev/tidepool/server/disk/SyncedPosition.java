@@ -11,8 +11,9 @@ import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 
 /**
- * How far the log was synced, kept as the modification time of the identity file. That file's contents never differ, so a
- * tool that puts back only contents leaves it ahead of the log. A power cut can only leave it behind. No clock is involved.
+ * How far the log was synced, kept as the modification time of the identity file. It is synced after the log and before
+ * the replies. That file's contents never differ, so a tool that puts back only contents leaves it ahead of any log that
+ * lacks a confirmed change, or erases it. A power cut can only leave it behind. No clock is involved.
  */
 final class SyncedPosition {
     /** As microseconds this is in 2001, so a later time is a real one: the file has no position yet. */
@@ -24,18 +25,34 @@ final class SyncedPosition {
         file = folder.resolve(LogStore.IDENTITY_FILE);
     }
 
-    void set(long position) throws IOException {
+    /** Returns once it is on the disk. */
+    void save(long position) throws IOException {
+        saveIn(file, position);
+    }
+
+    static void saveIn(Path file, long position) throws IOException {
         FileTime time = FileTime.from(position, MICROSECONDS);
         Files.getFileAttributeView(file, BasicFileAttributeView.class)
                 .setTimes(time, FileTime.from(Instant.now()), null);
-    }
-
-    void sync() throws IOException {
         FileDisk.force(file);
     }
 
-    boolean isAheadOf(long position) throws IOException {
-        long noted = Files.getLastModifiedTime(file).to(MICROSECONDS);
-        return position < noted && noted < MOST;
+    /** Whether the file has a time of its own instead. A write gives it two equal times, whatever the clock says. */
+    boolean isErased() throws IOException {
+        if (!Files.exists(file)) {
+            return false;
+        }
+        FileTime time = Files.getLastModifiedTime(file);
+        return time.to(MICROSECONDS) >= MOST || time.equals(Files.getAttribute(file, "unix:ctime"));
+    }
+
+    boolean isAheadOf(long position) {
+        try {
+            return Files.exists(file)
+                    && !isErased()
+                    && position < Files.getLastModifiedTime(file).to(MICROSECONDS);
+        } catch (IOException failure) {
+            throw FileDisk.explain("read the times of " + file, failure);
+        }
     }
 }

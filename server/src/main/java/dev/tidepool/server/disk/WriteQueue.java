@@ -38,8 +38,6 @@ final class WriteQueue implements AutoCloseable {
     /** It starts true, as the process before may have died between making a file and syncing its name. */
     private boolean namesDirty = true;
 
-    private boolean lastSyncMadeFile;
-
     private volatile @Nullable DiskException failure;
 
     @SuppressWarnings("ArrayRecordComponent") // Never compared or printed.
@@ -93,15 +91,10 @@ final class WriteQueue implements AutoCloseable {
             }
         }
         watch.requireAll();
-        lastSyncMadeFile = namesDirty;
         if (namesDirty) {
             FileDisk.force(folder);
             namesDirty = false;
         }
-    }
-
-    boolean lastSyncMadeFile() {
-        return lastSyncMadeFile;
     }
 
     void closeFinishedFiles() throws IOException {

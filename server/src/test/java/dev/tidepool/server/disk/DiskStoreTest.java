@@ -319,7 +319,7 @@ class DiskStoreTest {
             node.save(1, 10);
         }
         try (var node = new Node("data", 1)) {
-            assertThat(node.opened.wasRolledBack()).isFalse();
+            assertThat(node.store.mayBeOld()).isFalse();
             node.save(2, 10);
             copy(data, root.resolve("backup"));
             node.save(3, 10);
@@ -332,7 +332,13 @@ class DiskStoreTest {
         Files.delete(DiskStore.markPath(root, 7, 1));
         try (var node = new Node("data", 1)) {
             assertThat(node.store.verdict()).isEqualTo(DiskVerdict.NO_MARK);
-            assertThat(node.opened.wasRolledBack()).isTrue();
+            assertThat(node.store.mayBeOld()).isTrue();
+        }
+        // Those starts took the log past the position, and never saved their doubt.
+        for (int start = 0; start < 3; start++) {
+            try (var node = new Node("data", 1)) {
+                assertThat(node.store.mayBeOld()).isTrue();
+            }
         }
     }
 
@@ -363,7 +369,7 @@ class DiskStoreTest {
         Node(String folder, int id) throws Exception {
             loop.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
             try {
-                opened = call(() -> DiskStore.open(root.resolve(folder), root, 7, id, this, loop, () -> 1));
+                opened = call(() -> DiskStore.open(root.resolve(folder), root, 7, id, false, this, loop, () -> 1));
             } catch (Exception refused) {
                 loop.shutdown();
                 throw refused;

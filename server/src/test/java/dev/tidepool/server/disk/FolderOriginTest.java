@@ -1,7 +1,6 @@
 package dev.tidepool.server.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -9,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -223,22 +223,34 @@ class FolderOriginTest {
         assertCopy(false);
     }
 
-    /** An expected failure. The log is written by a clock an hour ahead of the one that the restore runs under. */
-    @Test
-    void aSegmentThatWasWrittenOverIsNoticedAlsoAfterTheClockWasSetBack() throws Exception {
+    /**
+     * The log is written by a clock an hour ahead of the one that the restore runs under. The power fails as the write is
+     * confirmed, so the identity file keeps the time that it has then.
+     */
+    @ParameterizedTest
+    @ValueSource(strings = {"segment-2", "segment-2 store.id"})
+    void aSegmentThatWasWrittenOverIsNoticedAlsoAfterTheClockWasSetBack(String restored) throws Exception {
+        Path identity = Files.writeString(data.resolve("store.id"), "identity");
         write("segment-2", "epoch 1");
         Files.setLastModifiedTime(
                 data.resolve("segment-2"), FileTime.from(Instant.now().plusSeconds(3_600)));
         write("segment-2", "epoch 1");
         run();
         later("cp -a data backup && sleep 0.5");
-        write("segment-2", "epoch 2");
+        var atPowerCut = new CompletableFuture<Long>();
+        try (var disk = new FileDisk(data, Runnable::run, () -> 0)) {
+            disk.keepIdentity();
+            disk.write("segment-2", 0, "header: epoch 2".getBytes(StandardCharsets.UTF_8));
+            disk.sync(2_000, failure -> atPowerCut.complete(identity.toFile().lastModified()));
+            atPowerCut.get();
+        }
+        Files.setLastModifiedTime(identity, FileTime.fromMillis(atPowerCut.get()));
+        var position = new SyncedPosition(data);
         assertCopy(false);
-        later("cat backup/segment-2 >data/segment-2");
+        assertThat(position.isAheadOf(2_000)).isFalse();
+        later("for f in " + restored + "; do cat backup/$f >data/$f; done");
         try (var origin = new FolderOrigin(data)) {
-            assumeTrue(
-                    origin.isCopy(),
-                    "known bug restore-under-slow-clock: the restored folder is taken for the node's own");
+            assertThat(origin.isCopy() || position.isAheadOf(1_000)).isTrue();
         }
     }
 

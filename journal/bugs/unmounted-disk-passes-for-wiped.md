@@ -1,21 +1,17 @@
-# A disk that was mounted by hand, and is missing after a reboot, passes for wiped
+# A disk that was mounted by hand, and was missing after a reboot, passed for wiped
 
 **Found by** a [review](../review.md), by reading.
 
-**How it showed.** The node starts empty on the root disk. Once the real disk was mounted, the mark of that start had its log set aside.
+**How it showed.** The node started empty on the root disk, and repair replaced its seats. Once the real disk was mounted, the mark of that start had its log set aside.
 
-**Cause.** After a reboot nothing outside the disk says that it was there, unless `/etc/fstab` lists it.
+**Cause.** The node noted its folder's mount point only in the mark, which a reboot erases. After that only `/etc/fstab` knew of the disk.
 
-**Fix.** The mark of another log [now says nothing](../what-a-mark-proves.md), so the real log is kept and counts as rebooted.
-The empty start itself stays: the node sees just what it would see on a new disk, on which it must rejoin unaided.
+**A first fix** made the mark of another log [say nothing](../what-a-mark-proves.md), so the real log is kept. We argued that the empty start must stay, as the node sees what it would on a new disk.
+A second model refuted that: a new disk is mounted, and a missing one is not.
 
-**Cost.** Until the disk is mounted, the node counts as wiped, and repair replaces its seats.
+**Fix.** `MountNote` keeps the mount point in a file off that disk, and the node refuses to start while nothing is mounted there. A new disk at the same point still rejoins unaided.
+The file goes to the first usable of three places, as no one place suits a systemd unit, a login and a user whose home is the data disk. The roster was not used, since a node must open its folder before it can ask for that.
 
-**Test.** `VerdictTest.aStartOnAnEmptyFolderDoesNotVoidTheRealOne`.
+**Cost.** An operator who gives the disk up must delete that file, also after a reboot. The refusal names it. A node that can write to none of the places, as in a read-only container, logs that and has only `/etc/fstab`.
 
-**The argument was refuted,** so a fix is possible. None has been built.
-A second model found that the node does not see what it would on a new disk: a new disk is mounted, and a missing one is not.
-The node already notes its folder's mount point and refuses to start when nothing is mounted there, but keeps that note in the mark, which a reboot erases.
-A second copy on the root disk, or in the node's entry in the roster, would let `Mounts.missingAbove` refuse after a reboot too, while a new disk at the same point still rejoins unaided.
-The cost is one small file, which an operator who gives the disk up must delete, as with the mark today.
-The systemd unit already refuses this start if the folder is below the mount point, so the gap is in `node` and `up`.
+**Test.** `MountNoteTest`, `testing/kernel/machine` and `VerdictTest.aStartOnAnEmptyFolderDoesNotVoidTheRealOne`.

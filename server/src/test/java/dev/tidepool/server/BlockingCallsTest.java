@@ -68,6 +68,7 @@ class BlockingCallsTest {
                         "FaultBoard",
                         "FolderOrigin",
                         "LockedFile",
+                        "MountNote",
                         "Mounts",
                         "NodeProcess",
                         "PrivateFile",
@@ -82,7 +83,6 @@ class BlockingCallsTest {
                         // On other threads.
                         "CompilerThreads",
                         "FileDisk",
-                        "FileWatch",
                         "HostGauges",
                         "IdentityFile",
                         "KeptCredential",
@@ -91,6 +91,7 @@ class BlockingCallsTest {
                         "SegmentList",
                         "SetAside",
                         "SyncedPosition",
+                        "WatchedSegment",
                         "WriteQueue")
                 .contains("FileDisk");
     }

@@ -13,6 +13,8 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.Executor;
 import java.util.function.IntSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** A node's store on the real disk, together with the locks and threads that it holds. */
 public final class DiskStore implements AutoCloseable {
@@ -64,7 +66,8 @@ public final class DiskStore implements AutoCloseable {
             if (isEmpty(dataDir)) {
                 refuseWrongFolder(dataDir, lastHome);
             }
-            refuseMissingDisk(dataDir, lastHome, mounts, markPath(markDir, cluster, node));
+            MountNote note = MountNote.of(cluster, node);
+            refuseMissingDisk(dataDir, lastHome, mounts, markPath(markDir, cluster, node), note);
             var disk = new FileDisk(dataDir, loop, extraSyncMs);
             opened.add(disk);
             var random = new KernelRandom();
@@ -77,6 +80,9 @@ public final class DiskStore implements AutoCloseable {
                     end -> looksCopied || new SyncedPosition(dataDir).isAheadOf(end));
             disk.keepIdentity();
             mark.noteHome(new SharedMemoryMark.Home(dataDir.toRealPath(), mounts.holding(dataDir)));
+            if (!isInMemory(dataDir)) {
+                note.save(mounts.holding(dataDir));
+            }
             return new DiskStore(store, disk, mark);
         } catch (IOException failure) {
             throw closing(opened, FileDisk.explain("open the store in " + dataDir, failure));
@@ -138,16 +144,23 @@ public final class DiskStore implements AutoCloseable {
     }
 
     /** Nor must a missing mount, which shows an empty folder, or the old one that the disk was mounted over. */
-    private static void refuseMissingDisk(Path dataDir, Optional<SharedMemoryMark.Home> last, Mounts mounts, Path mark)
+    private static void refuseMissingDisk(
+            Path dataDir, Optional<SharedMemoryMark.Home> last, Mounts mounts, Path mark, MountNote note)
             throws IOException {
         // Under systemd, release 0.3.0 noted every folder as its own mount point.
         Optional<Path> lastPoint = last.filter(
                         home -> isEmpty(dataDir) || !home.mountPoint().equals(home.folder()))
                 .map(SharedMemoryMark.Home::mountPoint);
-        mounts.missingAbove(dataDir, lastPoint).ifPresent(point -> {
+        List<Path> notes = note.missingAbove(dataDir, mounts);
+        String files = Stream.concat(Stream.of(mark), notes.stream())
+                .map(Path::toString)
+                .collect(Collectors.joining(" and "));
+        Optional<Path> missing = mounts.missingAbove(dataDir, lastPoint)
+                .or(() -> notes.stream().findFirst().flatMap(MountNote::pointIn));
+        missing.ifPresent(point -> {
             throw new DiskException("nothing is mounted on " + point + ", where /etc/fstab or this node's last run had"
                     + " the disk of " + dataDir + ": mount that disk or a new one. To do without, take it out of"
-                    + " /etc/fstab and delete " + mark);
+                    + " /etc/fstab and delete " + files);
         });
     }
 

@@ -242,7 +242,7 @@ final class FileDisk implements Disk, AutoCloseable {
         }
     }
 
-    private static void createDurably(Path path) throws IOException {
+    static void createDurably(Path path) throws IOException {
         Path parent = path.getParent();
         if (parent != null && !Files.isDirectory(path)) {
             createDurably(parent);

@@ -42,12 +42,18 @@ record Mounts(List<Path> mounted, List<Path> declared) {
 
     /** A mount point on the way to the folder that is declared or was in use, and has nothing mounted on it. */
     Optional<Path> missingAbove(Path folder, Optional<Path> lastInUse) throws IOException {
-        Path real = resolved(folder);
-        Path holding = holding(folder);
-        // A point above the mount that holds the folder is hidden by it, and does not matter.
-        return Stream.concat(declared.stream(), lastInUse.stream())
-                .filter(point -> real.startsWith(point) && point.getNameCount() > holding.getNameCount())
-                .findFirst();
+        for (Path point : Stream.concat(declared.stream(), lastInUse.stream()).toList()) {
+            if (lacks(point, folder)) {
+                return Optional.of(point);
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** A point above the mount that holds the folder is hidden by it, and does not matter. */
+    boolean lacks(Path point, Path folder) throws IOException {
+        return resolved(folder).startsWith(point)
+                && point.getNameCount() > holding(folder).getNameCount();
     }
 
     /**
@@ -129,7 +135,7 @@ record Mounts(List<Path> mounted, List<Path> declared) {
     }
 
     /** Follows the links in as much of the path as exists. */
-    private static Path resolved(Path path) throws IOException {
+    static Path resolved(Path path) throws IOException {
         Path existing = existingPartOf(path);
         return existing.toRealPath().resolve(existing.relativize(path.toAbsolutePath()));
     }

@@ -128,14 +128,13 @@ Each page has the argument. A second model tried to refute all but that about ol
 | [two-old-disks](bugs/two-old-disks.md) | Two old disks in one cell give an epoch two primaries |
 | [vouch-for-old-disk](bugs/vouch-for-old-disk.md) | A vouch for an old disk gives an epoch two primaries |
 
-### Open, with no fix tried (24)
+### Open, with no fix tried (22)
 
 | page | bug |
 | --- | --- |
 | [agent-refusal-not-kept](bugs/agent-refusal-not-kept.md) | The retry of a server with no copy gets a later record |
 | [cell-counts-lag](bugs/cell-counts-lag.md) | The metrics' counts of cells can be late or wrong |
 | [census-trails-repair](bugs/census-trails-repair.md) | In a storm, the census is late to show that repair is done |
-| [crash-loop-voids-oldest-seats](bugs/crash-loop-voids-oldest-seats.md) | 257 unclean starts void the seats of a log from before 0.4.0 |
 | [drain-passes-emptied-cell](bugs/drain-passes-emptied-cell.md) | A drain passes the members of a cell that all run on empty folders |
 | [forgotten-refusal-is-granted](bugs/forgotten-refusal-is-granted.md) | A refused keyed attach can be granted to a later try, after fast clocks |
 | [full-member-stops-growth](bugs/full-member-stops-growth.md) | One full member stops the growth of all its volumes |
@@ -148,7 +147,6 @@ Each page has the argument. A second model tried to refute all but that about ol
 | [promote-unknown-on-healthy-cluster](bugs/promote-unknown-on-healthy-cluster.md) | A promote can end as unknown on a healthy cluster |
 | [reader-needs-members-to-meet](bugs/reader-needs-members-to-meet.md) | A reader can need the members to reach each other |
 | [rebooted-members-defer-attaches](bugs/rebooted-members-defer-attaches.md) | Rebooted members defer attaches until they reach three nodes (open) |
-| [restore-under-slow-clock](bugs/restore-under-slow-clock.md) | A restore in place goes unnoticed after the clock was set back |
 | [rogue-holder-grants-twice](bugs/rogue-holder-grants-twice.md) | A server that breaks the protocol can have its own volume's epoch granted twice |
 | [rollout-passes-wrong-answers](bugs/rollout-passes-wrong-answers.md) | A rollout can pass a release that answers wrongly, and two can run at once |
 | [server-404-turns-into-409](bugs/server-404-turns-into-409.md) | A server's 404 turns into a refusal once the name is used again |
@@ -157,7 +155,7 @@ Each page has the argument. A second model tried to refute all but that about ol
 | [storm-repair-slows-clients](bugs/storm-repair-slows-clients.md) | The repair of two deaths in a storm slows clients too much |
 | [unexplained-on-the-fleet](bugs/unexplained-on-the-fleet.md) | Three results on the fleet were never explained |
 
-### Fixed in part (22)
+### Fixed in part (21)
 
 Each page says what is left.
 
@@ -181,12 +179,11 @@ Each page says what is left.
 | [slow-machine-stalls-renewal](bugs/slow-machine-stalls-renewal.md) | A zone's renewal did not end beside one slow machine |
 | [slow-node-stays-swamped](bugs/slow-node-stays-swamped.md) | A slow node that quorums need stayed swamped |
 | [small-faults](bugs/small-faults.md) | Six small mismatches between the API and its manual |
-| [unmounted-disk-passes-for-wiped](bugs/unmounted-disk-passes-for-wiped.md) | A disk that was mounted by hand, and is missing after a reboot, passes for wiped |
 | [unreadable-state-blocks-recovery](bugs/unreadable-state-blocks-recovery.md) | One state that throws stopped every recovery |
 | [up-starts-removed-nodes](bugs/up-starts-removed-nodes.md) | Removed nodes that started first granted promotes |
 | [watch-misses-deletion](bugs/watch-misses-deletion.md) | A watch followed the next volume of its name |
 
-### Fixed (136)
+### Fixed (140)
 
 | page | bug |
 | --- | --- |
@@ -211,6 +208,7 @@ Each page says what is left.
 | [chaos-neglects-cells](bugs/chaos-neglects-cells.md) | Repair left a few cells alone until they were lost |
 | [clean-up-defeats-other-creations](bugs/clean-up-defeats-other-creations.md) | The clean-up of lost cells defeated the creation of other volumes |
 | [cleaner-deletes-store-id](bugs/cleaner-deletes-store-id.md) | A cleaner deleted `store.id`, and the next start voided the log |
+| [crash-loop-voids-oldest-seats](bugs/crash-loop-voids-oldest-seats.md) | 257 unclean starts voided the seats of a log from before 0.4.0 |
 | [create-ignores-timeout](bugs/create-ignores-timeout.md) | `create` and `bar` ignored their timeouts |
 | [created-but-not-found](bugs/created-but-not-found.md) | A late claim named nodes that had been removed |
 | [creator-ignores-drain](bugs/creator-ignores-drain.md) | A long creation put new cells on drained nodes |
@@ -240,6 +238,7 @@ Each page says what is left.
 | [keyed-attach-404-not-binding](bugs/keyed-attach-404-not-binding.md) | A keyed attach's 404 did not bind its other tries |
 | [keyed-refusal-changes-reason](bugs/keyed-refusal-changes-reason.md) | A retry turned `barred` into `condition_failed` |
 | [keyed-write-twice](bugs/keyed-write-twice.md) | A key from a fast clock was applied again when its time came |
+| [killed-start-forgets-doubt](bugs/killed-start-forgets-doubt.md) | A start that was killed at once forgot that its folder was restored |
 | [known-server-refused-after-promote](bugs/known-server-refused-after-promote.md) | The attach after a failover was refused a server that exists |
 | [list-misses-moving-volume](bugs/list-misses-moving-volume.md) | A complete list lacked a moving volume |
 | [list-passes-over-unreadable-row](bugs/list-passes-over-unreadable-row.md) | A list passed over a replica that it could not read |
@@ -288,6 +287,7 @@ Each page says what is left.
 | [restore-keeps-stand-in-unsaid](bugs/restore-keeps-stand-in-unsaid.md) | `restore` brought back a stand-in and did not say so |
 | [restore-skips-half-deleted](bugs/restore-skips-half-deleted.md) | `restore` and `create` said that a deleted volume exists |
 | [restore-skips-plan-rows](bugs/restore-skips-plan-rows.md) | `restore` skipped rows of its plan, and exited 0 |
+| [restore-under-slow-clock](bugs/restore-under-slow-clock.md) | A restore in place went unnoticed after the clock was set back |
 | [retry-changes-answer](bugs/retry-changes-answer.md) | A keyed retry got another answer than the first |
 | [reused-name-old-pair-acknowledges](bugs/reused-name-old-pair-acknowledges.md) | A deleted volume's pair served the next volume of that name |
 | [revocation-undone-by-older-one](bugs/revocation-undone-by-older-one.md) | An earlier revocation undid a later one |
@@ -309,6 +309,7 @@ Each page says what is left.
 | [take-over-forgets-volume](bugs/take-over-forgets-volume.md) | Two recoveries forgot a volume, and an epoch got two primaries |
 | [thread-limit-kills-agent](bugs/thread-limit-kills-agent.md) | Two seconds at a thread limit left an agent dead, but running |
 | [unheard-node-defeats-bar](bugs/unheard-node-defeats-bar.md) | A node that nobody had heard of got a barred server attached |
+| [unmounted-disk-passes-for-wiped](bugs/unmounted-disk-passes-for-wiped.md) | A disk that was mounted by hand, and was missing after a reboot, passed for wiped |
 | [unread-http2-answers-fill-heap](bugs/unread-http2-answers-fill-heap.md) | Unread HTTP/2 answers filled a node's heap |
 | [unread-output](bugs/unread-output.md) | A node froze when its JVM's output was not read |
 | [up-breaks-on-reused-address](bugs/up-breaks-on-reused-address.md) | `up` and `down` failed after a successor took an address |

@@ -36,6 +36,7 @@ import dev.tidepool.repair.Repair;
 import dev.tidepool.repair.RepairSettings;
 import dev.tidepool.repair.batch.StepService;
 import dev.tidepool.retry.DroppedReceipts;
+import dev.tidepool.retry.KeyNotes;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.Roster;
 import dev.tidepool.roster.RosterView;
@@ -170,6 +171,7 @@ public final class Node {
                 (nothing, responder) ->
                         responder.answer(new TimeOfDay(config.wallClockUs().getAsLong())));
         clock = new ClusterClock(rpc, view::nodeIds, config.wallClockUs());
+        new KeyNotes(replicas, scheduler, clock::nowUs).serve(dispatcher);
         roster.start();
         health.start();
         diskCheck.start();

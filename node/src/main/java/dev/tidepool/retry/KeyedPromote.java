@@ -15,7 +15,7 @@ import java.util.function.Consumer;
  * One try of a promote with a key. An epoch ends only once, so the stamp does not guard against a second effect, and
  * neither a clock nor a horizon may stop it. The stamp only tells whether a refusal holds for the earlier tries.
  */
-public final class KeyedPromote {
+final class KeyedPromote {
     private static final Outcome NO_MAJORITY = new Outcome.Unknown(Outcome.Reason.NO_MAJORITY, Effort.NONE);
 
     private final Scheduler scheduler;
@@ -23,7 +23,7 @@ public final class KeyedPromote {
     private final Request request;
     private final Action.Promote promote;
 
-    public KeyedPromote(Scheduler scheduler, BiConsumer<Request, Consumer<Outcome>> submit, Request request) {
+    KeyedPromote(Scheduler scheduler, BiConsumer<Request, Consumer<Outcome>> submit, Request request) {
         this.scheduler = scheduler;
         this.submit = submit;
         this.request = request;
@@ -31,7 +31,7 @@ public final class KeyedPromote {
     }
 
     /** The stamp is the key's own, unless that may be in the future. */
-    public void start(long stamp, Consumer<Outcome> done) {
+    void start(long stamp, Consumer<Outcome> done) {
         long deadlineNs = scheduler.nowNs() + request.timeoutNs();
         Request.Key key = Objects.requireNonNull(request.key());
         submit.accept(request.withKey(new Request.Key(key.id(), stamp)), outcome -> {
@@ -47,11 +47,25 @@ public final class KeyedPromote {
         });
     }
 
-    /** It claims nothing of other tries, or the epoch had not ended, or the cell has every receipt that it ever made. */
+    /** Whether a try under another stamp may have been granted, for all that this refusal shows. */
+    static boolean mayMissGrant(Action.Promote promote, Outcome.Answered refusal) {
+        return !hasAllGrants(promote, refusal)
+                && !isLost(promote, refusal.result().record());
+    }
+
+    /** The epoch had not ended, or the cell has every receipt that it ever made. */
+    private static boolean hasAllGrants(Action.Promote promote, Outcome.Answered answered) {
+        return answered.result().record().epoch() <= promote.epoch()
+                || answered.state().receipts().horizon() == 0;
+    }
+
+    private static boolean isLost(Action.Promote promote, VolumeRecord record) {
+        return record.epoch() == promote.epoch() + 1 && !record.primary().equals(promote.server());
+    }
+
     private boolean missesNoGrant(Outcome outcome) {
         if (outcome instanceof Outcome.Answered answered) {
-            return answered.result().record().epoch() <= promote.epoch()
-                    || answered.state().receipts().horizon() == 0;
+            return hasAllGrants(promote, answered);
         }
         return outcome instanceof Outcome.Unknown || outcome.reason() != Outcome.Reason.GONE;
     }
@@ -59,9 +73,7 @@ public final class KeyedPromote {
     /** A refusal that no receipt backs holds for the earlier tries only while the record shows who ended the epoch. */
     private Outcome ofAllTries(Outcome outcome, Outcome forgotten) {
         if (outcome instanceof Outcome.Answered answered) {
-            VolumeRecord record = answered.result().record();
-            boolean lost =
-                    record.epoch() == promote.epoch() + 1 && !record.primary().equals(promote.server());
+            boolean lost = isLost(promote, answered.result().record());
             return answered.result().verdict() == Verdict.OK || lost ? outcome : forgotten;
         }
         boolean gone = outcome instanceof Outcome.NotApplied && outcome.reason() == Outcome.Reason.GONE;

@@ -1,10 +1,10 @@
 package dev.tidepool.retry;
 
 import static dev.tidepool.env.Scheduler.SECOND;
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.cell.Action;
+import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Condition;
 import dev.tidepool.cell.Result;
 import dev.tidepool.cell.Transaction;
@@ -25,6 +25,7 @@ import dev.tidepool.testing.KnownBug;
 import dev.tidepool.topology.Site;
 import dev.tidepool.volumes.Volumes;
 import dev.tidepool.wire.Bytes;
+import java.util.HashSet;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -116,20 +117,19 @@ class KeyedRequestsTest {
         assertThat(create("v0", "s1", older)).isEqualTo(Creation.Status.CREATED);
     }
 
-    @Test
-    void noSuchVolumeHoldsForAServersRetryToo() {
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1_900_000})
+    void noSuchVolumeHoldsForAServersRetryToo(long aheadUs) {
         write("v0", withKey(new Action.Delete()));
-        Request old = withKey(Transaction.put("s0", 1, KEY, KEY)).forServer("s0");
-        Outcome first = write("v0", old);
-        assertThat(first.reason()).isEqualTo(Outcome.Reason.GONE);
+        pool.clock.runFor(SECOND);
+        Request old = putOf("s0", 1, aheadUs);
+        Request ofDropped = putOf("s3", 1, aheadUs);
+        assertNoSuchVolume(write("v0", old));
+        assertNoSuchVolume(write("v0", ofDropped));
         assertThat(create("v0", "s1", newKey())).isEqualTo(Creation.Status.CREATED);
-        Outcome retry = write("v0", old);
-        KnownBug.expect(
-                "server-404-turns-into-409",
-                "a definite answer was replaced",
-                () -> assertThat(first instanceof Outcome.NotApplied && retry instanceof Outcome.Answered)
-                        .as("a definite answer was replaced")
-                        .isFalse());
+        assertThat(write("v0", old).reason()).isEqualTo(Outcome.Reason.FORGOTTEN);
+        assertThat(write("v0", ofDropped).reason()).isEqualTo(Outcome.Reason.FORGOTTEN);
+        assertThat(result(write("v0", putOf("s0", 1, 0))).verdict()).isEqualTo(Verdict.REFUSED);
     }
 
     @Test
@@ -168,19 +168,34 @@ class KeyedRequestsTest {
         assertThat(promote(promote)).isInstanceOf(Outcome.Unknown.class);
     }
 
-    @Test
-    void norOnceItsKeysTimeHasCome() {
-        Request promote = withKey(new Action.Promote("s1", 1))
-                .withKey(new Request.Key(99_999, node.clock().nowUs() + 30_000_000));
-        promote(promote);
-        write("v0", withKey(new Action.Attach("s1", 2, "s2")));
-        putMany(70, "s1", 3);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norOnceItsKeysTimeHasCome(boolean asServer) {
+        Request promote = grantedEarlyAndForgotten(asServer);
         pool.clock.runFor(30 * SECOND);
-        Outcome due = promote(promote, requireNonNull(promote.key()).stamp());
+        assertThat(promote(promote).reason()).isEqualTo(Outcome.Reason.FORGOTTEN);
+        assertThat(result(promote(withKey(promote.action()))).verdict()).isEqualTo(Verdict.REFUSED);
+    }
+
+    @Test
+    void norIfTheMembersHaveRestartedBeforeThatTime() {
+        Request promote = grantedEarlyAndForgotten(true);
+        restart(otherMembers());
+        pool.clock.runFor(30 * SECOND);
+        Outcome due = promote(promote);
         KnownBug.expect(
                 "keyed-promote-fast-clock",
                 "verdict=REFUSED",
                 () -> assertThat(due).isInstanceOf(Outcome.Unknown.class));
+    }
+
+    private Request grantedEarlyAndForgotten(boolean asServer) {
+        Request plain = withKey(new Action.Promote("s1", 1)).withKey(newKey(30_000_000));
+        Request promote = asServer ? plain.forServer("s1") : plain;
+        assertThat(result(promote(promote)).verdict()).isEqualTo(Verdict.OK);
+        write("v0", withKey(new Action.Attach("s1", 2, "s2")));
+        putMany(70, "s1", 3);
+        return promote;
     }
 
     @Test
@@ -189,28 +204,129 @@ class KeyedRequestsTest {
         var asPrimary = new Transaction(
                 List.of(new Condition.PrimaryIs("s0")), List.of(), List.of(new Transaction.Write(KEY, KEY)));
         Outcome outcome = write("v0", withKey(asPrimary).forServer("s0"));
-        KnownBug.expect("agent-refusal-not-kept", "FORBIDDEN", () -> result(outcome));
+        KnownBug.expect("small-faults", "FORBIDDEN", () -> result(outcome));
     }
 
     @Test
     void aServerWithNoCopyGetsTheSameRecordInEachTry() {
-        Request put = withKey(Transaction.put("s3", 1, KEY, KEY)).forServer("s3");
+        Request put = putOf("s3", 1, 0);
+        Request promote = withKey(new Action.Promote("s3", 1)).forServer("s3");
+        Request attach = withKey(new Action.Attach("s3", 1, "s2")).forServer("s3");
+        var first = new Result(Verdict.REFUSED, FIRST, List.of());
+        Runnable tryAll = () -> assertThat(List.of(write("v0", put), promote(promote), write("v0", attach)))
+                .allSatisfy(outcome -> assertThat(result(outcome)).isEqualTo(first));
+        tryAll.run();
+        pool.answer(0, new Action.Promote("s1", 1));
+        tryAll.run();
+        pool.answer(0, new Action.Attach("s1", 2, "s3"));
+        tryAll.run();
+        pool.answer(0, new Action.Promote("s3", 3));
+        tryAll.run();
+        putMany(70, "s3", 4);
+        assertThat(result(write("v0", put))).isEqualTo(first);
+    }
+
+    @Test
+    void andTheSameValues() {
+        var stale = new Transaction(
+                List.of(new Condition.EpochIs(1), new Condition.PrimaryIs("s3")),
+                List.of(KEY),
+                List.of(new Transaction.Write(KEY, KEY)));
+        Request request = withKey(stale).forServer("s3");
+        Result first = result(write("v0", request));
+        putMany(1, "s0", 1);
+        assertThat(result(write("v0", request))).isEqualTo(first);
+    }
+
+    @Test
+    void twoTriesThatRaceAChangeNeverGetTwoRecords() {
+        var records = new HashSet<VolumeRecord>();
+        for (int epoch = 1; epoch <= 40; epoch++) {
+            Request put = putOf("s3", 1, 0);
+            var attach = Request.of(new Action.Attach("s0", epoch, "s1"), SECOND);
+            pool.at(pool.id(1)).node().submit("v0", attach, outcome -> {});
+            for (int tries = 0; tries < 8; tries++) {
+                pool.clock.after(
+                        tries * SECOND / 2_000,
+                        () -> keyed.write("v0", put, outcome -> {
+                            if (outcome instanceof Outcome.Answered answered) {
+                                records.add(answered.result().record());
+                            }
+                        }));
+            }
+            pool.clock.runFor(SECOND);
+            assertThat(records).hasSizeLessThan(2);
+            records.clear();
+        }
+    }
+
+    @Test
+    void aRefusalOutlastsTheLossOfThreeMembers() {
+        Request put = putOf("s3", 1, 0);
         Result first = result(write("v0", put));
         pool.answer(0, new Action.Promote("s1", 1));
-        Result again = result(write("v0", put));
-        assertThat(again.verdict()).isEqualTo(first.verdict());
-        KnownBug.expect(
-                "agent-refusal-not-kept", "epoch=2", () -> assertThat(again).isEqualTo(first));
+        otherMembers().subList(0, 3).forEach(pool::kill);
+        assertThat(result(write("v0", put))).isEqualTo(first);
     }
 
-    /** With the present as its stamp, as a node sends one whose key is ahead. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1_900_000})
+    void membersThatRestartedDoNotTakeARetryForAFirstTry(long aheadUs) {
+        Request put = putOf("s3", 1, aheadUs);
+        result(write("v0", put));
+        pool.answer(0, new Action.Promote("s1", 1));
+        restart(otherMembers());
+        assertThat(write("v0", put).reason()).isEqualTo(Outcome.Reason.FORGOTTEN);
+        assertThat(result(write("v0", putOf("s3", 1, 0))).record().epoch()).isEqualTo(2);
+    }
+
+    @Test
+    void norDoTheirSuccessors() {
+        Request put = putOf("s3", 1, 0);
+        result(write("v0", put));
+        pool.answer(0, new Action.Promote("s1", 1));
+        for (int member : otherMembers().subList(0, 4)) {
+            pool.kill(member);
+            pool.within(900 * SECOND, () -> !pool.members(0).contains(member));
+        }
+        assertThat(write("v0", put).reason()).isEqualTo(Outcome.Reason.FORGOTTEN);
+        assertThat(result(write("v0", putOf("s3", 1, 0))).record().epoch()).isEqualTo(2);
+    }
+
+    @Test
+    void aFloodOfRefusalsPushesOutOnlyItsOwnServers() {
+        Request own = putOf("s3", 1, 0);
+        Request others = putOf("s2", 1, 0);
+        result(write("v0", own));
+        Result first = result(write("v0", others));
+        pool.answer(0, new Action.Promote("s1", 1));
+        CellState before = pool.answer(0, Transaction.READ).state();
+        for (int i = 0; i < 7_000; i++) {
+            assertThat(result(write("v0", putOf("s3", 1, 0))).verdict()).isEqualTo(Verdict.REFUSED);
+        }
+        assertThat(write("v0", own).reason()).isEqualTo(Outcome.Reason.FORGOTTEN);
+        assertThat(result(write("v0", others))).isEqualTo(first);
+        assertThat(pool.newest(before.cell())).isEqualTo(before);
+    }
+
+    private List<Integer> otherMembers() {
+        return pool.members(0).stream().filter(id -> id != pool.id(0)).toList();
+    }
+
+    private void restart(List<Integer> nodes) {
+        nodes.forEach(pool::kill);
+        nodes.forEach(pool::start);
+        pool.clock.runFor(5 * SECOND);
+    }
+
+    private Request putOf(String server, long epoch, long aheadUs) {
+        return withKey(Transaction.put(server, epoch, KEY, KEY))
+                .withKey(newKey(aheadUs))
+                .forServer(server);
+    }
+
     private Outcome promote(Request request) {
-        return promote(request, node.clock().nowUs());
-    }
-
-    private Outcome promote(Request request, long stamp) {
-        var promote = new KeyedPromote(node.rpc().scheduler(), (next, then) -> node.submit("v0", next, then), request);
-        return pool.await(done -> promote.start(stamp, done));
+        return pool.await(done -> keyed.promote("v0", request, done));
     }
 
     @Test
@@ -231,7 +347,11 @@ class KeyedRequestsTest {
     }
 
     private Request.Key newKey() {
-        return new Request.Key(++lastId, node.clock().nowUs());
+        return newKey(0);
+    }
+
+    private Request.Key newKey(long aheadUs) {
+        return new Request.Key(++lastId, node.clock().nowUs() + aheadUs);
     }
 
     private Request withKey(Action action) {

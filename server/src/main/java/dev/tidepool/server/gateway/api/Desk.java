@@ -10,9 +10,7 @@ import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
 import dev.tidepool.inventory.Inventory;
-import dev.tidepool.retry.KeyedPromote;
 import dev.tidepool.retry.KeyedRequests;
-import dev.tidepool.retry.KeyedWrite;
 import dev.tidepool.rpc.Denial;
 import dev.tidepool.watch.Watcher;
 import java.util.concurrent.CompletionStage;
@@ -61,9 +59,7 @@ final class Desk {
         if (key == null) {
             backend.submit(volume, request, answer);
         } else if (request.action() instanceof Action.Promote) {
-            long stamp = isDue(key) ? key.stamp() : clock.isKnown() ? clock.nowUs() : 1;
-            new KeyedPromote(backend.rpc().scheduler(), (next, then) -> backend.submit(volume, next, then), request)
-                    .start(stamp, answer);
+            keyed.promote(volume, request, answer);
         } else {
             unlessAhead(key, done, () -> keyed.write(volume, request, answer));
         }
@@ -92,14 +88,14 @@ final class Desk {
 
     /** A key is judged by the cluster's time, as this machine's clock may be just as wrong as its caller's. */
     private void unlessAhead(Request.@Nullable Key key, Consumer<Answer> refuse, Runnable go) {
-        if (key == null || isDue(key)) {
+        if (key == null || keyed.isDue(key)) {
             go.run();
             return;
         }
         // This may join a poll whose refusals have all come already.
         long pollStartNs = nowNs() - ClusterClock.PATIENCE_NS;
         clock.recheck(() -> {
-            if (isDue(key)) {
+            if (keyed.isDue(key)) {
                 go.run();
             } else if (clock.isKnown()) {
                 refuse.accept(Answer.keyAhead(key.stamp() - clock.nowUs()));
@@ -111,10 +107,6 @@ final class Desk {
                                 : Answer.noMajority().explainedBy(refusal));
             }
         });
-    }
-
-    private boolean isDue(Request.Key key) {
-        return clock.isKnown() && key.stamp() <= clock.nowUs() + KeyedWrite.MAX_AHEAD_US;
     }
 
     private long nowNs() {

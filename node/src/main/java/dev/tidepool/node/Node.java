@@ -158,7 +158,7 @@ public final class Node {
         new FormerSeats(replicas, repair, scheduler).serve(dispatcher);
         new SearchService(replicas, roster, health, rpc).serve(dispatcher);
         new WatchService(store, replicas, scheduler, dispatcher).serve();
-        new DroppedReceipts(replicas).serve(dispatcher);
+        new DroppedReceipts(replicas, scheduler).serve(dispatcher);
         // Its cells may have been recovered without it, and must not answer beside their successors.
         replicas.abstainWhile(() -> roster.view().role(replicas.node()) == NodeRole.REMOVED);
         RosterView view = roster.view();

@@ -3,6 +3,7 @@ package dev.tidepool.retry;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Receipts.Receipt;
 import dev.tidepool.cell.Result;
+import dev.tidepool.env.Scheduler;
 import dev.tidepool.member.Replica;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.rpc.Dispatcher;
@@ -25,19 +26,28 @@ public final class DroppedReceipts implements Replicas.Listener {
     private static final int HISTORY_BYTES = 256;
 
     private final Replicas replicas;
+    private final Scheduler scheduler;
 
     /** In the order of their last changes. */
     private final Map<Long, History> histories = new LinkedHashMap<>();
 
+    /** A cell with no history here has dropped no receipt, in this node's state of it, since then. */
+    private long quietSinceNs;
+
     private int bytes;
 
-    public DroppedReceipts(Replicas replicas) {
+    public DroppedReceipts(Replicas replicas, Scheduler scheduler) {
         this.replicas = replicas;
+        this.scheduler = scheduler;
+        this.quietSinceNs = scheduler.nowNs();
     }
 
     public void serve(Dispatcher dispatcher) {
         replicas.listen(this);
-        dispatcher.serve(ReceiptReport.METHOD, (question, responder) -> responder.answer(report(question)));
+        dispatcher.serve(ReceiptReport.DATED, (question, responder) -> responder.answer(report(question)));
+        dispatcher.serve(
+                ReceiptReport.METHOD,
+                (question, responder) -> responder.answer(report(question).undated()));
     }
 
     @Override
@@ -47,6 +57,7 @@ public final class DroppedReceipts implements Replicas.Listener {
         if (state == null || state.isSystem() || state.receipts().horizon() == 0) {
             return;
         }
+        long nowNs = scheduler.nowNs();
         List<Receipt> dropped = old == null ? null : state.receiptsDroppedSince(old);
         if (dropped != null && dropped.isEmpty()) {
             return;
@@ -54,13 +65,14 @@ public final class DroppedReceipts implements Replicas.Listener {
         History history = histories.remove(state.cell());
         bytes -= history == null ? 0 : history.bytes;
         if (old == null || dropped == null) {
-            history = new History(state.receipts().horizon());
+            history = new History(state.receipts().horizon(), nowNs);
         } else {
-            history = history != null ? history : new History(old.receipts().horizon());
+            history = history != null ? history : new History(old.receipts().horizon(), quietSinceNs);
             for (Receipt receipt : dropped) {
-                history.add(receipt);
+                history.add(receipt, nowNs);
             }
         }
+        history.changedNs = nowNs;
         histories.put(state.cell(), history);
         bytes += history.bytes;
         makeRoom();
@@ -68,7 +80,9 @@ public final class DroppedReceipts implements Replicas.Listener {
 
     private void makeRoom() {
         for (var oldestFirst = histories.values().iterator(); bytes > MAX_BYTES; oldestFirst.remove()) {
-            bytes -= oldestFirst.next().bytes;
+            History oldest = oldestFirst.next();
+            bytes -= oldest.bytes;
+            quietSinceNs = oldest.changedNs;
         }
     }
 
@@ -78,24 +92,31 @@ public final class DroppedReceipts implements Replicas.Listener {
             return ReceiptReport.NO_SUCH_CELL;
         }
         History history = histories.get(state.cell());
-        history = history != null ? history : new History(state.receipts().horizon());
+        history = history != null ? history : new History(state.receipts().horizon(), quietSinceNs);
         Result kept = state.receipts().find(question.id());
-        return new ReceiptReport(state, kept != null ? kept : history.find(question.id()), history.horizon);
+        return new ReceiptReport(
+                state,
+                kept != null ? kept : history.find(question.id()),
+                history.horizon,
+                scheduler.nowNs() - history.completeSinceNs);
     }
 
-    private record Dropped(long id, long stamp, Result result, int bytes) {}
+    private record Dropped(long id, long stamp, Result result, long atNs, int bytes) {}
 
     /** All that one cell dropped, with no gap, up to the node's state of it. */
     private static final class History {
         final ArrayDeque<Dropped> dropped = new ArrayDeque<>(2);
         long horizon;
+        long completeSinceNs;
+        long changedNs;
         int bytes = HISTORY_BYTES;
 
-        History(long horizon) {
+        History(long horizon, long completeSinceNs) {
             this.horizon = horizon;
+            this.completeSinceNs = completeSinceNs;
         }
 
-        void add(Receipt receipt) {
+        void add(Receipt receipt, long nowNs) {
             Dropped last = dropped.peekLast();
             Result result = receipt.result();
             int size = RECEIPT_BYTES;
@@ -106,12 +127,13 @@ public final class DroppedReceipts implements Replicas.Listener {
                         + result.valueBytes()
                         + VALUE_BYTES * result.values().size();
             }
-            dropped.add(new Dropped(receipt.id(), receipt.stamp(), result, size));
+            dropped.add(new Dropped(receipt.id(), receipt.stamp(), result, nowNs, size));
             bytes += size;
             while (bytes > MAX_BYTES_PER_CELL) {
                 Dropped oldest = dropped.remove();
                 bytes -= oldest.bytes();
                 horizon = Math.max(horizon, oldest.stamp());
+                completeSinceNs = oldest.atNs();
             }
         }
 

@@ -8,6 +8,7 @@ import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.ServerRefusal;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -21,6 +22,7 @@ public final class KeyedWrite {
     /** A key that is further ahead of the cluster's time must not reach a cell, where it would raise the horizon. */
     public static final long MAX_AHEAD_US = 2_000_000;
 
+    private static final long NS_PER_US = 1_000;
     private static final long PATIENCE_NS = Scheduler.SECOND;
 
     private final Rpc rpc;
@@ -33,6 +35,9 @@ public final class KeyedWrite {
 
     /** The volume has taken keys from the future, so its horizon says nothing of keys that are right. */
     private boolean spoiled;
+
+    /** If it is spoiled: no try of the key was taken before this, unless most clocks were fast then. */
+    private long earliestTryNs;
 
     /** How to run a request on the volume, and the newest state of it that this has brought. */
     public record Target(BiConsumer<Request, Consumer<Outcome>> submit, Supplier<@Nullable CellState> state) {}
@@ -65,11 +70,7 @@ public final class KeyedWrite {
             if (!(outcome instanceof Outcome.Unknown unknown)) {
                 done.accept(outcome);
             } else if (unknown.reason() == Outcome.Reason.FORGOTTEN && known != null) {
-                if (spoiled && wouldEndEpochOf(known) && leftNs() > 0) {
-                    submit(known);
-                } else {
-                    new Inquiry(known, unknown).start();
-                }
+                new Inquiry(known, unknown).start();
             } else {
                 // A hint would say that this try had no effect, but it may have asked for votes before the inquiry.
                 done.accept(absentFrom == null ? unknown : new Outcome.Unknown(unknown.reason(), unknown.effort()));
@@ -89,15 +90,21 @@ public final class KeyedWrite {
      * A volume must be able to get a secondary while its horizon is in the future. Under any other horizon the key stays
      * forgotten, as it may have been refused for good.
      */
-    private void submitIfSpoiled(CellState known, Outcome forgotten) {
+    private void askAgainIfSpoiled(CellState known, Outcome.Unknown forgotten) {
         askTimeUs.accept(nowUs -> {
             spoiled = known.receipts().horizon() - MAX_AHEAD_US > nowUs;
             if (spoiled) {
-                submit(known);
+                earliestTryNs = rpc.scheduler().nowNs() - NS_PER_US * (nowUs - key.stamp() + MAX_AHEAD_US);
+                new Inquiry(known, forgotten).start();
             } else {
                 done.accept(forgotten);
             }
         });
+    }
+
+    /** The epoch rules out a grant. Only a memory that is older than the key rules out a refusal. */
+    private boolean rulesOutByAge(ReceiptReport report, CellState state) {
+        return spoiled && wouldEndEpochOf(state) && rpc.scheduler().nowNs() - earliestTryNs < report.completeForNs();
     }
 
     private long leftNs() {
@@ -122,13 +129,11 @@ public final class KeyedWrite {
             awaited = members.size();
             var question = new ReceiptReport.Question(known.cell(), key.id());
             for (int node : members) {
-                rpc.ask(
-                        List.of(node),
-                        ReceiptReport.METHOD,
-                        request.priority(),
-                        question,
-                        Math.min(leftNs(), PATIENCE_NS),
-                        this::heard);
+                long patienceNs = Math.min(leftNs(), PATIENCE_NS);
+                Priority priority = request.priority();
+                Runnable ofOlderRelease =
+                        () -> rpc.ask(List.of(node), ReceiptReport.METHOD, priority, question, patienceNs, this::heard);
+                rpc.askOrElse(node, ReceiptReport.DATED, priority, question, patienceNs, this::heard, ofOlderRelease);
             }
         }
 
@@ -143,8 +148,8 @@ public final class KeyedWrite {
             }
             if (!heardAny) {
                 done.accept(new Outcome.Unknown(Outcome.Reason.NO_MAJORITY, forgotten.effort()));
-            } else if (wouldEndEpochOf(known)) {
-                submitIfSpoiled(known, forgotten);
+            } else if (!spoiled && wouldEndEpochOf(known)) {
+                askAgainIfSpoiled(known, forgotten);
             } else {
                 done.accept(forgotten);
             }
@@ -167,7 +172,8 @@ public final class KeyedWrite {
                 }
                 return whole;
             }
-            boolean absent = key.stamp() > report.horizon() && known.lacksOnlyReceiptsOf(state);
+            boolean absent = (key.stamp() > report.horizon() || rulesOutByAge(report, state))
+                    && known.lacksOnlyReceiptsOf(state);
             if (absent) {
                 submit(state);
             }

@@ -18,32 +18,45 @@ import org.jspecify.annotations.Nullable;
  * @param state its newest decided state, if it has any
  * @param result null if neither that state nor the member's memory has the command's receipt
  * @param horizon no receipt that the member lacks has a higher stamp
+ * @param completeForNs no receipt that it lacks was dropped more recently
  */
-record ReceiptReport(@Nullable CellState state, @Nullable Result result, long horizon) implements Writable {
-    static final Method<Question, ReceiptReport> METHOD = new Method<>(
-                    110, "receipt", in -> new Question(in.int64(), in.int64()), ReceiptReport::read)
-            .openTo(Role.SERVER);
+record ReceiptReport(@Nullable CellState state, @Nullable Result result, long horizon, long completeForNs)
+        implements Writable {
+    /** Releases before 0.6.0 have only this one, and get an {@link #undated} report. */
+    static final Method<Question, ReceiptReport> METHOD =
+            new Method<>(110, "receipt", Question::read, ReceiptReport::read).openTo(Role.SERVER);
 
-    static final ReceiptReport NO_SUCH_CELL = new ReceiptReport(null, null, 0);
+    static final Method<Question, ReceiptReport> DATED =
+            new Method<>(117, "receipt.dated", Question::read, ReceiptReport::read).openTo(Role.SERVER);
+
+    static final ReceiptReport NO_SUCH_CELL = new ReceiptReport(null, null, 0, 0);
 
     private static final List<Verdict> VERDICTS = List.of(Verdict.values());
 
     /** Names a command of a cell. */
     record Question(long cell, long id) implements Writable {
+        private static Question read(WireReader in) {
+            return new Question(in.int64(), in.int64());
+        }
+
         @Override
         public void write(WireWriter out) {
             out.int64(cell).int64(id);
         }
     }
 
+    /** Those releases go by a key's age even for a put, which can then be applied twice. With 0 they never do. */
+    ReceiptReport undated() {
+        return new ReceiptReport(state, result, horizon, 0);
+    }
+
     private static ReceiptReport read(WireReader in) {
-        var report = new ReceiptReport(
+        return new ReceiptReport(
                 in.optional(CellState::read),
                 in.optional(each ->
                         new Result(each.oneOf(VERDICTS), VolumeRecord.read(each), each.list(WireReader::bytes))),
+                in.varint(),
                 in.varint());
-        in.varint();
-        return report;
     }
 
     @Override
@@ -54,7 +67,6 @@ record ReceiptReport(@Nullable CellState state, @Nullable Result result, long ho
                 (each, found) -> each.varint(VERDICTS.indexOf(found.verdict()))
                         .value(found.record())
                         .list(found.values(), WireWriter::bytes));
-        // Releases before 0.6.0 read here how far back the memory goes, and with 0 they never judge a key by its age.
-        out.varint(horizon).varint(0);
+        out.varint(horizon).varint(completeForNs);
     }
 }

@@ -8,6 +8,7 @@ import dev.tidepool.cell.Action;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.Verdict;
+import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.consensus.Standing;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.testing.KnownBug;
@@ -148,12 +149,42 @@ class KeyedWriteTest {
         assertThat(((Outcome.Answered) run(key, Transaction.REFUSAL)).result().verdict())
                 .isNotEqualTo(Verdict.OK);
         spoil();
+        assertForgotten(run(key, new Action.Attach("east", 1, "north")));
+        assertForgotten(run(key, new Action.Switchover("east", 1)));
+        assertThat(record()).isEqualTo(OneCell.FIRST);
+    }
+
+    @Test
+    void andIfTheMembersForgotItWithNoRestart() {
+        cell.clock.runFor(10 * SECOND);
+        Request.Key key = newKey(0);
+        run(key, Transaction.REFUSAL);
+        writeMany(70, 8 * HOUR_US);
+        client.run(put("x".repeat(7_000)));
+        for (int i = 0; i < 300; i++) {
+            client.run(new Transaction(List.of(), List.of(KEY), List.of(new Transaction.Write(Bytes.utf8("j"), KEY))));
+        }
+        cell.clock.runFor(3 * SECOND);
+        assertForgotten(run(key, new Action.Attach("east", 1, "north")));
+        assertOk(run(newKey(0), new Action.Attach("east", 1, "north")));
+    }
+
+    /** To every node, its retry is then the first try of a key from a right clock. */
+    @Test
+    void andIfItsOwnKeyWasFromTheFutureAndThatTimeHasCome() {
+        Request.Key key = newKey(3_000_000);
+        run(key, Transaction.REFUSAL);
+        spoil();
         run(key, new Action.Attach("east", 1, "north"));
-        CellState after = ((Outcome.Answered) client.run(Transaction.READ)).state();
+        VolumeRecord after = record();
         KnownBug.expect(
                 "forgotten-refusal-is-granted",
                 "secondary=north",
-                () -> assertThat(after.record()).isEqualTo(OneCell.FIRST));
+                () -> assertThat(after).isEqualTo(OneCell.FIRST));
+    }
+
+    private VolumeRecord record() {
+        return ((Outcome.Answered) client.run(Transaction.READ)).state().record();
     }
 
     private void spoil() {

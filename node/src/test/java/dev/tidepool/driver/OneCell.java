@@ -67,7 +67,7 @@ final class OneCell {
         var replicas = new Replicas(node, disk);
         new Acceptor(disk, replicas).serve(dispatcher);
         new Seating(disk, replicas).serve(dispatcher);
-        new DroppedReceipts(replicas).serve(dispatcher);
+        new DroppedReceipts(replicas, host).serve(dispatcher);
         disks.put(node, disk);
         hosts.put(node, host);
     }

@@ -63,7 +63,7 @@ final class Cell {
         held.bars().follow(server -> bars.contains(Map.entry(port.id, server)), server -> false);
         new Acceptor(store, held).serve(dispatcher);
         new Seating(store, held).serve(dispatcher);
-        new DroppedReceipts(held).serve(dispatcher);
+        new DroppedReceipts(held, port.loop).serve(dispatcher);
         chronicle.watch(held);
         replicas.put(port.id, held);
         return store;

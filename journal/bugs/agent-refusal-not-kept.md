@@ -2,21 +2,20 @@
 
 **Found by** a model that tested the known issues.
 
-**How it showed.** A server with no copy sent a keyed put, and was refused. After the record had changed, the retry was refused with the new record. Its write with no epoch is `forbidden`, and not refused.
+**How it showed.** A server with no copy sent a keyed put, and was refused. After the record had changed, the retry was refused with the new record. The soak failed on this 41 times in 135,366 calls.
 
-**Cause.** Such a server takes no slot, so its refusal leaves no receipt.
+**Cause.** Such a server takes no slot, so its refusal left no receipt. Storing it among the receipts is what [let any server stop a volume's writes](stranger-spoils-keys.md).
 
-**Not fixed.** A refusal must carry the record, and the first try left nothing behind. So the retry looks like a first try to every node, and a first try is owed the current record.
-Storing the refusal is what [let any server stop a volume's writes](stranger-spoils-keys.md). For the same reason a write with no epoch cannot be refused for good: its server may be primary when a late try arrives.
-That answer now shows the record too.
+**Fix.** The driver offers the refusal to the members before it answers. Each keeps the first that it hears of for that key, in memory, and the answer is the one that four of them have.
+A server that has a copy again does the same, if it may have had none in an epoch since the one that it names. Each server has its own shelf and horizon, so a flood pushes out only its own notes.
 
-**Test.** `KeyedRequestsTest.aServerWithNoCopyGetsTheSameRecordInEachTry` and `aDeposedServersWriteWithNoEpochIsRefused`, both expected to fail.
+A member takes no note of a key that is older than its process or its seat, since one may have been lost. The answer is then `forgotten`. For that to hold, a key that is ahead gets its refusal only once its time has come.
+This reads the cluster's clock. If most clocks are set back and the members are also restarted or replaced, a retry can show a later record, as before. No write is applied because of it.
 
-**The argument was refuted,** so a fix is possible. None has been built.
-A second model found that the first try leaves nothing only by choice: stored refusals did harm because they shared the holders' 64 receipts and their horizon.
-A cell could keep a second, bounded list with its own horizon for servers with no copy, with room set aside for its last few former copies, and write it at the lowest priority.
-A retry would then get the first record or `forgotten`, and a write with no epoch could be refused for good, since a late try meets that list even if its server is primary again.
-A flood would push out only other strangers' refusals, and could delay a newly attached server's keyed writes by at most the 2 s that a key may be ahead.
-It costs a new stored form, a slot and a sync for each such refusal, and a way for members to propose it for a credential that may not.
+**Wrong guesses.** The first model held that no fix was possible. The second proposed a second list of receipts in the cell's state, but Java clients of 0.5.0 compute states themselves and could not read it.
 
-The soak excuses this only for agents, and its judge was left as it is. So it now fails on this bug: 41 times in 135,366 calls, in a run of 15 minutes that broke nothing else.
+**Cost.** One more round trip for such a refusal, and up to 2 s more if its key is ahead. Up to 2 MiB of each node's heap. A first try is `forgotten` too if its key is older than four members' processes or seats, as from a slow clock. Members of 0.5.0 keep no notes.
+
+**What is left.** A write with no epoch is [still `forbidden`](small-faults.md). A refused write's retry can get a 404 after a [deletion with no key](refusal-turns-into-404.md).
+
+**Test.** `KeyedRequestsTest.aServerWithNoCopyGetsTheSameRecordInEachTry`, and those after it up to `aFloodOfRefusalsPushesOutOnlyItsOwnServers`.

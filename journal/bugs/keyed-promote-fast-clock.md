@@ -10,6 +10,9 @@
 
 **Cost.** A server with a fast clock that was deposed two or more epochs ago may get `forgotten`, and must read the volume.
 
-**Still open.** A retry that comes once the key's time has arrived looks like a first try from a right clock, and is refused. So is the retry of a try that a node ran before it knew the time. The record in that refusal is right.
+**The second fix.** A retry that came once the key's time had arrived still looked like a first try from a right clock. So a try with a replaced stamp now [marks its key](refused-keyed-promote-granted-later.md) at the members, without waiting for them.
+A refusal that is not true of all tries is passed on only if a majority has no such mark. That costs a deposed server's keyed promote one more round trip.
 
-**Test.** `KeyedRequestsTest.aPromoteFromAFastClockIsNotRefusedOnceItsGrantIsForgotten`, and `norOnceItsKeysTimeHasCome`, which is expected to fail.
+**Not built.** Trusting no stamp at all needs no marks, but then the usual deposed primary would get `forgotten` in place of its refusal.
+
+**Test.** `KeyedRequestsTest.aPromoteFromAFastClockIsNotRefusedOnceItsGrantIsForgotten`, `norOnceItsKeysTimeHasCome`, `norIfTheMembersHaveRestartedBeforeThatTime` and `norIfTheyHaveBeenReplaced`.

@@ -6,8 +6,8 @@
 
 **Cause.** Only a fence in the catalog makes a 404 hold, and a server [may not write one](server-token-fences-catalog.md).
 
-**Fix.** None yet. Answering `unknown` in place of the 404 would keep the promise, but then a server could never get a definite answer to a write to a deleted volume, as agents of 0.5.0 do.
+**Fix.** The refusal of an earlier volume's epoch now needs [the members' notes](agent-refusal-not-kept.md). In a name that was used before, they take none for a key that is older than the cell, so the retry is `forgotten`. The catalog is not written.
 
-**Cost.** None.
+**Cost.** The 404 for a key that is ahead waits for that key's time, at most 2 s. A server whose clock is slow gets `forgotten` for an old epoch until its clock has reached the new volume's creation.
 
-**Test.** `KeyedRequestsTest.noSuchVolumeHoldsForAServersRetryToo`, an expected failure.
+**Test.** `KeyedRequestsTest.noSuchVolumeHoldsForAServersRetryToo`.

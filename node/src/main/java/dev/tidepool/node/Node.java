@@ -36,8 +36,10 @@ import dev.tidepool.repair.Repair;
 import dev.tidepool.repair.RepairSettings;
 import dev.tidepool.repair.batch.StepService;
 import dev.tidepool.retry.DroppedReceipts;
-import dev.tidepool.retry.KeyNotes;
+import dev.tidepool.retry.KeyMarks;
+import dev.tidepool.retry.RefusalNotes;
 import dev.tidepool.roster.NodeRole;
+import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.Roster;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Dispatcher;
@@ -171,7 +173,8 @@ public final class Node {
                 (nothing, responder) ->
                         responder.answer(new TimeOfDay(config.wallClockUs().getAsLong())));
         clock = new ClusterClock(rpc, view::nodeIds, config.wallClockUs());
-        new KeyNotes(replicas, scheduler, clock::nowUs).serve(dispatcher);
+        new KeyMarks(store, replicas, rpc, () -> view.protocol() >= Protocol.V4).serve(dispatcher);
+        new RefusalNotes(replicas, scheduler, clock::nowUs).serve(dispatcher);
         roster.start();
         health.start();
         diskCheck.start();

@@ -10,17 +10,13 @@ import dev.tidepool.env.Scheduler;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
- * One try of a keyed write, whose refusal must be that of the key's other tries. A server with no copy gets no receipt,
- * so the members note its refusal instead. See journal/bugs/agent-refusal-not-kept.md.
+ * One try of a keyed write, whose refusal must be that of the key's other tries. Where receipts cannot see to that,
+ * the members do, by a {@link RefusalNote} or a {@link KeyMark}. See journal/bugs/agent-refusal-not-kept.md.
  */
 final class FirstAnswer {
     private static final long NS_PER_US = 1_000;
-
-    /** A dead member is asked for this long, whatever the caller's timeout. */
-    private static final long POLL_NS = 2 * Scheduler.SECOND;
 
     private final KeyedRequests.Means means;
     private final Scheduler scheduler;
@@ -49,7 +45,7 @@ final class FirstAnswer {
         boolean early = aheadUs > 0 && aheadUs <= KeyedWrite.MAX_AHEAD_US;
         long dueNs = scheduler.nowNs() + (early ? aheadUs * NS_PER_US : 0);
         run.accept(request, outcome -> {
-            if (early && (serverToAskAbout(outcome) != null || isUnfenced(outcome))) {
+            if (early && (needsNote(outcome) || isUnfenced(outcome))) {
                 againAt(dueNs, outcome);
             } else {
                 agree(outcome);
@@ -63,8 +59,7 @@ final class FirstAnswer {
             scheduler.after(
                     Math.max(0, dueNs - scheduler.nowNs()), () -> run.accept(request.within(leftNs()), this::agree));
         } else {
-            Outcome.Reason reason = isUnfenced(early) ? Outcome.Reason.GONE : Outcome.Reason.NO_MAJORITY;
-            done.accept(new Outcome.Unknown(reason, early.effort()));
+            giveUp(isUnfenced(early) ? Outcome.Reason.GONE : Outcome.Reason.NO_MAJORITY, early);
         }
     }
 
@@ -75,53 +70,71 @@ final class FirstAnswer {
     }
 
     private void agree(Outcome outcome) {
-        String server = serverToAskAbout(outcome);
-        if (server == null || !(outcome instanceof Outcome.Answered own)) {
+        if (!(outcome instanceof Outcome.Answered own)) {
             done.accept(outcome);
+        } else if (mayYetBeGranted(request.action(), own)) {
+            mark(KeyMark.REFUSED, own);
+        } else if (request.action() instanceof Action.Promote promote && KeyedPromote.mayMissGrant(promote, own)) {
+            mark(KeyMark.NONE, own);
+        } else {
+            note(own);
+        }
+    }
+
+    /** A try under another stamp may have been granted, or may yet be, for all that the cell's receipts show. */
+    private void mark(KeyMark mark, Outcome.Answered own) {
+        mark.addTo(request.within(leftNs()), own.state().location(), means.rpc(), all -> {
+            if (all == null || all.restamped()) {
+                giveUp(all == null ? Outcome.Reason.NO_MAJORITY : Outcome.Reason.FORGOTTEN, own);
+            } else {
+                note(own);
+            }
+        });
+    }
+
+    private void note(Outcome.Answered own) {
+        String server = request.server();
+        if (server == null || !needsNote(own)) {
+            done.accept(own);
             return;
         }
-        var offer =
-                new KeyNote.Offer(own.state().cell(), server, key.id(), key.stamp(), new KeyNote(own.result(), false));
-        Consumer<@Nullable KeyNote> heard = note -> {
-            if (note != null) {
-                done.accept(by(note, own));
-            } else if (leftNs() > 0) {
-                agree(own);
-            } else {
-                done.accept(new Outcome.Unknown(Outcome.Reason.NO_MAJORITY, own.effort()));
-            }
-        };
-        new NotePoll(means.rpc(), offer, heard)
-                .start(own.state().membership().nodes(), request.priority(), Math.min(leftNs(), POLL_NS));
+        new RefusalNote.Offer(own.state().cell(), server, key.id(), key.stamp(), own.result())
+                .putTo(means.rpc(), own.state().membership().nodes(), request.priority(), leftNs(), note -> {
+                    Result first = note == null ? null : note.refusal();
+                    if (first == null) {
+                        giveUp(note == null ? Outcome.Reason.NO_MAJORITY : Outcome.Reason.FORGOTTEN, own);
+                    } else {
+                        done.accept(new Outcome.Answered(first, own.state(), own.effort()));
+                    }
+                });
     }
 
-    private Outcome by(KeyNote note, Outcome.Answered own) {
-        Result first = note.refusal();
-        return first == null || (note.restamped() && mayMissGrant(own))
-                ? new Outcome.Unknown(Outcome.Reason.FORGOTTEN, own.effort())
-                : new Outcome.Answered(first, own.state(), own.effort());
-    }
-
-    /** On whose shelf the members may have more to say of this outcome, or null if it stands by itself. */
-    private @Nullable String serverToAskAbout(Outcome outcome) {
-        if (!(outcome instanceof Outcome.Answered answered) || answered.result().verdict() != Verdict.REFUSED) {
-            return null;
-        }
+    /** Whether some epoch from the request's to the refusal's may have had no copy on the server. A primary had one before. */
+    private boolean needsNote(Outcome outcome) {
         String server = request.server();
-        if (server != null && mayHaveLackedCopy(server, answered.result().record())) {
-            return server;
+        if (server == null
+                || !(outcome instanceof Outcome.Answered answered)
+                || answered.result().verdict() != Verdict.REFUSED) {
+            return false;
         }
-        return request.action() instanceof Action.Promote promote && mayMissGrant(answered) ? promote.server() : null;
-    }
-
-    /** Whether some epoch from the request's to this record's may have had no copy on the server. A primary had one before. */
-    private boolean mayHaveLackedCopy(String server, VolumeRecord record) {
+        VolumeRecord record = answered.result().record();
         int epochsHeld = record.primary().equals(server) ? 2 : record.hasCopyOn(server) ? 1 : 0;
         return request.action().lastEpoch() <= record.epoch() - epochsHeld;
     }
 
-    private boolean mayMissGrant(Outcome.Answered refusal) {
-        return request.action() instanceof Action.Promote promote && KeyedPromote.mayMissGrant(promote, refusal);
+    /** Whether this refuses the end of an epoch that was still to come, or for a server's sake, and it has not ended. */
+    static boolean mayYetBeGranted(Action action, Outcome.Answered answered) {
+        Result result = answered.result();
+        return (action instanceof Action.Promote
+                        || action instanceof Action.Attach
+                        || action instanceof Action.Switchover)
+                && action.lastEpoch() >= answered.state().record().epoch()
+                && (action.lastEpoch() > result.record().epoch()
+                        || result.verdict().refusesServer());
+    }
+
+    private void giveUp(Outcome.Reason reason, Outcome withheld) {
+        done.accept(new Outcome.Unknown(reason, withheld.effort()));
     }
 
     private long leftNs() {

@@ -6,10 +6,10 @@ import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.driver.Effort;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
-import dev.tidepool.env.Scheduler;
+import dev.tidepool.driver.Route;
 import java.util.Objects;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One try of a promote with a key. An epoch ends only once, so the stamp does not guard against a second effect, and
@@ -18,38 +18,70 @@ import java.util.function.Consumer;
 final class KeyedPromote {
     private static final Outcome NO_MAJORITY = new Outcome.Unknown(Outcome.Reason.NO_MAJORITY, Effort.NONE);
 
-    private final Scheduler scheduler;
-    private final BiConsumer<Request, Consumer<Outcome>> submit;
+    private final KeyedRequests.Means means;
+    private final String name;
     private final Request request;
     private final Action.Promote promote;
+    private final Consumer<Outcome> done;
+    private final long deadlineNs;
 
-    KeyedPromote(Scheduler scheduler, BiConsumer<Request, Consumer<Outcome>> submit, Request request) {
-        this.scheduler = scheduler;
-        this.submit = submit;
+    KeyedPromote(KeyedRequests.Means means, String name, Request request, Consumer<Outcome> done) {
+        this.means = means;
+        this.name = name;
         this.request = request;
         this.promote = (Action.Promote) request.action();
+        this.done = done;
+        this.deadlineNs = means.rpc().scheduler().nowNs() + request.timeoutNs();
     }
 
     /** The stamp is the key's own, unless that may be in the future. */
-    void start(long stamp, Consumer<Outcome> done) {
-        long deadlineNs = scheduler.nowNs() + request.timeoutNs();
+    void start(long stamp) {
         Request.Key key = Objects.requireNonNull(request.key());
-        submit.accept(request.withKey(new Request.Key(key.id(), stamp)), outcome -> {
+        boolean restamped = stamp != key.stamp();
+        // Now, as this party may not live to see the end; and then again, as the route may be missing or stale.
+        if (restamped) {
+            markRestamped(request, mark -> {});
+        }
+        means.submit(name, request.withKey(new Request.Key(key.id(), stamp)), outcome -> {
             if (outcome instanceof Outcome.Unknown && outcome.reason() == Outcome.Reason.FORGOTTEN) {
-                Request afresh = request.withKey(null).within(deadlineNs - scheduler.nowNs());
-                submit.accept(afresh, again -> done.accept(ofAllTries(again, outcome)));
-            } else if (stamp == key.stamp() || missesNoGrant(outcome)) {
+                markRestamped(request.within(leftNs()), mark -> runWithNoKey(mark, outcome));
+            } else if (!restamped) {
                 done.accept(outcome);
             } else {
+                markRestamped(request, mark -> {});
                 // Each try had another stamp, so the cell may have taken this one for the first.
-                done.accept(ofAllTries(outcome, new Outcome.Unknown(Outcome.Reason.FORGOTTEN, outcome.effort())));
+                var forgotten = new Outcome.Unknown(Outcome.Reason.FORGOTTEN, outcome.effort());
+                done.accept(holdsForAllStamps(outcome) ? outcome : ofAllTries(outcome, forgotten));
             }
         });
     }
 
+    private void markRestamped(Request timed, Consumer<@Nullable KeyMark> then) {
+        Route route = means.volumes().route(name);
+        if (route == null) {
+            then.accept(null);
+        } else {
+            KeyMark.RESTAMPED.addTo(timed, route.location(), means.rpc(), then);
+        }
+    }
+
+    private void runWithNoKey(@Nullable KeyMark mark, Outcome forgotten) {
+        if (mark == null || mark.refused()) {
+            done.accept(mark == null ? NO_MAJORITY : forgotten);
+        } else {
+            means.submit(
+                    name, request.withKey(null).within(leftNs()), again -> done.accept(ofAllTries(again, forgotten)));
+        }
+    }
+
+    private long leftNs() {
+        return deadlineNs - means.rpc().scheduler().nowNs();
+    }
+
     /** Whether a try under another stamp may have been granted, for all that this refusal shows. */
     static boolean mayMissGrant(Action.Promote promote, Outcome.Answered refusal) {
-        return !hasAllGrants(promote, refusal)
+        return refusal.result().verdict() != Verdict.OK
+                && !hasAllGrants(promote, refusal)
                 && !isLost(promote, refusal.result().record());
     }
 
@@ -63,9 +95,9 @@ final class KeyedPromote {
         return record.epoch() == promote.epoch() + 1 && !record.primary().equals(promote.server());
     }
 
-    private boolean missesNoGrant(Outcome outcome) {
+    private boolean holdsForAllStamps(Outcome outcome) {
         if (outcome instanceof Outcome.Answered answered) {
-            return hasAllGrants(promote, answered);
+            return hasAllGrants(promote, answered) && !FirstAnswer.mayYetBeGranted(promote, answered);
         }
         return outcome instanceof Outcome.Unknown || outcome.reason() != Outcome.Reason.GONE;
     }

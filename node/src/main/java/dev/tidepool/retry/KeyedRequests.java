@@ -1,6 +1,5 @@
 package dev.tidepool.retry;
 
-import dev.tidepool.cell.Action;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.Verdict;
@@ -10,7 +9,6 @@ import dev.tidepool.creation.NewVolume;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
-import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.topology.Names;
@@ -24,8 +22,6 @@ import org.jspecify.annotations.Nullable;
  * too: by a receipt in the volume's cell, or by the horizon of a name that has no cell. See journal/keyed-refusals.md.
  */
 public final class KeyedRequests {
-    private static final long NOTING_NS = 2 * Scheduler.SECOND;
-
     private final Means means;
 
     /** What a party has for this. */
@@ -64,28 +60,8 @@ public final class KeyedRequests {
     private void promoteOnce(String name, Request request, Consumer<Outcome> done) {
         Request.Key key = Objects.requireNonNull(request.key());
         ClusterClock clock = means.clock();
-        long stamp = isDue(key) ? key.stamp() : clock.isKnown() ? clock.nowUs() : 1;
-        // Before, as this party may not live to see the end; and after, as the route may have been missing or stale.
-        Runnable note = stamp == key.stamp() ? () -> {} : () -> noteRestamping(name, request);
-        note.run();
-        new KeyedPromote(means.rpc().scheduler(), (next, then) -> means.submit(name, next, then), request)
-                .start(stamp, outcome -> {
-                    note.run();
-                    done.accept(outcome);
-                });
-    }
-
-    /** Once the key is due, only this tells its retry from a first try. */
-    private void noteRestamping(String name, Request request) {
-        Route route = means.volumes().route(name);
-        if (route != null && request.action() instanceof Action.Promote promote) {
-            Request.Key key = Objects.requireNonNull(request.key());
-            var offer =
-                    new KeyNote.Offer(route.cell(), promote.server(), key.id(), key.stamp(), new KeyNote(null, true));
-            for (int node : route.location().nodes()) {
-                means.rpc().askOrElse(node, KeyNote.METHOD, request.priority(), offer, NOTING_NS, note -> {}, () -> {});
-            }
-        }
+        new KeyedPromote(means, name, request, done)
+                .start(isDue(key) ? key.stamp() : clock.isKnown() ? clock.nowUs() : 1);
     }
 
     private void writeOrFence(String name, Request request, Consumer<Outcome> done) {

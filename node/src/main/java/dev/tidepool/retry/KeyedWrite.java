@@ -92,13 +92,21 @@ public final class KeyedWrite {
      */
     private void askAgainIfSpoiled(CellState known, Outcome.Unknown forgotten) {
         askTimeUs.accept(nowUs -> {
-            spoiled = known.receipts().horizon() - MAX_AHEAD_US > nowUs;
-            if (spoiled) {
-                earliestTryNs = rpc.scheduler().nowNs() - NS_PER_US * (nowUs - key.stamp() + MAX_AHEAD_US);
-                new Inquiry(known, forgotten).start();
-            } else {
+            if (known.receipts().horizon() - MAX_AHEAD_US <= nowUs) {
                 done.accept(forgotten);
+                return;
             }
+            spoiled = true;
+            earliestTryNs = rpc.scheduler().nowNs() - NS_PER_US * (nowUs - key.stamp() + MAX_AHEAD_US);
+            KeyMark.NONE.addTo(request.within(leftNs()).withKey(key), known.location(), rpc, mark -> {
+                if (mark == null) {
+                    done.accept(new Outcome.Unknown(Outcome.Reason.NO_MAJORITY, forgotten.effort()));
+                } else if (mark.refused()) {
+                    done.accept(forgotten);
+                } else {
+                    new Inquiry(known, forgotten).start();
+                }
+            });
         });
     }
 

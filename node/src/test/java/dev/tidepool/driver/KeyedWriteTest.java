@@ -11,7 +11,6 @@ import dev.tidepool.cell.Verdict;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.consensus.Standing;
 import dev.tidepool.rpc.Priority;
-import dev.tidepool.testing.KnownBug;
 import dev.tidepool.wire.Bytes;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -167,20 +166,6 @@ class KeyedWriteTest {
         cell.clock.runFor(3 * SECOND);
         assertForgotten(run(key, new Action.Attach("east", 1, "north")));
         assertOk(run(newKey(0), new Action.Attach("east", 1, "north")));
-    }
-
-    /** To every node, its retry is then the first try of a key from a right clock. */
-    @Test
-    void andIfItsOwnKeyWasFromTheFutureAndThatTimeHasCome() {
-        Request.Key key = newKey(3_000_000);
-        run(key, Transaction.REFUSAL);
-        spoil();
-        run(key, new Action.Attach("east", 1, "north"));
-        VolumeRecord after = record();
-        KnownBug.expect(
-                "forgotten-refusal-is-granted",
-                "secondary=north",
-                () -> assertThat(after).isEqualTo(OneCell.FIRST));
     }
 
     private VolumeRecord record() {

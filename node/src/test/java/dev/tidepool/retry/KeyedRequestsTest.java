@@ -21,6 +21,7 @@ import dev.tidepool.node.Node;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.rpc.Rpc;
+import dev.tidepool.store.Table;
 import dev.tidepool.testing.KnownBug;
 import dev.tidepool.topology.Site;
 import dev.tidepool.volumes.Volumes;
@@ -106,8 +107,10 @@ class KeyedRequestsTest {
         Request early = withKey(Transaction.put("s3", 2, KEY, KEY)).forServer("s3");
         assertThat(result(write("v0", stale))).isEqualTo(new Result(Verdict.REFUSED, FIRST, List.of()));
         assertThat(write("v0", early).reason()).isEqualTo(Outcome.Reason.FORBIDDEN);
+        promote(withKey(new Action.Promote("s3", 1)).withKey(newKey(30_000_000)).forServer("s3"));
         pool.clock.runFor(SECOND);
         assertThat(pool.newest(cell).slot()).isZero();
+        assertThat(pool.members(0)).allMatch(member -> pool.at(member).store().size(Table.KEY_MARKS) == 0);
 
         write("v0", withKey(new Action.Delete()));
         pool.clock.runFor(SECOND);
@@ -182,11 +185,90 @@ class KeyedRequestsTest {
         Request promote = grantedEarlyAndForgotten(true);
         restart(otherMembers());
         pool.clock.runFor(30 * SECOND);
-        Outcome due = promote(promote);
+        assertThat(promote(promote).reason()).isEqualTo(Outcome.Reason.FORGOTTEN);
+    }
+
+    @Test
+    void norIfTheyHaveBeenReplaced() {
+        Request promote = grantedEarlyAndForgotten(false);
+        replace(otherMembers());
+        pool.clock.runFor(30 * SECOND);
+        assertThat(promote(promote).reason()).isEqualTo(Outcome.Reason.FORGOTTEN);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aPromoteThatWasRefusedAsEarlyIsNotGrantedOnceItIsForgotten(boolean asServer) {
+        Request plain = withKey(new Action.Promote("s0", 2));
+        Request early = asServer ? plain.forServer("s0") : plain;
+        assertThat(result(promote(early)).verdict()).isEqualTo(Verdict.REFUSED);
+        pool.answer(0, new Action.Attach("s0", 1, "s2"));
+        assertThat(result(promote(early)).record()).isEqualTo(FIRST);
+        putMany(70, "s0", 2);
+        restart(otherMembers());
+        assertThat(promote(early).reason()).isEqualTo(Outcome.Reason.FORGOTTEN);
+        Request fromSlowClock = early.withKey(new Request.Key(++lastId, 1));
+        assertThat(result(promote(fromSlowClock)).record()).isEqualTo(new VolumeRecord(3, "s0", null));
+    }
+
+    @Test
+    void norOneThatWasBarred() {
+        pool.change(new RosterChange().barServer("s1", true));
+        Request barred = withKey(new Action.Promote("s1", 1)).forServer("s1");
+        assertThat(result(promote(barred)).verdict()).isEqualTo(Verdict.BARRED);
+        pool.change(new RosterChange().barServer("s1", false));
+        putMany(70, "s0", 1);
+        assertThat(promote(barred).reason()).isEqualTo(Outcome.Reason.FORGOTTEN);
+        assertThat(pool.answer(0, Transaction.READ).result().record()).isEqualTo(FIRST);
+    }
+
+    @Test
+    void aPromoteFromAFastClockIsNotRefusedWhileAnotherTryCouldBeGranted() {
+        Request early = withKey(new Action.Promote("s0", 2)).withKey(newKey(30_000_000));
+        assertThat(promote(early)).isInstanceOf(Outcome.Unknown.class);
+    }
+
+    @Test
+    void aRefusedAttachWhoseKeyWasFromTheFutureIsNotGrantedWhenThatTimeComes() {
+        Request attach = refusedUnderFastClocks();
+        restart(otherMembers());
+        pool.clock.runFor(60 * SECOND);
+        assertThat(write("v0", attach).reason()).isEqualTo(Outcome.Reason.FORGOTTEN);
+        assertThat(result(write("v0", withKey(attach.action()))).verdict()).isEqualTo(Verdict.OK);
+    }
+
+    @Test
+    void norAfterTheMembersHaveBeenReplaced() {
+        Request attach = refusedUnderFastClocks();
+        replace(otherMembers());
+        pool.clock.runFor(60 * SECOND);
+        assertThat(write("v0", attach).reason()).isEqualTo(Outcome.Reason.FORGOTTEN);
+    }
+
+    @Test
+    void norAfterMoreRefusalsThanTheMembersMark() {
+        Request early = withKey(new Action.Promote("s0", 2));
+        result(promote(early));
+        for (int i = 0; i < 64; i++) {
+            result(promote(withKey(early.action())));
+        }
+        pool.answer(0, new Action.Attach("s0", 1, "s2"));
+        Outcome retry = promote(early);
         KnownBug.expect(
-                "keyed-promote-fast-clock",
-                "verdict=REFUSED",
-                () -> assertThat(due).isInstanceOf(Outcome.Unknown.class));
+                "key-marks-run-out", "verdict=OK", () -> assertThat(retry).isInstanceOf(Outcome.Unknown.class));
+    }
+
+    private Request refusedUnderFastClocks() {
+        Request attach = withKey(new Action.Attach("s0", 1, "new")).withKey(newKey(60_000_000));
+        assertThat(result(write("v0", attach)).verdict()).isEqualTo(Verdict.NO_SUCH_SERVER);
+        // They read enough to push the refusal out of the members' memory.
+        var large = new Transaction(
+                List.of(), List.of(KEY), List.of(new Transaction.Write(KEY, Bytes.utf8("x".repeat(7_000)))));
+        for (int i = 0; i < 100; i++) {
+            result(write("v0", withKey(large).withKey(newKey(86_400_000_000L))));
+        }
+        pool.change(new RosterChange().addServer("new", new Site("z0", "r3")));
+        return attach;
     }
 
     private Request grantedEarlyAndForgotten(boolean asServer) {
@@ -285,10 +367,7 @@ class KeyedRequestsTest {
         Request put = putOf("s3", 1, 0);
         result(write("v0", put));
         pool.answer(0, new Action.Promote("s1", 1));
-        for (int member : otherMembers().subList(0, 4)) {
-            pool.kill(member);
-            pool.within(900 * SECOND, () -> !pool.members(0).contains(member));
-        }
+        replace(otherMembers().subList(0, 4));
         assertThat(write("v0", put).reason()).isEqualTo(Outcome.Reason.FORGOTTEN);
         assertThat(result(write("v0", putOf("s3", 1, 0))).record().epoch()).isEqualTo(2);
     }
@@ -309,8 +388,25 @@ class KeyedRequestsTest {
         assertThat(pool.newest(before.cell())).isEqualTo(before);
     }
 
+    @Test
+    void aRefusalDoesNotTurnIntoNoSuchVolume() {
+        Request put = putOf("s3", 1, 0);
+        result(write("v0", put));
+        pool.await((Consumer<Outcome> done) -> node.submit("v0", Request.of(new Action.Delete(), SECOND), done));
+        Outcome retry = write("v0", put);
+        KnownBug.expect(
+                "refusal-turns-into-404", "NotApplied", () -> assertThat(retry).isInstanceOf(Outcome.Unknown.class));
+    }
+
     private List<Integer> otherMembers() {
         return pool.members(0).stream().filter(id -> id != pool.id(0)).toList();
+    }
+
+    private void replace(List<Integer> members) {
+        for (int member : members) {
+            pool.kill(member);
+            pool.within(900 * SECOND, () -> !pool.members(0).contains(member));
+        }
     }
 
     private void restart(List<Integer> nodes) {

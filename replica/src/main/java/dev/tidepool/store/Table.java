@@ -15,7 +15,9 @@ public enum Table {
     /** The protocol level, once it is above the first. */
     PROTOCOL(6),
     /** By cell: the hash of its name, once the catalog has named it. It needs level 4. */
-    NAMED(7);
+    NAMED(7),
+    /** By cell: request keys that the horizon does not cover. It needs level 4. */
+    KEY_MARKS(8);
 
     private final int code;
 

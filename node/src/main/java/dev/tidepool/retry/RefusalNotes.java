@@ -14,10 +14,10 @@ import java.util.Map;
 import java.util.function.LongSupplier;
 
 /**
- * A member's {@link KeyNote}s, in memory. Each server has a shelf with its own horizon, so one that floods pushes out
+ * A member's {@link RefusalNote}s, in memory. Each server has a shelf with its own horizon, so one that floods pushes out
  * only its own notes, and no receipt. A key that may have had a note here, or at the seat's last holder, gets none.
  */
-public final class KeyNotes {
+public final class RefusalNotes {
     private static final int MAX_BYTES = 2 << 20;
 
     /** About 600 refusals with no values. */
@@ -39,7 +39,7 @@ public final class KeyNotes {
 
     private int bytes;
 
-    public KeyNotes(Replicas replicas, Scheduler scheduler, LongSupplier nowUs) {
+    public RefusalNotes(Replicas replicas, Scheduler scheduler, LongSupplier nowUs) {
         this.replicas = replicas;
         this.nowUs = nowUs;
         this.seats = new SeatAges(replicas.node(), scheduler);
@@ -47,10 +47,10 @@ public final class KeyNotes {
 
     public void serve(Dispatcher dispatcher) {
         replicas.listen(seats);
-        dispatcher.serveSequels(KeyNote.METHOD, this::onOffer);
+        dispatcher.serveSequels(RefusalNote.METHOD, this::onOffer);
     }
 
-    private void onOffer(KeyNote.Offer offer, Responder<KeyNote> responder) {
+    private void onOffer(RefusalNote.Offer offer, Responder<RefusalNote> responder) {
         Claims caller = responder.claims();
         if (caller != null && !caller.isServer(offer.server())) {
             responder.deny(Denial.FORBIDDEN);
@@ -60,14 +60,14 @@ public final class KeyNotes {
         Shelf shelf = shelves.remove(server);
         bytes -= shelf == null ? 0 : shelf.bytes;
         shelf = shelf != null ? shelf : new Shelf(horizon);
-        KeyNote note = shelf.merge(offer, wouldRemember(offer));
+        RefusalNote note = shelf.first(offer, wouldRemember(offer));
         shelves.put(server, shelf);
         bytes += shelf.bytes;
         makeRoom();
         responder.answer(note);
     }
 
-    private boolean wouldRemember(KeyNote.Offer offer) {
+    private boolean wouldRemember(RefusalNote.Offer offer) {
         Replica replica = replicas.get(offer.cell());
         return replica != null
                 && replica.seat(replicas.node()) != null
@@ -83,15 +83,12 @@ public final class KeyNotes {
         }
     }
 
-    private record Kept(long stamp, KeyNote note) {
+    private record Kept(long stamp, Result refusal) {
         int bytes() {
-            Result refusal = note.refusal();
-            return refusal == null
-                    ? NOTE_BYTES
-                    : NOTE_BYTES
-                            + 2 * refusal.record().encode().length
-                            + refusal.valueBytes()
-                            + VALUE_BYTES * refusal.values().size();
+            return NOTE_BYTES
+                    + 2 * refusal.record().encode().length
+                    + refusal.valueBytes()
+                    + VALUE_BYTES * refusal.values().size();
         }
     }
 
@@ -110,21 +107,16 @@ public final class KeyNotes {
             this.horizon = horizon;
         }
 
-        KeyNote merge(KeyNote.Offer offer, boolean wouldRemember) {
-            Kept old = notes.get(offer.id());
-            KeyNote known = old == null ? KeyNote.BLANK : old.note();
-            boolean isFirst = known.refusal() == null && wouldRemember && offer.stamp() > horizon;
-            var merged = new KeyNote(
-                    isFirst ? offer.note().refusal() : known.refusal(),
-                    known.restamped() || offer.note().restamped());
-            if (!merged.equals(known)) {
-                var kept = new Kept(offer.stamp(), merged);
+        RefusalNote first(RefusalNote.Offer offer, boolean wouldRemember) {
+            Kept kept = notes.get(offer.id());
+            if (kept == null && wouldRemember && offer.stamp() > horizon) {
+                kept = new Kept(offer.stamp(), offer.refusal());
                 notes.put(offer.id(), kept);
-                bytes += kept.bytes() - (old == null ? 0 : old.bytes());
+                bytes += kept.bytes();
                 newestStamp = Math.max(newestStamp, offer.stamp());
                 makeRoom();
             }
-            return merged;
+            return kept == null ? RefusalNote.LOST : new RefusalNote(kept.refusal());
         }
 
         private void makeRoom() {

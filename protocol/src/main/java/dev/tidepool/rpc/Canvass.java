@@ -1,0 +1,73 @@
+package dev.tidepool.rpc;
+
+import dev.tidepool.env.Scheduler;
+import dev.tidepool.wire.Writable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Puts one question to a cell's members, and ends as soon as their replies are enough. */
+public final class Canvass<Q extends Writable, R extends Writable> {
+    /** A dead member is asked for no longer than this after the end, whatever the timeout. */
+    private static final long TURN_NS = 2 * Scheduler.SECOND;
+
+    private final Rpc rpc;
+    private final Method<Q, R> method;
+    private final Priority priority;
+    private final Q question;
+    private final R ofOlderRelease;
+    private final List<R> replies = new ArrayList<>();
+    private int awaited;
+    private boolean ended;
+
+    /** {@code ofOlderRelease} stands for the reply of a node that lacks the method. */
+    public Canvass(Rpc rpc, Method<Q, R> method, Priority priority, Q question, R ofOlderRelease) {
+        this.rpc = rpc;
+        this.method = method;
+        this.priority = priority;
+        this.question = question;
+        this.ofOlderRelease = ofOlderRelease;
+    }
+
+    /** {@code done} runs once, later, with one reply from each node that was heard; or with null if they are not enough. */
+    public void start(
+            List<Integer> nodes, long timeoutNs, Predicate<List<R>> enough, Consumer<@Nullable List<R>> done) {
+        long deadlineNs = rpc.scheduler().nowNs() + timeoutNs;
+        awaited = nodes.size();
+        Consumer<@Nullable R> heard = reply -> {
+            if (ended) {
+                return;
+            }
+            if (reply != null) {
+                replies.add(reply);
+            }
+            boolean told = enough.test(replies);
+            ended = told || --awaited == 0;
+            if (ended) {
+                done.accept(told ? replies : null);
+            }
+        };
+        nodes.forEach(node -> ask(node, deadlineNs, heard));
+    }
+
+    private void ask(int node, long deadlineNs, Consumer<@Nullable R> heard) {
+        long leftNs = deadlineNs - rpc.scheduler().nowNs();
+        Consumer<@Nullable R> orAgain = reply -> {
+            if (reply == null && !ended && leftNs > TURN_NS) {
+                ask(node, deadlineNs, heard);
+            } else {
+                heard.accept(reply);
+            }
+        };
+        rpc.askOrElse(
+                node,
+                method,
+                priority,
+                question,
+                Math.min(leftNs, TURN_NS),
+                orAgain,
+                () -> heard.accept(ofOlderRelease));
+    }
+}

@@ -6,6 +6,12 @@
 
 **Cause.** The promote asked for a takeover, which carries no id. The state shows that a takeover ended the epoch, but not whose call caused it. A barred server's claim may still be on its way to a member, and win after an `unbar`.
 
-**Not fixed.** Either other answer could be false, so nothing was changed. An id would give the lowest ballot more than one value, so a fix means giving up the promote in one round trip. That was not tried. A repeat through the same client is answered once that client has seen the later epoch.
+**Fix.** Members remember in memory which claim made them vote for each of their last 16,384 takeovers. A promote in doubt asks them. If four voted for one other claim in one slot, that was the cause, and the promote is refused.
+Fewer would not do, as two promotes could each take the other for the cause. After a veto, a client claims no further takeover in that epoch, so its next promote is refused as `barred`.
 
-**Test.** `RoundsTest.aRepeatedPromoteIsRefusedOnceItsServerHasAttachedASecondary`, expected to fail.
+**Cost.** One more round trip for such a repeat, and up to 2 MiB of each node's heap.
+
+**Still open.** The answer is `forgotten` if four members have restarted or been replaced since the takeover, or if no claim had four votes. So is a barred secondary's first promote, until `bar` has dropped its copy. A repeat through the same client is answered in both cases.
+Only giving up the promote in one round trip would close these, and the manual promises that.
+
+**Test.** `RoundsTest.aRepeatedPromoteIsRefusedOnceItsServerHasAttachedASecondary`, `twoPromotesThatShareATakeoverAreNotBothRefused` and `BarTest.aBarredSecondarysNextPromoteIsRefused`. `RoundsTest.andAfterTheMembersHaveRestarted` is expected to fail.

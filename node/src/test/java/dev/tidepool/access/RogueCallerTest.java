@@ -79,7 +79,7 @@ class RogueCallerTest {
     private static final Integer[] READERS = {1, 2, 3, 21, 22, 40, 44, 46, 70, 94, 99, 111, 112, 119};
 
     /** Listing, reports of waits, finding a server, and what members remember of requests. */
-    private static final Integer[] SERVERS = {39, 45, 47, 86, 95, 110, 116, 117, 120};
+    private static final Integer[] SERVERS = {39, 45, 47, 86, 95, 110, 116, 117, 118, 120};
 
     @Test
     void outsidersAndFormerHoldersChangeNoByteOfACell() {

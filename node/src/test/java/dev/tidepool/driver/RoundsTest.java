@@ -193,14 +193,45 @@ class RoundsTest {
 
     @Test
     void aRepeatedPromoteIsRefusedOnceItsServerHasAttachedASecondary() {
-        OneCell.Client first = cell.client();
-        first.run(new Action.Promote("west", 1));
-        first.run(new Action.Attach("west", 2, "north"));
+        promoteAndAttach();
+        assertThat(verdict(cell.client().run(new Action.Promote("west", 1)))).isEqualTo(Verdict.REFUSED);
+        cell.kill(1, 2, 3);
+        assertThat(verdict(cell.client().run(new Action.Promote("west", 1)))).isEqualTo(Verdict.REFUSED);
+    }
+
+    @Test
+    void andAfterTheMembersHaveRestarted() {
+        promoteAndAttach();
+        cell.reboot(Standing.CURRENT, MEMBERS);
         Outcome repeat = cell.client().run(new Action.Promote("west", 1));
         KnownBug.expect(
                 "promote-unknown-on-healthy-cluster",
                 "FORGOTTEN",
                 () -> assertThat(repeat).isInstanceOf(Outcome.Answered.class));
+    }
+
+    @Test
+    void twoPromotesThatShareATakeoverAreNotBothRefused() {
+        var outcomes = new ArrayList<Outcome>();
+        OneCell.Client one = cell.client();
+        OneCell.Client other = cell.client();
+        cell.network.cut(from -> true, to -> to == one.id || to == other.id);
+        one.reachOnly(1, 2, 3, 4);
+        other.reachOnly(5, 6, 7);
+        one.submit(new Action.Promote("west", 1), outcomes::add);
+        other.submit(new Action.Promote("west", 1), outcomes::add);
+        cell.clock.runFor(10 * Scheduler.MS);
+        assertThat(verdict(cell.client().run(new Action.Attach("west", 2, "north"))))
+                .isEqualTo(Verdict.OK);
+        cell.network.heal();
+        cell.clock.runFor(2 * Scheduler.SECOND);
+        assertThat(outcomes).extracting(Outcome::reason).containsExactlyInAnyOrder(null, Outcome.Reason.FORGOTTEN);
+    }
+
+    private void promoteAndAttach() {
+        OneCell.Client first = cell.client();
+        first.run(new Action.Promote("west", 1));
+        first.run(new Action.Attach("west", 2, "north"));
     }
 
     private void fill() {

@@ -56,6 +56,22 @@ class BarTest {
             new Inventory(pool.client, new ShardMap(roster, null), roster::nodes, roster.nodeIds(), node -> {});
 
     @Test
+    void aBarredSecondarysNextPromoteIsRefused() {
+        var small = new Pool(1, 9, 3, 1, 1);
+        small.change(new RosterChange().barServer("s1", true));
+        var driver = new Driver(small.client, (lost, priority) -> {});
+        Route route = small.routes.get(0).copy();
+        Request promote = Request.of(new Action.Promote("s1", 1), 2 * SECOND);
+        Outcome claimed = small.await(done -> driver.submit(route, promote, done));
+        assertThat(claimed).isInstanceOf(Outcome.Unknown.class);
+        Outcome next = small.await(done -> driver.submit(route, promote, done));
+        assertThat(next)
+                .isInstanceOfSatisfying(
+                        Outcome.Answered.class,
+                        answered -> assertThat(answered.result().verdict()).isEqualTo(Verdict.BARRED));
+    }
+
+    @Test
     void aGrantedPromoteWhoseVoterIsWipedIsKeptAndThenHandedOn() {
         pool.change(new RosterChange().stopRepair(true));
         askVotes(members.subList(0, 4), 1, PROMOTE);

@@ -21,5 +21,8 @@ public final class Consensus {
     public static final Method<Attestation, Nothing> RELAY =
             new Method<>(112, "relay", Attestation::read, Nothing::read).openTo(Role.READER);
 
+    public static final Method<TakeoverClaim.Question, TakeoverClaim> CLAIM =
+            new Method<>(118, "claim", TakeoverClaim.Question::read, TakeoverClaim::read).openTo(Role.SERVER);
+
     private Consensus() {}
 }

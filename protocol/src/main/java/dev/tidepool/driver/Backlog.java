@@ -10,6 +10,7 @@ import dev.tidepool.cell.Result;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.Verdict;
 import dev.tidepool.cell.VolumeRecord;
+import dev.tidepool.consensus.Ballot;
 import dev.tidepool.env.Claims;
 import dev.tidepool.env.Invariant;
 import dev.tidepool.env.Scheduler;
@@ -125,15 +126,16 @@ final class Backlog {
      * promote can cause the epoch's takeover, which is how it later tells that it was not the cause.
      */
     @Nullable
-    String claim() {
+    String claim(Ballot ballot) {
         Operation first = waiting.get(0);
         VolumeRecord record = route.record();
         if (first.action instanceof Action.Promote promote
                 && !first.inPlay()
                 && record != null
+                && route.barredIn() != promote.epoch()
                 && record.isSecondary(promote.server(), promote.epoch())
                 && lastEpochToWrite() == promote.epoch()) {
-            first.claimed = true;
+            first.claims.add(ballot);
             return promote.server();
         }
         return null;
@@ -155,7 +157,7 @@ final class Backlog {
     void grantTakeover(CellState before, CellState after) {
         Operation first = waiting.isEmpty() ? null : waiting.get(0);
         if (first != null
-                && first.claimed
+                && !first.claims.isEmpty()
                 && !first.inPlay()
                 && first.action.lastEpoch() == before.record().epoch()
                 && after.record().epoch() > before.record().epoch()
@@ -369,13 +371,21 @@ final class Backlog {
 
     private void answer(Operation operation, Result result, CellState state) {
         Effort effort = spent.since(operation.effortAtStart);
-        // Refusing a promote whose own takeover went through, and was then overtaken, would be a lie.
-        boolean inDoubt = result.verdict() != Verdict.OK && operation.mayHaveTakenOver(state);
-        finish(
-                operation,
-                inDoubt
-                        ? new Outcome.Unknown(Outcome.Reason.FORGOTTEN, effort)
-                        : new Outcome.Answered(result, state, effort));
+        var answered = new Outcome.Answered(result, state, effort);
+        if (result.verdict() == Verdict.OK || !operation.mayHaveTakenOver(state)) {
+            finish(operation, answered);
+            return;
+        }
+        // Refusing a promote whose own takeover went through and was then overtaken, or may yet go through, would be a
+        // lie.
+        var unknown = new Outcome.Unknown(Outcome.Reason.FORGOTTEN, effort);
+        if (operation.isOpenIn(state)) {
+            route.barredIn(operation.action.lastEpoch());
+            finish(operation, unknown);
+        } else {
+            retire(operation);
+            TakeoverInquiry.ask(rpc, operation, state, another -> operation.done.accept(another ? answered : unknown));
+        }
     }
 
     private void giveUp(Operation operation, Outcome.Reason reason) {
@@ -395,9 +405,13 @@ final class Backlog {
     }
 
     private void finish(Operation operation, Outcome outcome) {
+        retire(operation);
+        scheduler.soon(() -> operation.done.accept(outcome));
+    }
+
+    private static void retire(Operation operation) {
         Invariant.check(!operation.finished, "an operation ended twice");
         operation.finished = true;
         operation.deadline.cancel();
-        scheduler.soon(() -> operation.done.accept(outcome));
     }
 }

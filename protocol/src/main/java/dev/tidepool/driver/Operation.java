@@ -7,8 +7,11 @@ import dev.tidepool.cell.Effect;
 import dev.tidepool.cell.Result;
 import dev.tidepool.cell.Verdict;
 import dev.tidepool.cell.VolumeRecord;
+import dev.tidepool.consensus.Ballot;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.Priority;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -28,8 +31,8 @@ final class Operation {
     /** Whether the running first phase began after this did, so that its replies say something about the present. */
     boolean prepared;
 
-    /** Whether members were asked to vote for its takeover, which carries no id. */
-    boolean claimed;
+    /** The ballots with which members were asked to vote for its takeover, which carries no id. */
+    final List<Ballot> claims = new ArrayList<>(0);
 
     /** Why it may not take effect, if a server that it names is the cause. It is then proposed as a refusal. */
     @Nullable
@@ -206,10 +209,11 @@ final class Operation {
 
     /** Whether its takeover may be what ended its epoch, or may still be. */
     boolean mayHaveTakenOver(@Nullable CellState state) {
-        return claimed && (state == null || isOpenIn(state) || state.mayHaveBeenTakenOver(action.lastEpoch()));
+        return !claims.isEmpty()
+                && (state == null || isOpenIn(state) || state.mayHaveBeenTakenOver(action.lastEpoch()));
     }
 
-    private boolean isOpenIn(CellState state) {
+    boolean isOpenIn(CellState state) {
         return !state.deleted() && state.record().epoch() <= action.lastEpoch();
     }
 }

@@ -124,7 +124,7 @@ final class Proposer {
     void prepare() {
         long lastEpoch = failedHelps >= MAX_FAILED_HELPS ? Action.ANY_EPOCH : backlog.lastEpochToWrite();
         Ballot ballot = lastEpoch == 0 ? Ballot.NONE : nextBallot();
-        String claimant = driver.mode == ProtocolMode.TAKEOVERS && failedHelps == 0 ? backlog.claim() : null;
+        String claimant = driver.mode == ProtocolMode.TAKEOVERS && failedHelps == 0 ? backlog.claim(ballot) : null;
         boolean recordOnly = !needsWholeState && !backlog.any(each -> !each.needsOnlyRecord() || each.inPlay());
         if (!recordOnly) {
             route.dropOutline();

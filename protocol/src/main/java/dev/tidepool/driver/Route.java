@@ -21,6 +21,7 @@ public final class Route {
     private Ballot rival = Ballot.NONE;
     private long rivalSinceNs;
     private long openUrgentRound;
+    private long barredIn;
 
     /** With a record that the cell really had, its secondary's promote takes one round trip instead of two. */
     public Route(String name, Location location, @Nullable VolumeRecord record) {
@@ -117,6 +118,15 @@ public final class Route {
     /** Whether this party had lately decided something here when it met the rival. */
     boolean wasBusy() {
         return rivalSinceNs < busyUntilNs;
+    }
+
+    /** The last epoch in which its secondary's promote was vetoed, or 0. Only one that claims no takeover can be told so. */
+    long barredIn() {
+        return barredIn;
+    }
+
+    void barredIn(long epoch) {
+        barredIn = epoch;
     }
 
     long slot() {

@@ -9,6 +9,7 @@ import dev.tidepool.consensus.Ballot;
 import dev.tidepool.consensus.Decision;
 import dev.tidepool.consensus.Prepare;
 import dev.tidepool.consensus.Standing;
+import dev.tidepool.consensus.TakeoverClaim;
 import dev.tidepool.consensus.Vote;
 import dev.tidepool.member.Answer.When;
 import dev.tidepool.rpc.Dispatcher;
@@ -31,6 +32,8 @@ public final class Acceptor {
 
     /** Where the log holds the latest vote of any cell in each bucket. Sharing one can only delay an answer. */
     private final long[] votePositions = new long[VOTE_BUCKETS];
+
+    final TakeoverClaims claims = new TakeoverClaims();
 
     private int awaitingSync;
 
@@ -98,6 +101,9 @@ public final class Acceptor {
             return show(member, pledge);
         }
         if (claimedBySecondary && row.epoch() == prepare.lastEpoch() && !member.forbids(Ballot.TAKEOVER)) {
+            if (!isDiskSlow(member)) {
+                claims.add(cell, row.epoch(), new TakeoverClaim(pledge.slot(), prepare.ballot()));
+            }
             return sync(member, new Pledge(pledge.slot(), ballot, Vote.TAKEOVER), true, prepare.recordOnly());
         }
         Pledge promise = pledge.promising(ballot);

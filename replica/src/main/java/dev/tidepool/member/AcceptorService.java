@@ -33,6 +33,8 @@ final class AcceptorService {
         dispatcher.serveBySubject(Consensus.PREPARE, replicas.unlessFaulty(this::onPrepare));
         dispatcher.serveSequels(Consensus.ACCEPT, replicas.unlessFaulty(this::onAccept));
         dispatcher.serveSequels(Consensus.DECIDE, replicas.unlessFaulty(this::onDecision));
+        dispatcher.serveSequels(
+                Consensus.CLAIM, (question, responder) -> responder.answer(acceptor.claims.find(question)));
     }
 
     private void onPrepare(Prepare prepare, Responder<AcceptorState> responder) {

@@ -7,44 +7,48 @@ import dev.tidepool.driver.Effort;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
+import dev.tidepool.rpc.Rpc;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One try of a promote with a key. An epoch ends only once, so the stamp does not guard against a second effect, and
  * neither a clock nor a horizon may stop it. The stamp only tells whether a refusal holds for the earlier tries.
  */
-final class KeyedPromote {
+public final class KeyedPromote {
     private static final Outcome NO_MAJORITY = new Outcome.Unknown(Outcome.Reason.NO_MAJORITY, Effort.NONE);
 
-    private final KeyedRequests.Means means;
-    private final String name;
+    private final Rpc rpc;
+    private final BiConsumer<Request, Consumer<Outcome>> submit;
+    private final Supplier<@Nullable Route> route;
     private final Request request;
     private final Action.Promote promote;
-    private final Consumer<Outcome> done;
     private final long deadlineNs;
 
-    KeyedPromote(KeyedRequests.Means means, String name, Request request, Consumer<Outcome> done) {
-        this.means = means;
-        this.name = name;
+    public KeyedPromote(
+            Rpc rpc, BiConsumer<Request, Consumer<Outcome>> submit, Supplier<@Nullable Route> route, Request request) {
+        this.rpc = rpc;
+        this.submit = submit;
+        this.route = route;
         this.request = request;
         this.promote = (Action.Promote) request.action();
-        this.done = done;
-        this.deadlineNs = means.rpc().scheduler().nowNs() + request.timeoutNs();
+        this.deadlineNs = rpc.scheduler().nowNs() + request.timeoutNs();
     }
 
     /** The stamp is the key's own, unless that may be in the future. */
-    void start(long stamp) {
+    public void start(long stamp, Consumer<Outcome> done) {
         Request.Key key = Objects.requireNonNull(request.key());
         boolean restamped = stamp != key.stamp();
         // Now, as this party may not live to see the end; and then again, as the route may be missing or stale.
         if (restamped) {
             markRestamped(request, mark -> {});
         }
-        means.submit(name, request.withKey(new Request.Key(key.id(), stamp)), outcome -> {
+        submit.accept(request.withKey(new Request.Key(key.id(), stamp)), outcome -> {
             if (outcome instanceof Outcome.Unknown && outcome.reason() == Outcome.Reason.FORGOTTEN) {
-                markRestamped(request.within(leftNs()), mark -> runWithNoKey(mark, outcome));
+                markRestamped(request.within(leftNs()), mark -> runWithNoKey(mark, outcome, done));
             } else if (!restamped) {
                 done.accept(outcome);
             } else {
@@ -57,25 +61,24 @@ final class KeyedPromote {
     }
 
     private void markRestamped(Request timed, Consumer<@Nullable KeyMark> then) {
-        Route route = means.volumes().route(name);
-        if (route == null) {
+        Route known = route.get();
+        if (known == null) {
             then.accept(null);
         } else {
-            KeyMark.RESTAMPED.addTo(timed, route.location(), means.rpc(), then);
+            KeyMark.RESTAMPED.addTo(timed, known.location(), rpc, then);
         }
     }
 
-    private void runWithNoKey(@Nullable KeyMark mark, Outcome forgotten) {
+    private void runWithNoKey(@Nullable KeyMark mark, Outcome forgotten, Consumer<Outcome> done) {
         if (mark == null || mark.refused()) {
             done.accept(mark == null ? NO_MAJORITY : forgotten);
         } else {
-            means.submit(
-                    name, request.withKey(null).within(leftNs()), again -> done.accept(ofAllTries(again, forgotten)));
+            submit.accept(request.withKey(null).within(leftNs()), again -> done.accept(ofAllTries(again, forgotten)));
         }
     }
 
     private long leftNs() {
-        return deadlineNs - means.rpc().scheduler().nowNs();
+        return deadlineNs - rpc.scheduler().nowNs();
     }
 
     /** Whether a try under another stamp may have been granted, for all that this refusal shows. */

@@ -60,8 +60,12 @@ public final class KeyedRequests {
     private void promoteOnce(String name, Request request, Consumer<Outcome> done) {
         Request.Key key = Objects.requireNonNull(request.key());
         ClusterClock clock = means.clock();
-        new KeyedPromote(means, name, request, done)
-                .start(isDue(key) ? key.stamp() : clock.isKnown() ? clock.nowUs() : 1);
+        new KeyedPromote(
+                        means.rpc(),
+                        (next, then) -> means.submit(name, next, then),
+                        () -> means.volumes().route(name),
+                        request)
+                .start(isDue(key) ? key.stamp() : clock.isKnown() ? clock.nowUs() : 1, done);
     }
 
     private void writeOrFence(String name, Request request, Consumer<Outcome> done) {

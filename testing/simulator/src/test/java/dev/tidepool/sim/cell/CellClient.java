@@ -79,7 +79,8 @@ final class CellClient implements Traffic.Client {
     void submitAsGateway(Request request, Consumer<Outcome> done) {
         Request.Key key = request.key();
         if (key != null && request.action() instanceof Action.Promote) {
-            port.loop.after(0, () -> new KeyedPromote(port.loop, target().submit(), request).start(key.stamp(), done));
+            port.loop.after(
+                    0, () -> new KeyedPromote(rpc, target().submit(), () -> route, request).start(key.stamp(), done));
         } else {
             submit(request, done);
         }

@@ -52,6 +52,8 @@ public final class LogStore implements Store {
     }
 
     /**
+     * Opens a log that its folder may speak against.
+     *
      * @param ifNotTheLast runs if the log is void or in doubt. It runs before any change, and may throw to refuse it
      * @param looksRestored says whether the folder shows a restore, given the position at which its log ends
      */

@@ -186,7 +186,10 @@ public final class Roster {
         var newer = new ArrayList<Entry>();
         for (Entry entry : page.entries()) {
             Entry held = ledger.get(entry.key());
-            if (held != null && held.beats(entry)) {
+            // A removal that has become final since its first try is still the caller's, and cannot be outbid.
+            if (held != null
+                    && held.beats(entry)
+                    && !(held.version() == Entry.MAX_VERSION && held.value().equals(entry.value()))) {
                 newer.add(held);
             }
         }

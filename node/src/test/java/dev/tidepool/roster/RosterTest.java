@@ -6,14 +6,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidepool.gossip.Entry;
 import dev.tidepool.gossip.Ledger;
 import dev.tidepool.roster.SimCluster.Member;
+import dev.tidepool.rpc.Priority;
+import dev.tidepool.rpc.Rpc;
 import dev.tidepool.testing.KnownBug;
 import dev.tidepool.testing.MemoryStore;
+import dev.tidepool.testing.SimHost;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.topology.Site;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -305,6 +309,21 @@ class RosterTest {
                         .map(active -> new Entry(active.key(), 2, active.value()))
                         .toList());
         assertThat(view.role(removed)).isEqualTo(NodeRole.REMOVED);
+    }
+
+    @Test
+    void andItsRepeatIsNotToldToOutbidThat() {
+        cluster.founded(0, 0);
+        Entry removal = RosterChange.removalEntry(cluster.infos.get(30).id());
+        var save = new RosterMethods.Save(false, List.of(new Entry(removal.key(), 1, removal.value())));
+        SimHost host = cluster.network.start(-77);
+        var rpc = new Rpc(host, host, new SplittableRandom(1));
+        var answers = new ArrayList<RosterMethods.Saved>();
+        for (int tries = 0; tries < 2; tries++) {
+            rpc.ask(List.of(cluster.node(20).id()), RosterMethods.SAVE, Priority.CLIENT, save, SECOND, answers::add);
+            cluster.clock.runFor(SECOND);
+        }
+        assertThat(answers).hasSize(2).allMatch(saved -> saved.newer().isEmpty());
     }
 
     @Test

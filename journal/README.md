@@ -181,7 +181,7 @@ Each page says what is left.
 | [up-starts-removed-nodes](bugs/up-starts-removed-nodes.md) | Removed nodes that started first granted promotes |
 | [watch-misses-deletion](bugs/watch-misses-deletion.md) | A watch followed the next volume of its name |
 
-### Fixed (145)
+### Fixed (146)
 
 | page | bug |
 | --- | --- |
@@ -256,6 +256,7 @@ Each page says what is left.
 | [new-location-is-dead-end](bugs/new-location-is-dead-end.md) | A moving cell's new location was a dead end |
 | [null-argument-stops-client](bugs/null-argument-stops-client.md) | One null argument stopped the whole client |
 | [old-copy-voids-real-folder](bugs/old-copy-voids-real-folder.md) | One start on an old copy voided the real folder |
+| [old-remove-fails-on-new-nodes](bugs/old-remove-fails-on-new-nodes.md) | `remove` of 0.5.0 reported a failure against nodes of 0.6.0 |
 | [once-a-copy-refuses-vouch](bugs/once-a-copy-refuses-vouch.md) | A node that was once a copy refused a plain vouch for ever |
 | [overwritten-segment-unnoticed](bugs/overwritten-segment-unnoticed.md) | A segment that was overwritten in place went unnoticed |
 | [own-stand-in-attached](bugs/own-stand-in-attached.md) | A primary could attach its own stand-in |

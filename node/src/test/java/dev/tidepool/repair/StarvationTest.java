@@ -47,12 +47,11 @@ class StarvationTest {
         ClientLoad clients = rebootBesideANeededNodeThatTakes(5 * MS);
         pool.clock.runFor(60 * SECOND);
         ClientLoad.Waits busy = clients.take();
-        assertThat(pool.census().swapped()).isGreaterThan(600);
-        assertThat(busy.unanswered()).isLessThan(60);
-        KnownBug.expect("slow-node-stays-swamped", "the clients' wait", () -> {
-            assertThat(busy.longerNs()).as("the clients' wait").isLessThan(SECOND);
-            assertThat(busy.unanswered()).isZero();
-        });
+        assertThat(pool.census().swapped()).isGreaterThan(1_000);
+        assertThat(busy.unanswered()).isZero();
+        assertThat(busy.longerNs()).isLessThan(3 * SECOND);
+        KnownBug.expect("slow-node-stays-swamped", "the clients' wait", () ->
+            assertThat(busy.longerNs()).as("the clients' wait").isLessThan(SECOND));
     }
 
     @Test

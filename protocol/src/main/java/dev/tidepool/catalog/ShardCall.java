@@ -57,6 +57,9 @@ final class ShardCall<Q extends Writable, R extends Writable> implements Rpc.Lis
         if (next.isEmpty()) {
             next.addAll(members);
             next.addAll(contacts.toAsk(question.shardKey(), rpc.random()));
+            if (question.priority() == Priority.BACKGROUND) {
+                putSwampedLast();
+            }
         }
         // A key may only not have reached the nodes yet, and anyone can forge the word that it is unknown.
         Denial refusal = next.isEmpty() && repeats > 0 ? rpc.refusals().since(startNs) : null;
@@ -85,6 +88,14 @@ final class ShardCall<Q extends Writable, R extends Writable> implements Rpc.Lis
         timer = pauseNs < leftNs
                 ? rpc.scheduler().after(pauseNs, this::repeat)
                 : rpc.scheduler().after(Math.max(0, leftNs), () -> finish(null));
+    }
+
+    /** Any member can answer, and a swamped one may be needed for its votes. */
+    private void putSwampedLast() {
+        List<Integer> swamped =
+                next.stream().filter(rpc.congestion()::isSwamped).toList();
+        next.removeAll(swamped);
+        next.addAll(swamped);
     }
 
     private void repeat() {

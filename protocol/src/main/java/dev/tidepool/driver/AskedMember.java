@@ -10,7 +10,7 @@ final class AskedMember extends MemberReply {
     /** It has said that it is overloaded. */
     boolean hinted;
 
-    /** It has asked to be left alone until {@link #quietUntilNs}, for whatever cause. */
+    /** It is left alone until {@link #quietUntilNs}, because it asked for that or has a large request to read. */
     boolean putOff;
 
     boolean refusesCredential;

@@ -444,7 +444,7 @@ final class Proposer {
 
     /** Its value's only voter may have died, so that nobody can prove it, or members may have run out of room since. */
     private boolean isStuck(QuorumCall<?> accept) {
-        return accept.ageNs() > FIRST_STUCK_NS << stuckAccepts
+        return accept.ageNs() - accept.mayBeQueuedNs() > FIRST_STUCK_NS << stuckAccepts
                 && (accept.heardMajority() || pressure() == Pressure.EXHAUSTED);
     }
 

@@ -43,6 +43,9 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
     /** Hints and queues may explain a silence, but prove nothing. So the route is doubted at this age, and at each doubling. */
     private static final long FIRST_DOUBT_NS = 2 * Scheduler.SECOND;
 
+    /** A large request holds up all that is behind it in a swamped member's socket, so repair does not soon repeat it. */
+    private static final long BULK_QUIET_NS = Scheduler.SECOND;
+
     /** Builds the request. */
     interface Question<Q> {
         Q with(@Nullable CellState carried);
@@ -165,6 +168,11 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
 
     long ageNs() {
         return rpc.scheduler().nowNs() - startNs;
+    }
+
+    /** For how long an awaited member's silence may be only the queue that it has reported. */
+    long mayBeQueuedNs() {
+        return QUEUE_MARGIN * likelyDelayNs();
     }
 
     /** Time for the replies that are still on their way. */
@@ -337,7 +345,7 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
             doubtAtAgeNs = 2 * ageNs();
             proposer.onLost();
         }
-        long dueNs = Math.max(passesQueues ? 0 : QUEUE_MARGIN * likelyDelayNs(), patienceNs());
+        long dueNs = Math.max(passesQueues ? 0 : mayBeQueuedNs(), patienceNs());
         if (priority == Priority.FAILOVER) {
             dueNs = Math.max(dueNs, Math.min(SLOWER_THAN_OTHERS * slowestReplyNs(), 2 * SILENCE_NS));
         }
@@ -400,6 +408,10 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
 
     private void send(AskedMember member, byte[] request) {
         member.spared = false;
+        if (priority == Priority.BACKGROUND && request.length > Pacing.BULK_BYTES && rpc.congestion().isSwamped(member.node)) {
+            member.putOff = true;
+            member.quietUntilNs = rpc.scheduler().nowNs() + BULK_QUIET_NS;
+        }
         exchange.send(member.node, request);
     }
 

@@ -11,9 +11,6 @@ import org.jspecify.annotations.Nullable;
 final class Call<Q extends Writable, R extends Writable> implements Rpc.Listener<R> {
     private static final int NOBODY = 0;
 
-    /** A request of several datagrams takes a while to serve, and is dear to repeat. */
-    private static final int BULK_BYTES = 2_000;
-
     private final Rpc rpc;
     private final List<Integer> nodes;
     private final byte[] request;
@@ -44,8 +41,8 @@ final class Call<Q extends Writable, R extends Writable> implements Rpc.Listener
         this.ifNotUnderstood = ifNotUnderstood;
         this.exchange = rpc.open(method, priority, this);
         this.request = exchange.encode(request);
-        boolean unhurried =
-                priority == Priority.BACKGROUND || (priority == Priority.CLIENT && this.request.length > BULK_BYTES);
+        boolean unhurried = priority == Priority.BACKGROUND
+                || (priority == Priority.CLIENT && this.request.length > Pacing.BULK_BYTES);
         // With several nodes, the next may be idle.
         this.doublings = unhurried && nodes.size() == 1 ? Pacing.UNHURRIED_DOUBLINGS : 0;
     }

@@ -8,6 +8,9 @@ public final class Pacing {
     /** Work that can wait starts from a longer pause, or a flood is sent twice before any node has reported it. */
     public static final int UNHURRIED_DOUBLINGS = 2;
 
+    /** A request of several datagrams takes a while to serve, and is dear to repeat. */
+    public static final int BULK_BYTES = 2_000;
+
     /** Well above a slow sync, so that a busy node is not sent everything twice. */
     private static final long FIRST_NS = 40 * Scheduler.MS;
 

@@ -1,6 +1,6 @@
 # Failovers come first
 
-Mending [no longer waits for a storm](bugs/repair-waits-out-storm.md). The pause on this page now holds for drains, hand-overs and catching up.
+Mending [no longer waits for a storm](bugs/repair-waits-out-storm.md). The pause on this page now holds for drains and hand-overs.
 
 ## The problem
 

@@ -1,14 +1,17 @@
-# In a storm, the census is late to show that repair is done
+# In a storm, the census was late to show that repair was done
 
-**Found by** a model that reviewed changed tests. Two cases of `RaceTest` had stopped asking that the census agree with the disks within 5 s, and failed when that was put back. It is open, and no fix was tried.
+**Found by** a model that reviewed changed tests. Two cases of `RaceTest` had stopped asking that the census agree with the disks within 5 s, and failed when that was put back.
 
-Both runs are simulated, in a storm that never ends. The causes are likely ones, and were not traced.
+Both runs are simulated, in a storm that never ends.
 
-| trigger | cells are whole after | the census | cause |
+| trigger | how it showed | cause | fix |
 | --- | --- | --- | --- |
-| All 12 nodes reboot | 2 s | has the right counts, but says that it is still counting until 9 s | Catching up still waits for its turn in a storm |
-| One of 8 nodes dies, and another stays cut off from five | 17 s | counts up to 7 of 404 whole cells as short, and 5 too many in all, until about 70 s | The node that is cut off does not hear of some swaps |
+| All 12 nodes reboot | Cells were whole after 2 s, but the census was still counting until 9 s | Catching up waited for its turn in a storm | It no longer does, as it brings lost seats. Load still slows it steeply |
+| One of 8 nodes dies, and another stays cut off from five | Cells were whole after 17 s, but 7 of 404 counted as short until about 70 s | The node that was cut off missed their swaps, and its look-up in the catalog waited for the storm | `MissedSwaps`: a node that cannot begin a swap, and has members out of reach, asks one of the planned nodes for a newer state |
 
-0.5.0 met the 5 s, but its [repair was slower](repair-waits-out-storm.md). Counted from the fault, the census still settles within the tests' old limits of 16 and 88 s, and they check that. [Other late counts](cell-counts-lag.md) have their own page.
+**A fix that failed.** Asking only the cell's members changed nothing. The 7 were just the cells in which the node reached no member, and only their newcomer could tell it.
 
-**Tests.** `RaceTest.theCensusSoonShowsARenewalInAStorm` and `theCensusSoonShowsARepairInAStormThoughACutLasts`, whose last checks are expected failures.
+**Cost.** Catching up shares the cores with a storm. A node with members out of reach sends one more request a second. If it reaches none of the planned nodes, its counts still wait for the look-up.
+[Other late counts](cell-counts-lag.md) have their own page.
+
+**Tests.** `RaceTest.theCensusSoonShowsARenewalInAStorm` and `theCensusSoonShowsARepairInAStormThoughACutLasts`.

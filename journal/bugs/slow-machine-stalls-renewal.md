@@ -13,7 +13,8 @@
 | The node reports its lateness, and `RoundGate` | 16 to 86 s |
 | **Partners also wait for it** | 49 to 63 s |
 
-**Still open.** The slow machine's nodes are still taken for dead on the way. A zone of 933 nodes was not tried again, so its end has still not been seen.
+**Still open.** The slow machine's nodes are still taken for dead on the way. Its core takes 500 messages a second, and the other 140 nodes each send one batch or question at once, so its socket overflows.
+Clients did not feel that in a run with 200 requests a second: all were answered, with a p99 of 125 ms, and the cells were whole after 65 s. A zone of 933 nodes was not tried again, so its end has still not been seen.
 
 **Cost.** A rebooted node waits up to 10 s longer for a partner that says it is that late.
 

@@ -20,8 +20,16 @@ These are simulated runs on 4 to 8 seeds, for the minute after the reboot. Clien
 | No such limit, but one round at a time with a swamped member | 0 to 119 | 81 to 1,471 |
 | **Both** | 0 to 12 | 1,025 to 1,705 |
 
-**Still open.** The node recovers, but is swamped again and again while renewal lasts. Clients then wait 3 to 10 s, and on half of the seeds a few get no answer. The simulated core has no lanes, so a real node should do better. We have not shown that.
+**The second fix.** The node then recovered, but was swamped again and again while renewal lasted. We counted its messages by method, and traced the slow operations. There were three causes:
 
-**Cost.** A swap that meets a client's vote in a cell with a swamped member may wait 2 s for its next try, even if the cell has no slack. Clients take a node that is short of CPU for a crowded one, and hold back their other work. Nodes of 0.5.0 do not report their lateness.
+- Repair's look-ups in the catalog took up to two thirds of its time. They now go to a swamped node last.
+- Repair repeated requests that carried a shard's whole state, up to three times a second each. A large one is now repeated to a swamped member only after 1 s.
+- A client took an accept for stuck after 0.5 s, and began again at the back of the queue. It now also allows twice the wait that the awaited members report.
+
+On 8 seeds every request is now answered, and clients' p99 is 0.7 to 2.1 s, where it was 3 to 10. Smaller batches of steps for a swamped node made no difference, and were not kept.
+
+**Still open.** The test also asks for a p99 under 1 s. The longest waits come when the slow node lags in a shard and drives its swap, so that four members each send it the shard's state. The simulated core has no lanes, and takes 250 ms for one such message.
+
+**Cost.** A swap that meets a client's vote in a cell with a swamped member may wait 2 s for its next try, even if the cell has no slack. Clients take a node that is short of CPU for a crowded one, and hold back their other work. An accept that really is stuck is given up later in a queue. Nodes of 0.5.0 do not report their lateness.
 
 **Test.** `StarvationTest.aNeededNodeThatIsSwampedRecovers`, whose last check is an expected failure.

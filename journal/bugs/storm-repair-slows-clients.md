@@ -1,9 +1,11 @@
 # The repair of two deaths in a storm slows clients too much
 
-**Found by** a model that reviewed changed tests. This case of `CrowdingTest` had been replaced with a lighter one, and failed when it was put back. It is open, and no fix was tried.
+**Found by** a model that reviewed changed tests. This case of `CrowdingTest` had been replaced with a lighter one, and failed when it was put back. It is open.
 
 **How it shows.** 18 simulated nodes on 6 cores serve 20,000 volumes and 1,600 requests a second, of which a quarter are promotes. Two nodes die. Clients' p99 rises from 7.9 to 66 ms, and the test allows 8 times, or 63 ms. Every request is answered. Runs of slightly older code gave 73 to about 80 ms. 0.5.0 met the limit.
 
 **Cause.** Mending [no longer waits for a storm](repair-waits-out-storm.md), so it shares the cores with the failovers. That fix stays, since it keeps the promise of repair in 10 s.
+
+**Tried.** Smaller groups of cells, on two seeds. Only groups of 16 brought the p99 down, to 60 and 63 ms. One death's seats were then only four fifths replaced after 10 s, and groups of 32 missed that promise too. The cores are over nine tenths busy, so clients' waits follow the rate of repair.
 
 **Test.** `CrowdingTest.theRepairOfTwoDeathsInAStormLeavesBusyCoresToClients`, whose last check is an expected failure.

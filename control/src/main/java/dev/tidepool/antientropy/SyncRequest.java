@@ -25,7 +25,7 @@ public record SyncRequest(List<Known> cells) implements Writable {
             new Method<>(19, "witness.sync", SyncRequest::read, Reply::read);
 
     /** Four datagrams. A partner is asked one request at a time, so a rebooted node's wait follows their number. */
-    static final int MAX_CELLS = 500;
+    public static final int MAX_CELLS = 500;
 
     /** The news that passes this is the reply's last. */
     private static final int MAX_REPLY_BYTES = 8 * 1024;

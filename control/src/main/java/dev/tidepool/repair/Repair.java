@@ -34,6 +34,7 @@ import dev.tidepool.repair.schedule.RepairQueue;
 import dev.tidepool.repair.schedule.RepairScheduler;
 import dev.tidepool.repair.schedule.RepairTask;
 import dev.tidepool.repair.sync.CatchUp;
+import dev.tidepool.repair.sync.MissedSwaps;
 import dev.tidepool.repair.sync.Scrub;
 import dev.tidepool.roster.Roster;
 import dev.tidepool.roster.RosterListener;
@@ -112,7 +113,9 @@ public final class Repair {
         var standIn = new StandIn(scheduler, health, roster, queue);
         selector = new TaskSelector(replicas, cluster, planner, queue, standIn);
         scanner = new ReplicaScanner(replicas, store, scheduler, cluster, pacer, selector);
-        reconfigurer = new Reconfigurer(rpc, cluster, planner, queue, links, driver, locations, scanner::isSetAside);
+        var missedSwaps = new MissedSwaps(rpc, replicas, links);
+        reconfigurer = new Reconfigurer(
+                rpc, cluster, planner, queue, links, driver, locations, scanner::isSetAside, missedSwaps::suspect);
         replicaGc = new ReplicaGc(replicas, driver, links, reconfigurer, locations, queue, catalog.client(), scheduler);
         orphans = new OrphanSeatGc(replicas, rpc, ownRoster);
         handover = new Handover(

@@ -8,7 +8,6 @@ import dev.tidepool.antientropy.SyncRequest;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.rpc.Priority;
-import dev.tidepool.testing.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -88,10 +87,7 @@ class RaceTest {
         reboot(pool, List.copyOf(pool.running.keySet()));
         Census soonAfter = censusSoonAfterRepair(pool, 11 * SECOND);
         assertThat(pool.allWholeIn(soonAfter)).isTrue();
-        KnownBug.expect(
-                "census-trails-repair",
-                "still counting",
-                () -> assertThat(soonAfter.counting()).as("still counting").isFalse());
+        assertThat(soonAfter.counting()).as("still counting").isFalse();
     }
 
     @Test
@@ -103,12 +99,9 @@ class RaceTest {
         pool.kill(pool.id(7));
         Census soonAfter = censusSoonAfterRepair(pool, 83 * SECOND);
         assertThat(soonAfter.counting()).isFalse();
-        KnownBug.expect(
-                "census-trails-repair",
-                "whole cells count as whole",
-                () -> assertThat(pool.allWholeIn(soonAfter))
-                        .as("whole cells count as whole in %s", soonAfter)
-                        .isTrue());
+        assertThat(pool.allWholeIn(soonAfter))
+                .as("whole cells count as whole in %s", soonAfter)
+                .isTrue();
     }
 
     @Test

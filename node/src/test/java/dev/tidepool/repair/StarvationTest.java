@@ -50,8 +50,10 @@ class StarvationTest {
         assertThat(pool.census().swapped()).isGreaterThan(1_000);
         assertThat(busy.unanswered()).isZero();
         assertThat(busy.longerNs()).isLessThan(3 * SECOND);
-        KnownBug.expect("slow-node-stays-swamped", "the clients' wait", () ->
-            assertThat(busy.longerNs()).as("the clients' wait").isLessThan(SECOND));
+        KnownBug.expect(
+                "slow-node-stays-swamped",
+                "the clients' wait",
+                () -> assertThat(busy.longerNs()).as("the clients' wait").isLessThan(SECOND));
     }
 
     @Test

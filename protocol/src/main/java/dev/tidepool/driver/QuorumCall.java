@@ -408,7 +408,9 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
 
     private void send(AskedMember member, byte[] request) {
         member.spared = false;
-        if (priority == Priority.BACKGROUND && request.length > Pacing.BULK_BYTES && rpc.congestion().isSwamped(member.node)) {
+        if (priority == Priority.BACKGROUND
+                && request.length > Pacing.BULK_BYTES
+                && rpc.congestion().isSwamped(member.node)) {
             member.putOff = true;
             member.quietUntilNs = rpc.scheduler().nowNs() + BULK_QUIET_NS;
         }

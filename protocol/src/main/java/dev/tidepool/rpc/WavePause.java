@@ -24,7 +24,7 @@ public final class WavePause {
     }
 
     /**
-     * For drains and catching up. A rack's storm lasts 10 s and its death is known after 2, so the longest pause sees the
+     * For drains and hand-overs. A rack's storm lasts 10 s and its death is known after 2, so the longest pause sees the
      * storm out.
      */
     public static WavePause untilTheStormEnds(WaveGauge waves) {

@@ -72,6 +72,10 @@ final class Link {
         return backoff.isSlow();
     }
 
+    boolean hasGivenUp() {
+        return backoff.hasGivenUp();
+    }
+
     /** Returns false if the node is not worth asking. The call then hears nothing from it. */
     boolean add(StepCall call) {
         wantedAtNs = scheduler.nowNs();

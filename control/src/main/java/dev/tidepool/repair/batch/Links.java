@@ -116,6 +116,12 @@ public final class Links {
         return link != null && (!link.hasRoom(false) || link.isSlow());
     }
 
+    /** Whether the node is up, and yet has missed batch after batch. */
+    public boolean isOutOfReach(int node) {
+        Link link = byNode.get(node);
+        return link != null && link.hasGivenUp() && isUp(node);
+    }
+
     public long slowNodes() {
         return byNode.entrySet().stream()
                 .filter(link -> link.getValue().isSlow() && isUp(link.getKey()))
@@ -134,7 +140,7 @@ public final class Links {
     }
 
     /** An outdated node passes for dead, but it runs, and must hear that it has lost its seats. */
-    boolean isUp(int node) {
+    public boolean isUp(int node) {
         return health.state(node) == NodeState.UP
                 || (roster.outdated(node) && health.diagnosis(node) == Diagnosis.FIT && !health.cutOff());
     }

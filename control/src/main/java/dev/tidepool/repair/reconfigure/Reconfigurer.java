@@ -12,6 +12,7 @@ import dev.tidepool.repair.schedule.RepairTask;
 import dev.tidepool.rpc.Rpc;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,7 @@ public final class Reconfigurer {
     private final CellDriver driver;
     private final LocationPublisher locations;
     private final LongPredicate isLeftover;
+    private final BiConsumer<CellState, List<Integer>> onBlocked;
     private long swapped;
 
     public Reconfigurer(
@@ -39,7 +41,8 @@ public final class Reconfigurer {
             Links links,
             CellDriver driver,
             LocationPublisher locations,
-            LongPredicate isLeftover) {
+            LongPredicate isLeftover,
+            BiConsumer<CellState, List<Integer>> onBlocked) {
         this.rpc = rpc;
         this.cluster = cluster;
         this.planner = planner;
@@ -48,6 +51,7 @@ public final class Reconfigurer {
         this.driver = driver;
         this.locations = locations;
         this.isLeftover = isLeftover;
+        this.onBlocked = onBlocked;
     }
 
     public long swapped() {
@@ -131,6 +135,7 @@ public final class Reconfigurer {
         boolean urgent = needs.task() == RepairTask.MEND_NO_SLACK;
         Plan plan = whole == null ? null : askingThoseInReach(whole, state, urgent);
         if (plan == null || !needs.hasQuorumAmong(node -> links.haveRoomFor(node, urgent))) {
+            onBlocked.accept(state, whole == null ? state.membership().nodes() : whole.nodes());
             again.run();
             return false;
         }

@@ -84,11 +84,6 @@ public final class Pacer {
         return slice -> pauseBriefly(PASS_PAUSE_NS, PASS_SLICE_COST_NS, () -> slice.accept(PASS_SLICE_ROWS));
     }
 
-    /** Runs the task now, or once repair has sat out the storm. */
-    public void afterStorm(Runnable task) {
-        mending.then(task);
-    }
-
     /** Runs a chore now, or well after the storm. */
     public void whenCalm(Runnable chore) {
         chores.then(chore);

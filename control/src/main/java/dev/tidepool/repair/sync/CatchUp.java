@@ -122,7 +122,7 @@ public final class CatchUp {
 
         @Override
         public void pause(Runnable nextSlice) {
-            pacer.pause(SLICE_PAUSE_NS, SLICE_COST_NS, () -> pacer.afterStorm(nextSlice));
+            pacer.pause(SLICE_PAUSE_NS, SLICE_COST_NS, nextSlice);
         }
     }
 }

@@ -15,3 +15,5 @@ Both runs are simulated, in a storm that never ends.
 [Other late counts](cell-counts-lag.md) have their own page.
 
 **Tests.** `RaceTest.theCensusSoonShowsARenewalInAStorm` and `theCensusSoonShowsARepairInAStormThoughACutLasts`.
+
+**Found on the way.** The new requests tipped `MendingTest.allWhoAreNextInLineStepInTogether` over its 10 s, which 2 of 14 other seeds had missed already. A trickle of mended cells kept slowing the stand-ins' clocks for the last few. That now needs over 32 waiting cells, and the 14 seeds take 6.8 to 9.8 s.

@@ -24,6 +24,9 @@ public final class StandIn {
     /** While cells are being mended, one with slack is most likely in its driver's queue. Its clock then runs slower. */
     private static final int SLOWER_AMID_PROGRESS = 4;
 
+    /** But not for the last few cells, since a second driver for them adds little load. */
+    private static final int FEW_CELLS = 32;
+
     /** While a rack or zone returns, its nodes are late and swaps with them are slow. */
     private static final int SLOWER_AMID_RETURNS = 4;
 
@@ -115,13 +118,14 @@ public final class StandIn {
         // While this node has weaker or equal cells of its own to start, so have the others.
         var busy = EnumSet.allOf(RepairTask.class);
         busy.removeIf(need -> !queue.hasFirstTries(task -> task.urgent() && task.compareTo(need) <= 0));
+        boolean inQueues = progress && waits.size() > FEW_CELLS;
         waits.forEach((cell, wait) -> {
             RepairTask need = wait.need;
             if (need == null) {
                 return;
             }
             if (!busy.contains(need)) {
-                wait.waitedNs += progress && !need.endangered() ? passedNs / SLOWER_AMID_PROGRESS : passedNs;
+                wait.waitedNs += inQueues && !need.endangered() ? passedNs / SLOWER_AMID_PROGRESS : passedNs;
             }
             if (wait.waitedNs >= wait.turn * turnNs) {
                 wait.need = null;

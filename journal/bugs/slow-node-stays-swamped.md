@@ -27,6 +27,7 @@ These are simulated runs on 4 to 8 seeds, for the minute after the reboot. Clien
 - A client took an accept for stuck after 0.5 s, and began again at the back of the queue. It now also allows twice the wait that the awaited members report.
 
 On 8 seeds every request is now answered, and clients' p99 is 0.7 to 2.1 s, where it was 3 to 10. Smaller batches of steps for a swamped node made no difference, and were not kept.
+On real processes, with a needed node that ran 5% of the time, one run each gave a longest wait of 3.5 s before and 1.5 s after. Both answered every call, and the machine was busy.
 
 **Still open.** The test also asks for a p99 under 1 s. The longest waits come when the slow node lags in a shard and drives its swap, so that four members each send it the shard's state. The simulated core has no lanes, and takes 250 ms for one such message.
 

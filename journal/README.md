@@ -128,12 +128,20 @@ Each page has the argument. A second model tried to refute all but that about ol
 | [two-old-disks](bugs/two-old-disks.md) | Two old disks in one cell give an epoch two primaries |
 | [vouch-for-old-disk](bugs/vouch-for-old-disk.md) | A vouch for an old disk gives an epoch two primaries |
 
-### Open, with no fix tried (20)
+### Open, after a fix failed (2)
+
+Each page says what was tried.
+
+| page | bug |
+| --- | --- |
+| [slow-after-flood](bugs/slow-after-flood.md) | Some operations still wait for seconds after a flood |
+| [storm-repair-slows-clients](bugs/storm-repair-slows-clients.md) | The repair of two deaths in a storm slows clients too much |
+
+### Open, with no fix tried (17)
 
 | page | bug |
 | --- | --- |
 | [cell-counts-lag](bugs/cell-counts-lag.md) | The metrics' counts of cells can be late or wrong |
-| [census-trails-repair](bugs/census-trails-repair.md) | In a storm, the census is late to show that repair is done |
 | [drain-passes-emptied-cell](bugs/drain-passes-emptied-cell.md) | A drain passes the members of a cell that all run on empty folders |
 | [full-member-stops-growth](bugs/full-member-stops-growth.md) | One full member stops the growth of all its volumes |
 | [handshakes-share-a-thread](bugs/handshakes-share-a-thread.md) | TLS handshakes share the gateway's one thread |
@@ -148,9 +156,7 @@ Each page has the argument. A second model tried to refute all but that about ol
 | [refusal-turns-into-404](bugs/refusal-turns-into-404.md) | A refusal of a server with no copy turns into a 404 |
 | [rogue-holder-grants-twice](bugs/rogue-holder-grants-twice.md) | A server that breaks the protocol can have its own volume's epoch granted twice |
 | [rollout-passes-wrong-answers](bugs/rollout-passes-wrong-answers.md) | A rollout can pass a release that answers wrongly, and two can run at once |
-| [slow-after-flood](bugs/slow-after-flood.md) | Some operations still wait for seconds after a flood |
 | [stolen-credential-lives-on](bugs/stolen-credential-lives-on.md) | Expiry does not always end a stolen credential |
-| [storm-repair-slows-clients](bugs/storm-repair-slows-clients.md) | The repair of two deaths in a storm slows clients too much |
 | [unexplained-on-the-fleet](bugs/unexplained-on-the-fleet.md) | Three results on the fleet were never explained |
 
 ### Fixed in part (21)
@@ -181,7 +187,7 @@ Each page says what is left.
 | [up-starts-removed-nodes](bugs/up-starts-removed-nodes.md) | Removed nodes that started first granted promotes |
 | [watch-misses-deletion](bugs/watch-misses-deletion.md) | A watch followed the next volume of its name |
 
-### Fixed (146)
+### Fixed (147)
 
 | page | bug |
 | --- | --- |
@@ -204,6 +210,7 @@ Each page says what is left.
 | [bar-outlasts-unbar](bugs/bar-outlasts-unbar.md) | A `bar` and an `unbar` that overlapped both reported success |
 | [bar-undone-by-older-unbar](bugs/bar-undone-by-older-unbar.md) | An earlier `unbar` undid a bar that had reached every node |
 | [bulk-create-exits-3](bugs/bulk-create-exits-3.md) | `create --csv` exited 3 after it had created volumes |
+| [census-trails-repair](bugs/census-trails-repair.md) | In a storm, the census was late to show that repair was done |
 | [chaos-neglects-cells](bugs/chaos-neglects-cells.md) | Repair left a few cells alone until they were lost |
 | [clean-up-defeats-other-creations](bugs/clean-up-defeats-other-creations.md) | The clean-up of lost cells defeated the creation of other volumes |
 | [cleaner-deletes-store-id](bugs/cleaner-deletes-store-id.md) | A cleaner deleted `store.id`, and the next start voided the log |

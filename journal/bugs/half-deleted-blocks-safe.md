@@ -11,6 +11,6 @@ The catalog lists such a name until someone finishes the deletion, which repair 
 **Fix.** For a stop or a removal, the member that counts a deleted cell looks its name up. It counts the volume if the catalog still names that cell. It changes nothing, so it works while repair is stopped.
 Counting every deleted cell would have hidden volumes that were really missed.
 
-**Cost.** While a node holds rows of deleted cells, each such question costs it a look-up for each shard of their names. Nodes of 0.5.0 do not count them, so the refusal can still come during an upgrade.
+**Cost.** While a node holds rows of deleted cells, each such question costs it a look-up for each shard of their names. Nodes of 0.5.0 do not count them, which [blocked upgrades](upgrade-rollout-blocks-itself.md).
 
 **Test.** `ProofTest.aDeletionThatStoppedHalfwayIsNoMissedVolume`, and `aDeletionThatEndedHidesNoMissedVolume`.

@@ -13,6 +13,7 @@ import java.util.List;
  *
  * @param safe whether every volume keeps a copy, every cell keeps a quorum, and most nodes were heard, and every
  *     volume was counted
+ * @param uncountedVolumes those of the catalog that no member counted
  * @param failOver volumes that lose one of two copies, and carry on with the other
  * @param cannotFailOver volumes that lose one of two copies, and stall because their cell has no quorum
  * @param loseAllCopies volumes that have no copy elsewhere
@@ -25,6 +26,7 @@ public record Forecast(
         boolean safe,
         List<String> stoppedNodes,
         long volumes,
+        long uncountedVolumes,
         long failOver,
         long cannotFailOver,
         long loseAllCopies,
@@ -73,6 +75,7 @@ public record Forecast(
                 harmed == 0 && seenEnough,
                 stopped,
                 sighting.volumes(),
+                sighting.missedVolumes(),
                 impact.get(Count.FAIL_OVER),
                 impact.get(Count.CANNOT_FAIL_OVER),
                 impact.get(Count.LOSE_ALL_COPIES),

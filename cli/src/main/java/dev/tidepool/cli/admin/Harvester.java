@@ -11,6 +11,7 @@ import dev.tidepool.recovery.Sweep;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.roster.ShutOuts;
+import dev.tidepool.rpc.BoundedWork;
 import dev.tidepool.topology.Site;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** Reads a whole cluster, a few catalog shards at a time. */
 public final class Harvester {
@@ -54,6 +56,18 @@ public final class Harvester {
     public Gaps readAll(Duration timeout, Consumer<Image> images) {
         return read(
                 operator.equip((rpc, roster) -> new Sweep(rpc, roster, timeout.toNanos(), anywhere -> true)), images);
+    }
+
+    /** Reads every volume for the side effect: a read finishes a deletion that stopped halfway. */
+    public static void touchAll(Operator operator, Duration timeout) {
+        Sweep sweep = operator.equip((rpc, roster) -> new Sweep(rpc, roster, timeout.toNanos(), anywhere -> true));
+        List<Integer> shards =
+                IntStream.range(0, operator.fromRoster(Shards::count)).boxed().toList();
+        operator.connection.await(done -> BoundedWork.over(
+                shards,
+                SHARDS_AT_ONCE,
+                (shard, next) -> sweep.read(shard, harvest -> next.run()),
+                () -> done.accept(true)));
     }
 
     /** Finds the cells that may be lost. It spends no timeout on those whose listed majority has been removed. */

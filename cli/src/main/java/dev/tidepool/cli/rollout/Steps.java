@@ -1,11 +1,12 @@
 package dev.tidepool.cli.rollout;
 
 import dev.tidepool.cli.admin.CellLocations;
+import dev.tidepool.cli.admin.Harvester;
 import dev.tidepool.cli.admin.Lookout;
 import dev.tidepool.cli.admin.Operator;
-import dev.tidepool.inspect.Forecast;
 import dev.tidepool.placement.StopPlanner;
 import dev.tidepool.topology.Words;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -13,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the units that can stop together. */
 final class Steps {
+    private static final Duration READ_TIMEOUT = Duration.ofSeconds(1);
+
     private final Operator operator;
     private final Lookout lookout;
     private final Unit.Kind by;
@@ -48,8 +51,9 @@ final class Steps {
      */
     List<Unit> clear(List<Unit> candidates, int most, Patience patience) throws Halt, InterruptedException {
         List<Unit> planned = plan(candidates, most);
+        var check = new SlackCheck(lookout::whatIf, () -> Harvester.touchAll(operator, READ_TIMEOUT), slack);
         for (int size = planned.size(); size > 0; size /= 2) {
-            if (leavesSlack(planned.subList(0, size))) {
+            if (check.allows(planned.subList(0, size).stream().map(Unit::scope).toList())) {
                 return planned.subList(0, size);
             }
         }
@@ -87,10 +91,5 @@ final class Steps {
             planner = read;
         }
         return planner;
-    }
-
-    private boolean leavesSlack(List<Unit> step) {
-        Forecast forecast = lookout.whatIf(step.stream().map(Unit::scope).toList());
-        return forecast.safe() && forecast.cellsCanLose().stream().limit(slack).allMatch(cells -> cells == 0);
     }
 }

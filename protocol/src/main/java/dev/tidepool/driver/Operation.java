@@ -144,7 +144,7 @@ final class Operation {
         return new Command(
                 id,
                 overtaken ? before.receipts().nextStamp() : stamp,
-                refusal == null ? action : ServerRefusal.spell(refusal));
+                refusal == null ? Oversized.trim(action, before.maxKeyBytes()) : ServerRefusal.spell(refusal));
     }
 
     @Nullable

@@ -2,9 +2,8 @@ package dev.tidepool.cli.rollout;
 
 import dev.tidepool.cli.admin.Lookout;
 import dev.tidepool.cli.admin.Operator;
+import dev.tidepool.cli.admin.UpgradeHold;
 import dev.tidepool.placement.StopPlanner;
-import dev.tidepool.roster.Protocol;
-import dev.tidepool.roster.RosterChange;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.topology.Site;
 import dev.tidepool.topology.Words;
@@ -117,9 +116,8 @@ public final class Rollout {
     }
 
     /** The last node's upgrade would otherwise close the way back, before it is checked. */
-    static void keepWayBack(Operator operator, Consumer<String> notes) {
-        if (operator.protocol() < Protocol.LATEST) {
-            operator.change(new RosterChange().holdUpgrade(true));
+    static void keepWayBack(Operator operator, Consumer<String> notes) throws InterruptedException {
+        if (UpgradeHold.keep(operator)) {
             notes.accept("The upgrade is held, so that nodes can go back. End it with `tidepool upgrade finish`.");
         }
     }

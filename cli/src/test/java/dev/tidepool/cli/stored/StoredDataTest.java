@@ -89,15 +89,19 @@ class StoredDataTest {
     @BeforeEach
     void unpack() throws IOException {
         folder = scratch.resolve("sample");
+        unpack(sample, folder);
+        nodes = Shelf.nodesOn("127.0.0.1");
+    }
+
+    static void unpack(Path sample, Path folder) throws IOException {
         try (FileSystem zip = FileSystems.newFileSystem(sample)) {
             WriteSample.copy(zip.getPath("/"), folder);
         }
         Files.setPosixFilePermissions(folder.resolve(Shelf.CLUSTER), PosixFilePermissions.fromString("rw-------"));
-        nodes = Shelf.nodesOn("127.0.0.1");
     }
 
     /** The sample stands for folders that stayed where they were. As copies they would rightly make no quorum. */
-    private void adoptFolders() throws IOException {
+    static void adoptFolders(Path folder) throws IOException {
         try (Stream<Path> identities =
                 Files.find(folder, 3, (path, attributes) -> path.endsWith(LogStore.IDENTITY_FILE))) {
             for (Path identity : identities.toList()) {
@@ -141,14 +145,14 @@ class StoredDataTest {
 
     @Test
     void theDataFoldersServeAllThatTheyHeld() throws IOException, InterruptedException {
-        adoptFolders();
+        adoptFolders(folder);
         ClusterFile file = ClusterFile.read(folder.resolve(Shelf.CLUSTER)).withSeeds(Topology.seedsOf(nodes));
         assertThat(file.keys().keys()).containsOnlyKeys(1, 2);
         try (var shelf = new Shelf(folder, nodes)) {
             for (NodeProcess process : shelf.processes) {
                 process.loop().runAndWait(() -> checkTables(process));
             }
-            introduce(shelf);
+            introduce(shelf, nodes);
             try (var operator = new Operator(file);
                     var client = TidepoolClient.builder()
                             .locationsFile(folder.resolve(Shelf.LOCATIONS))
@@ -272,7 +276,7 @@ class StoredDataTest {
     }
 
     /** All the nodes have new addresses at once, which they cannot find out by themselves. */
-    private void introduce(Shelf shelf) throws InterruptedException {
+    static void introduce(Shelf shelf, List<Node> nodes) throws InterruptedException {
         List<NodeInfo> infos = nodes.stream().map(Topology::infoOf).toList();
         shelf.processes.forEach(
                 process -> infos.forEach(node -> process.transport().addresses().put(node.id(), node.address())));

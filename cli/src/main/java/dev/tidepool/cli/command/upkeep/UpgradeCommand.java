@@ -2,6 +2,7 @@ package dev.tidepool.cli.command.upkeep;
 
 import dev.tidepool.cli.admin.Lookout;
 import dev.tidepool.cli.admin.Operator;
+import dev.tidepool.cli.admin.UpgradeHold;
 import dev.tidepool.cli.command.ClusterCommand;
 import dev.tidepool.cli.console.CommandFailure;
 import dev.tidepool.cli.console.Exit;
@@ -44,21 +45,15 @@ public final class UpgradeCommand extends ClusterCommand {
         }
     }
 
-    private int hold(Operator operator) {
-        requireOff(operator);
-        operator.change(new RosterChange().holdUpgrade(true));
-        requireOff(operator);
-        console.result("the upgrade is held: nodes can go back until `tidepool upgrade finish`", Map.of("held", true));
-        return Exit.OK;
-    }
-
-    private static void requireOff(Operator operator) {
-        if (operator.protocol() >= Protocol.LATEST) {
+    private int hold(Operator operator) throws InterruptedException {
+        if (!UpgradeHold.set(operator)) {
             throw new CommandFailure(
                     Exit.REFUSED,
                     "the forms of " + NodeVersion.OWN.release() + " are on already, so no node can go back;"
                             + " to hold a later upgrade, run this with that release's program");
         }
+        console.result("the upgrade is held: nodes can go back until `tidepool upgrade finish`", Map.of("held", true));
+        return Exit.OK;
     }
 
     private int finish(Operator operator) throws InterruptedException {

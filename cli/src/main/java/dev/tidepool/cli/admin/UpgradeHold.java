@@ -1,0 +1,71 @@
+package dev.tidepool.cli.admin;
+
+import dev.tidepool.cli.console.CommandFailure;
+import dev.tidepool.cli.console.Exit;
+import dev.tidepool.gossip.Pull;
+import dev.tidepool.roster.Protocol;
+import dev.tidepool.roster.RosterChange;
+import dev.tidepool.roster.RosterView;
+import dev.tidepool.topology.NodeInfo;
+import dev.tidepool.upgrade.VersionReply;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+
+/** Keeps the protocol level down. One node raises it alone, so it may have done so beyond a cut. */
+public final class UpgradeHold {
+    private static final Duration PATIENCE = Duration.ofSeconds(10);
+
+    private UpgradeHold() {}
+
+    /** For a rollout, whose way back must work with any node dead. A hold that is on was proven when it was set. */
+    public static boolean keep(Operator operator) throws InterruptedException {
+        return operator.protocol() < Protocol.LATEST && (operator.fromRoster(RosterView::upgradeHeld) || set(operator));
+    }
+
+    /** False if the level has risen already. */
+    public static boolean set(Operator operator) throws InterruptedException {
+        if (operator.protocol() >= Protocol.LATEST) {
+            return false;
+        }
+        List<NodeInfo> nodes = operator.fromRoster(RosterView::nodes);
+        NodeInfo raiser = nodes.get(0);
+        Map<String, VersionReply> versions = operator.askAll(nodes, VersionReply.METHOD, Operator.SURVEY_PATIENCE);
+        // The level waits for every node, so one that runs an earlier release is proof enough.
+        boolean mayRise =
+                versions.values().stream().allMatch(reply -> reply.version().hasLatest());
+        if (mayRise && !versions.containsKey(raiser.name())) {
+            throw new CommandFailure(
+                    Exit.NOT_APPLIED,
+                    raiser.name() + " does not answer, and may have raised the protocol level. Nothing was changed, and"
+                            + " no node may go back; try again once it answers or is removed");
+        }
+        operator.change(new RosterChange().holdUpgrade(true));
+        if (mayRise) {
+            awaitHold(operator, raiser);
+        }
+        return operator.protocol() < Protocol.LATEST;
+    }
+
+    /** Once it has the hold it raises nothing, so its roster then has the last word. */
+    private static void awaitHold(Operator operator, NodeInfo raiser) throws InterruptedException {
+        long deadlineNs = System.nanoTime() + PATIENCE.toNanos();
+        while (operator.askAll(List.of(raiser), VersionReply.METHOD, Operator.SURVEY_PATIENCE).values().stream()
+                .noneMatch(VersionReply::held)) {
+            if (System.nanoTime() - deadlineNs > 0) {
+                throw new CommandFailure(
+                        Exit.UNKNOWN,
+                        raiser.name() + " has not confirmed the hold, and may raise the protocol level. No node may go"
+                                + " back until `tidepool upgrade hold` has succeeded");
+            }
+            Thread.sleep(100);
+        }
+        operator.connection.awaitEach(
+                List.of(raiser),
+                operator.connection.editor.reader()::fetchFrom,
+                result -> result != Pull.Result.NO_ANSWER,
+                "give their roster",
+                PATIENCE,
+                given -> {});
+    }
+}

@@ -187,7 +187,7 @@ Each page says what is left.
 | [up-starts-removed-nodes](bugs/up-starts-removed-nodes.md) | Removed nodes that started first granted promotes |
 | [watch-misses-deletion](bugs/watch-misses-deletion.md) | A watch followed the next volume of its name |
 
-### Fixed (148)
+### Fixed (150)
 
 | page | bug |
 | --- | --- |
@@ -248,6 +248,7 @@ Each page says what is left.
 | [keyed-write-twice](bugs/keyed-write-twice.md) | A key from a fast clock was applied again when its time came |
 | [killed-start-forgets-doubt](bugs/killed-start-forgets-doubt.md) | A start that was killed at once forgot that its folder was restored |
 | [known-server-refused-after-promote](bugs/known-server-refused-after-promote.md) | The attach after a failover was refused a server that exists |
+| [large-open-vote-stalls-promote](bugs/large-open-vote-stalls-promote.md) | The open vote of an oversized write held up a promote |
 | [list-misses-moving-volume](bugs/list-misses-moving-volume.md) | A complete list lacked a moving volume |
 | [list-passes-over-unreadable-row](bugs/list-passes-over-unreadable-row.md) | A list passed over a replica that it could not read |
 | [load-hides-moved-cell](bugs/load-hides-moved-cell.md) | Load on other nodes hid a moved cell |
@@ -325,6 +326,7 @@ Each page says what is left.
 | [unread-output](bugs/unread-output.md) | A node froze when its JVM's output was not read |
 | [up-breaks-on-reused-address](bugs/up-breaks-on-reused-address.md) | `up` and `down` failed after a successor took an address |
 | [up-says-ok-unfounded](bugs/up-says-ok-unfounded.md) | `up` exited 0 on a cluster that was never founded |
+| [upgrade-hold-misses-risen-level](bugs/upgrade-hold-misses-risen-level.md) | `upgrade hold` said that nodes could go back after the level had risen |
 | [upgrade-rollout-blocks-itself](bugs/upgrade-rollout-blocks-itself.md) | An upgrade's own restarts blocked its rollout, and the way back |
 | [veto-hits-wrong-promote](bugs/veto-hits-wrong-promote.md) | A sound promote was refused for another caller's veto |
 | [waiting-zone-counts-as-healthy](bugs/waiting-zone-counts-as-healthy.md) | The metrics counted the cells of a zone that cast no vote as healthy |

@@ -16,7 +16,7 @@ A draining node counts every row in its table, less those that it has proved nee
 where it used to be overlooked: an open offer, a seat with no state yet, a deleted cell whose name is not free, a row that cannot be read.
 
 A node on an empty or old folder cannot count the seats of its real disk. So the commands also ask every node whether one of its cells names
-a drained node under an earlier incarnation (`FormerSeats`).
+a drained node under an earlier incarnation (`FormerSeats`). A cell may have no member left to say so, so they then go through the catalog (`ListedSeats`).
 
 The simulator's `Retirement` drains all members of a volume or shard, cuts them off from the newcomers at the vote, and restarts some. It checks the rule
 at the moment when each node counts 0.
@@ -46,6 +46,5 @@ A cell's location is still published early by its newcomers, and by nodes of 0.5
 ## Limits
 
 - A shard is driven by its own members. While its former members cannot reach any new one, nobody carries its move over, and it waits for the cut to heal.
-- A cell whose seven members are all silent or on empty folders has nobody to speak for it. Nodes of 0.5.0 do not answer that question.
 - `repair stop` stops hand-overs too. Clients still carry a volume's state over.
 - A draining node takes no new seat, so a rollout does not try its canary there.

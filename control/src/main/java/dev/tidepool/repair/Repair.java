@@ -254,6 +254,11 @@ public final class Repair {
         return handover.stalledMoves();
     }
 
+    /** Until this ends, the catalog may not list the cell's new members. */
+    public boolean isHandingOver(long cell) {
+        return handover.isUnfinished(cell);
+    }
+
     private void lookUpIfBehind(int shard) {
         Location listed = roster.shard(shard);
         long held = listed == null ? -1 : replicas.generation(listed.cell());

@@ -25,7 +25,7 @@ import java.util.function.Consumer;
 
 /**
  * Finds the nodes that cells still name under an earlier incarnation. Such a node may run on an empty or old folder, while
- * its own disk has the seats. It cannot know of them, so the other members are asked.
+ * its own disk has the seats. It cannot know of them, so the other members are asked, and those that have just left.
  */
 public final class FormerSeats {
     private static final Method<Running, Named> METHOD =
@@ -105,7 +105,10 @@ public final class FormerSeats {
 
     private void visit(long cell, byte[] bytes, Running running, Set<Integer> named) {
         ReplicaRow row = ReplicaRow.of(bytes, replicas.node());
-        if (row == null || row.seat() == null || row.deleted() || repair.isLeftover(cell)) {
+        if (row == null || row.deleted() || repair.isLeftover(cell)) {
+            return;
+        }
+        if (row.seat() == null && !repair.isHandingOver(cell)) {
             return;
         }
         for (Seat seat : row.seats()) {

@@ -19,6 +19,9 @@ import dev.tidepool.creation.NewVolume;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.inspect.FormerSeats;
+import dev.tidepool.inspect.Inspector;
+import dev.tidepool.inspect.ListedSeats;
+import dev.tidepool.inspect.RemovalCost;
 import dev.tidepool.inspect.Roll;
 import dev.tidepool.inspect.Sighting;
 import dev.tidepool.inspect.StatusReport;
@@ -29,7 +32,7 @@ import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterReader;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Priority;
-import dev.tidepool.testing.KnownBug;
+import dev.tidepool.topology.NodeInfo;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -192,6 +195,7 @@ class DrainTest {
         members.subList(1, 5).forEach(pool::start);
         pool.becomesWholeWithin(30 * SECOND);
         pool.within(15 * SECOND, () -> !stillNamed(emptied));
+        assertThat(objectionOfCatalog(pool, emptied)).isEmpty();
     }
 
     @Test
@@ -214,15 +218,59 @@ class DrainTest {
         large.clock.runFor(30 * SECOND);
         assertThat(large.listed(0).nodes()).containsAll(unneeded);
 
+        for (int node : unneeded) {
+            assertThat(large.at(node).node().repair().census().seats()).isZero();
+            assertThat(objectionOfCatalog(large, node).orElseThrow()).startsWith("v0 is listed on");
+        }
+        int bystander = large.running.keySet().stream()
+                .filter(node -> !members.contains(node)
+                        && large.at(node).node().repair().census().seats() == 0)
+                .findFirst()
+                .orElseThrow();
+        assertThat(objectionOfCatalog(large, bystander)).isEmpty();
+
+        Inspector inspector = large.at(bystander).node().inspection().inspector();
+        RemovalCost cost = large.await(done -> inspector.costOfRemoving(Set.of(unneeded.get(0)), done));
+        assertThat(cost.isNothing()).isFalse();
+    }
+
+    @Test
+    void andThoseOfAShard() {
+        var large = new Pool(1, 42, 6, 1, 1, 1, volume -> 1);
+        List<Integer> shard = Objects.requireNonNull(
+                        large.at(large.id(0)).node().roster().view().shard(0))
+                .nodes();
+        shard.forEach(large::losePower);
+        shard.forEach(large::startEmpty);
+        large.clock.runFor(30 * SECOND);
+
+        assertThat(objectionOfCatalog(large, shard.get(0)).orElseThrow()).contains("shard");
+    }
+
+    @Test
+    void andNewMembersThatTheCatalogDoesNotListYet() {
+        var large = new Pool(1, 42, 6, 1, 1, 1, volume -> 1);
+        var move = new HalfMove(large, large.newest(large.routes.get(0).cell()));
+        List<Integer> shard = Objects.requireNonNull(
+                        large.at(large.id(0)).node().roster().view().shard(0))
+                .nodes();
+        List<Integer> emptied =
+                move.newcomers.stream().filter(node -> !shard.contains(node)).toList();
+        assertThat(emptied).hasSizeGreaterThanOrEqualTo(4);
+        emptied.forEach(large::losePower);
+        emptied.forEach(large::startEmpty);
+        large.clock.runFor(30 * SECOND);
+        assertThat(large.listed(0).nodes()).doesNotContainAnyElementsOf(emptied);
+
         List<Integer> all = List.copyOf(large.running.keySet());
-        Set<Integer> named = large.await(done -> FormerSeats.find(large.client, unneeded, all, done));
-        KnownBug.expect(
-                "drain-passes-emptied-cell",
-                "nodes that may not stop",
-                () -> assertThat(unneeded)
-                        .as("nodes that may not stop")
-                        .allMatch(node -> named.contains(node)
-                                || large.at(node).node().repair().census().seats() > 0));
+        Set<Integer> named = large.await(done -> FormerSeats.find(large.client, emptied, all, done));
+        assertThat(named).containsAll(emptied);
+    }
+
+    private static Optional<String> objectionOfCatalog(Pool of, int node) {
+        RosterView roster = of.at(node).node().roster().view();
+        List<NodeInfo> nodes = List.of(Objects.requireNonNull(roster.node(node)));
+        return of.await(done -> ListedSeats.objection(of.client, roster, nodes, done));
     }
 
     @Test

@@ -2,6 +2,7 @@ package dev.tidepool.cli.admin;
 
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.inspect.FormerSeats;
+import dev.tidepool.inspect.ListedSeats;
 import dev.tidepool.repair.Census;
 import dev.tidepool.roster.RoleDelivery;
 import dev.tidepool.topology.NodeInfo;
@@ -13,7 +14,7 @@ import java.util.Set;
 /**
  * Whether nodes are safe to stop, by their own word. A count of 0 proves that only if the node knew of its drain when it
  * counted. It then counts all that a cell may still need, and takes no new cell afterwards. It cannot count the
- * seats of a disk that it no longer runs on, so the others are asked for those.
+ * seats of a disk that it no longer runs on, so the others and the catalog are asked for those.
  */
 public final class DrainProof {
     /** Any change among the nodes, such as the removal just before, makes each count again for a moment. */
@@ -52,7 +53,9 @@ public final class DrainProof {
         return nodes.stream()
                 .filter(node -> doubted.contains(node.id()))
                 .findFirst()
-                .map(node -> "cells may still name " + node.name() + " for seats that its present folder lacks");
+                .map(node -> "cells may still name " + node.name() + " for seats that its present folder lacks")
+                .or(() -> connection.<Optional<String>>await(done -> ListedSeats.objection(
+                        connection.rpc, connection.editor.reader().view(), nodes, done)));
     }
 
     private static Map<String, Census> finishedCounts(Operator operator, List<NodeInfo> nodes)

@@ -92,6 +92,20 @@ public final class Handover implements Replicas.Listener {
         return released.size();
     }
 
+    /** Whether this node has left the cell, and lacks the proof that the move is over. */
+    public boolean isUnfinished(long cell) {
+        Replica replica = released.contains(cell) ? null : replicas.get(cell);
+        return replica != null && isPointer(replica);
+    }
+
+    private static boolean isPointer(Replica replica) {
+        CellState state = replica.state();
+        return state != null
+                && !state.deleted()
+                && !state.membership().isSealed()
+                && replica.grants().isEmpty();
+    }
+
     public int stalledMoves() {
         return stalled.size();
     }
@@ -160,10 +174,7 @@ public final class Handover implements Replicas.Listener {
             return false;
         }
         CellState state = replica.state();
-        if (state != null
-                && !state.deleted()
-                && !state.membership().isSealed()
-                && replica.grants().isEmpty()) {
+        if (state != null && isPointer(replica)) {
             handOver(state, done);
             return true;
         }

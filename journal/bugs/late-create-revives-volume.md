@@ -1,18 +1,24 @@
 # A late `create` with no key brings a deleted volume back
 
-**Found by** a review of the code.
+**Found by** a review of the code, and then shown on real nodes by a model that worked on the catalog.
 
-**How it showed.** By reading: a try of a `create` that its caller gave up on arrives after the volume was created by a retry and then deleted. The volume exists again, empty, in a higher epoch.
+**How it showed.** A node is paused or cut off with a `create` in hand. The caller gives up, makes the volume at another node, and deletes it. The first node goes on, and the volume exists again, empty, in a higher epoch.
 
-**Cause.** With no key, that try is the same bytes as a new request to use the name again.
+**Cause.** A try took whatever the catalog held when it got round to reading it, and read again whenever its claim lost.
 
-**Not fixed.** A node must grant the new request, so it grants the late one too. Requiring a key would break programs that follow the manual of 0.5.0. With a key it does not happen.
+**Fix.** A try with no key uses a deleted name only if both of these hold. Otherwise it fails, and is safe to send again.
 
-**Test.** `KeyedRequestsTest.aLateTryOfACreationWithNoKeyDoesNotBringADeletedVolumeBack`, expected to fail.
+- The deleted cell is the one that the try saw at its first look at the catalog.
+- Its caller still waits, after the catalog has shown the deletion (`Requester`). The claim is bound to that version of the entry, so later delays do no harm.
 
-**The argument was refuted,** so a fix is possible. None has been built.
-A second model found that the two requests need not be told apart, since a node can turn both away and ask for a key.
-It need do so only for a name whose catalog entry is a tombstone, which the creator reads before each claim anyway; a claim that was prepared before the deletion already loses by the entry's version.
-A first `create` would still need no key, and a keyed one already revives nothing.
-The Java client and the command send no key today, so the rule would be for HTTP and gRPC, or they would make one for each call.
-The cost is a change of the API: a program that uses a deleted name again with no key gets `bad_input` until it sends one.
+A caller of HTTP or gRPC waits while its connection or stream is open. A cut can hold its hang-up back too, so a node trusts that for only 2 s. A Java caller waits until its future is done or cancelled.
+
+**What is left.** A try that is delayed before it reaches a node, and whose hang-up does not come with it, as through a proxy that keeps its connection open. The node gets the same bytes on the same open connection as for a new request, so it must grant both or neither.
+
+**Not built.** Granting neither, by requiring a key to reuse a name, would close that. It would also break every program that deletes and creates as the manual of 0.5.0 says, which names this limit and offers the key.
+The tombstone's horizon cannot date a deletion, since a Java client's stamps are not times.
+
+**Cost.** Reusing a name with no key takes 20 ms more over HTTP and gRPC, and gets a 503 if the node needs over 2 s to read the catalog. A caller that closes its half of the connection early gets no answer to it.
+
+**Tests.** `LateCreateTest`, `CreationTest.aTryThatBeganBeforeAVolumeWasMadeDoesNotBringItBack` and `norDoesOneWhoseRequesterHasGivenUp`.
+`KeyedRequestsTest.aLateTryOfACreationWithNoKeyDoesNotBringADeletedVolumeBack` is expected to fail, for what is left.

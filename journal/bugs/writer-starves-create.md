@@ -8,6 +8,7 @@
 
 **Fix.** Silent nodes are pardoned only after a try that lacked seats, and only such tries count towards the three. A creation that loses its claim has 16 tries, within its deadline.
 
-**What is left.** A creator whose every try takes over half a second can still lose to an operator's keyed writes, for as long as they go on.
+**A second fix.** A creator whose every try took over half a second still lost to each fence. Once it has lost twice, it now tells the shard's members, which put fences off until the name is claimed, for at most 10 s (`FenceHold`).
+Meanwhile a keyed write to a missing name of that shard waits, or ends as unknown. Nodes of 0.5.0 ignore the message.
 
-**Test.** `CreationTest.fencesDoNotStarveACreationThatMeetsADeadNode`.
+**Test.** `CreationTest.fencesDoNotStarveACreationThatMeetsADeadNode` and `norOneWhoseEveryTryIsSlow`.

@@ -4,6 +4,7 @@ import dev.tidepool.catalog.Contacts;
 import dev.tidepool.cell.Action;
 import dev.tidepool.creation.Creation;
 import dev.tidepool.creation.NewVolume;
+import dev.tidepool.creation.Requester;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
 import dev.tidepool.rpc.Priority;
@@ -23,6 +24,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
@@ -129,7 +131,12 @@ public final class TidepoolClient implements Operations<CompletableFuture<Reply>
     /** Creates a volume on storage servers that the cluster knows. It is always safe to try again. */
     public CompletableFuture<Creation> create(NewVolume volume) {
         checkPresent(volume, "the volume");
-        return creating(unanswered -> unanswered, done -> creations().create(volume, timeoutNs, done));
+        var givenUp = new AtomicBoolean();
+        Requester requester = stillWaits -> stillWaits.accept(!givenUp.get());
+        CompletableFuture<Creation> creation =
+                creating(unanswered -> unanswered, done -> creations().create(volume, requester, timeoutNs, done));
+        var unused = creation.whenComplete((result, cancellation) -> givenUp.set(true));
+        return creation;
     }
 
     /**

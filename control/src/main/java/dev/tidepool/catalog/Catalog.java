@@ -39,7 +39,7 @@ public final class Catalog {
 
         client = new CatalogClient(rpc, map);
         publisher = new Publisher(rpc, roster.view(), dispatcher.waves());
-        service = new ShardService(shards, map, pending, rpc.random());
+        service = new ShardService(shards, map, pending, new HeldFences(shards, rpc.scheduler()), rpc.random());
         service.serve(dispatcher);
         dispatcher.serve(CatalogMethods.REFRESH, new RefreshService(client)::onRefresh);
     }

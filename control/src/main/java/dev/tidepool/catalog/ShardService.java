@@ -34,11 +34,13 @@ final class ShardService {
     private final LocalShards shards;
     private final ShardMap map;
     private final PendingMoves pending;
+    private final HeldFences fences;
 
     private final RandomGenerator random;
     Catalog.View view;
 
-    ShardService(LocalShards shards, ShardMap map, PendingMoves pending, RandomGenerator random) {
+    ShardService(LocalShards shards, ShardMap map, PendingMoves pending, HeldFences fences, RandomGenerator random) {
+        this.fences = fences;
         this.shards = shards;
         this.map = map;
         this.pending = pending;
@@ -52,6 +54,7 @@ final class ShardService {
         dispatcher.serve(CatalogMethods.BURY, this::onBury);
         dispatcher.serve(CatalogMethods.PUBLISH, this::onPublish);
         dispatcher.serve(CatalogMethods.LIST, this::onList);
+        dispatcher.serve(FenceHold.METHOD, (hold, responder) -> fences.add(hold));
     }
 
     private void onLookUp(LookUp lookUp, Responder<Routed<Entries>> responder) {
@@ -84,7 +87,9 @@ final class ShardService {
     private void onAmend(Amendments request, Responder<Routed<Entries>> responder) {
         List<String> names = request.action().names();
         Shard shard = ownShardOf(names, responder);
-        if (shard != null) {
+        if (shard != null && fences.putsOff(shard, request.action())) {
+            responder.unable(hintMs());
+        } else if (shard != null) {
             drive(shard, bounded(request.action()), responder, amended -> entriesAfter(amended, names));
         }
     }

@@ -252,6 +252,57 @@ class CreationTest {
     }
 
     @Test
+    void norOneWhoseEveryTryIsSlow() {
+        World world = World.founded(4, 9, 1);
+        CatalogClient writer = world.volumes().catalog();
+        for (int i = 1; i <= 300; i++) {
+            List<Amendment> fence = List.of(new Amendment.Fence("v", i));
+            world.clock.after(
+                    i * 500L * Scheduler.MS, () -> writer.amend(fence, Priority.CLIENT, Scheduler.SECOND, reply -> {}));
+        }
+        World.Client far = world.client();
+        world.network.distance(far.id(), 150 * Scheduler.MS);
+
+        Creation creation = world.await(
+                done -> world.creator(far).create(new NewVolume("v", "s0", "s1"), null, 10 * Scheduler.SECOND, done));
+
+        assertEquals(Status.CREATED, creation.status(), creation.problem());
+        List<Amendment> other = List.of(new Amendment.Fence("other", 1));
+        CatalogReply<Entries> reply = world.await(done -> writer.amend(other, Priority.CLIENT, Scheduler.SECOND, done));
+        assertNotNull(reply.answer(), "fences go on once the name is claimed");
+    }
+
+    @Test
+    void aTryThatBeganBeforeAVolumeWasMadeDoesNotBringItBack() {
+        World world = World.founded(3, 9, 1);
+        World.Client slow = world.client();
+        var results = new ArrayList<Creation>();
+        world.creator(slow).create(new NewVolume("v", "s0", "s1"), results::add);
+        assertTrue(world.clock.runUntil(() -> !world.cells().isEmpty(), World.TIMEOUT_NS));
+        slow.host().pause();
+        world.created("v");
+        world.answer(world.volumes(), "v", new Action.Delete());
+
+        slow.host().resume();
+        world.clock.runFor(World.TIMEOUT_NS);
+        assertEquals(Status.FAILED, results.get(0).status());
+        assertNull(world.entry("v").location());
+        world.created("v");
+    }
+
+    @Test
+    void norDoesOneWhoseRequesterHasGivenUp() {
+        World world = World.founded(3, 9, 1);
+        world.drive(world.created("v"), new Action.Delete());
+
+        Creation late = world.await(done -> world.creator(world.client())
+                .create(new NewVolume("v", "s0", "s1"), null, waits -> waits.accept(false), World.TIMEOUT_NS, done));
+
+        assertEquals(Status.FAILED, late.status());
+        assertNull(world.entry("v").location());
+    }
+
+    @Test
     void foundingSurvivesACrashAtAnyPointAndARival() {
         for (int seed = 0; seed < 40; seed++) {
             var world = new World(seed, 9);

@@ -141,11 +141,9 @@ class KeyedRequestsTest {
         Outcome deleted =
                 pool.await(done -> deleter.submit(pool.routes.get(0), Request.of(new Action.Delete(), SECOND), done));
         assertThat(result(deleted).verdict()).isEqualTo(Verdict.OK);
-        Creation.Status status = create("v0", "s1", newKey());
-        KnownBug.expect(
-                "keyed-create-fails-on-half-deleted",
-                "UNKNOWN",
-                () -> assertThat(status).isEqualTo(Creation.Status.CREATED));
+        Request.Key key = newKey();
+        assertThat(create("v0", "s1", key)).isEqualTo(Creation.Status.CREATED);
+        assertThat(create("v0", "s1", key)).as("its retry").isEqualTo(Creation.Status.CREATED);
     }
 
     @Test

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.catalog.ShardMap;
 import dev.tidepool.cell.Action;
+import dev.tidepool.cell.Keys;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.consensus.Accept;
 import dev.tidepool.consensus.Consensus;
@@ -28,6 +29,7 @@ import dev.tidepool.volumes.Volumes;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
@@ -194,9 +196,40 @@ class WatchTest {
     @Test
     void endsEvenIfTheOldCellIsLongGone() {
         replaceUnheard(1_800_000_000_000_000L, 1_800 * SECOND);
+        pool.within(Subscription.LEASE_NS, () -> deleted);
+        assertThat(heard).containsExactly(FIRST);
+    }
+
+    @Test
+    void andIfTheNameWasDeletedTwice() {
+        replaceUnheard(1_800_000_000_000_000L, 0);
+        replaceUnheard(1_800_000_000_000_000L, 1_800 * SECOND);
         pool.within(Subscription.LEASE_NS, () -> deleted || heard.size() > 1);
         KnownBug.expect(
                 "watch-misses-deletion", "primary=s2", () -> assertThat(heard).containsExactly(FIRST));
+    }
+
+    @Test
+    void followsARecoveryOfANameThatWasUsedBefore() {
+        replaceUnheard(1, 0);
+        pool.within(Subscription.LEASE_NS, () -> deleted);
+        deleted = false;
+        watcher.watch("v0", listener);
+        pool.clock.runFor(SECOND);
+        Node node = pool.at(pool.id(0)).node();
+        var creator = new Creator(node.rpc(), node.roster().view());
+        Creation taken = pool.await(done -> creator.create(new NewVolume("v0", "s2", null), done));
+        long lost = Objects.requireNonNull(taken.route()).cell();
+
+        pool.network.isolate(party -> party == HOST);
+        pool.running.values().forEach(each -> each.node().replicas().drop(lost));
+        long era = 1_800_000_000_000_000L;
+        var recovered = new NewVolume("v0", "s2", null, era, new Heritage(Keys.NONE, 1, lost));
+        pool.<Creation>await(done -> creator.create(recovered, done));
+        pool.network.heal();
+
+        pool.within(Subscription.LEASE_NS, () -> deleted || heard.contains(new VolumeRecord(era, "s2", null)));
+        assertThat(deleted).isFalse();
     }
 
     private void replaceUnheard(long leastEpoch, long thenCutForNs) {

@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * What the catalog holds for one name: where its cell is or, with no location, what the next cell must start above.
  *
  * @param version rises with each claim, disowning and fence, so a claim prepared before one of them can never win
- * @param epoch the last epoch of the buried cell, or the first of the named one. A revived volume's is only a low
- *     bound, so that its entry is no longer than the one that it had
+ * @param epoch the last epoch of the buried cell, or the first of the named one. For a revived volume or a reused
+ *     name it is only a low bound, and a recovery keeps it
  * @param cell the named cell or the buried one; 0 if there never was one
  * @param horizon no command with a higher stamp was applied by the buried cell, or fenced since; see {@link Receipts}
  */

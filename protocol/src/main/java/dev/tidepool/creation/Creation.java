@@ -16,6 +16,11 @@ public record Creation(Status status, @Nullable Route route, String problem) {
             Status.UNKNOWN,
             "the name's history no longer tells what became of a request this old; this try created nothing");
 
+    /** For a creation with no key. */
+    static final Creation OVERTAKEN = without(
+            Status.FAILED,
+            "a volume of this name was deleted, perhaps after this request was sent; send it again to use the name again");
+
     public static final Creation LATE = without(Status.UNKNOWN, "its time ran out");
 
     public static final Creation SERVER_IN_DOUBT = without(
@@ -32,7 +37,7 @@ public record Creation(Status status, @Nullable Route route, String problem) {
         /** The name has a volume already, which is left as it is, whatever its servers. */
         EXISTS,
         BAD_INPUT,
-        /** It was not created and will not be: too few nodes answered, or the name's shard is full. */
+        /** It was not created and will not be: too few nodes answered, the name's shard is full, or a deletion overtook it. */
         FAILED,
         /** It may have been created, or may still be. */
         UNKNOWN

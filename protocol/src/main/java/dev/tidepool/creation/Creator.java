@@ -79,18 +79,29 @@ public final class Creator {
     }
 
     public void create(NewVolume volume, Request.@Nullable Key key, Consumer<Creation> done) {
-        start(volume, key, () -> QUESTION_TIMEOUT_NS, done);
+        start(volume, key, Requester.PRESENT, () -> QUESTION_TIMEOUT_NS, done);
     }
 
     /** With a key, a late try never brings back a volume that an earlier one created. */
     public void create(NewVolume volume, Request.@Nullable Key key, long timeoutNs, Consumer<Creation> done) {
-        var deadline = new Deadline<>(scheduler, timeoutNs, Creation.LATE, done);
-        start(volume, key, deadline::leftNs, deadline);
+        create(volume, key, Requester.PRESENT, timeoutNs, done);
     }
 
-    private void start(NewVolume volume, Request.@Nullable Key key, LongSupplier timeoutNs, Consumer<Creation> done) {
+    /** The requester is asked only if there is no key. */
+    public void create(
+            NewVolume volume, Request.@Nullable Key key, Requester requester, long timeoutNs, Consumer<Creation> done) {
+        var deadline = new Deadline<>(scheduler, timeoutNs, Creation.LATE, done);
+        start(volume, key, requester, deadline::leftNs, deadline);
+    }
+
+    private void start(
+            NewVolume volume,
+            Request.@Nullable Key key,
+            Requester requester,
+            LongSupplier timeoutNs,
+            Consumer<Creation> done) {
         scheduler.soon(() -> {
-            ShardJob.Order order = order(volume, key, done);
+            ShardJob.Order order = order(volume, key, requester, done);
             if (order != null) {
                 new ShardJob(single, List.of(order), timeoutNs, served -> {}).run();
             }
@@ -109,14 +120,16 @@ public final class Creator {
                 volumes,
                 Math.max(1, shards.count()),
                 share,
-                position -> order(volumes.get(position), null, creation -> listener.ended(position, creation)),
+                position -> order(
+                        volumes.get(position), null, Requester.PRESENT, creation -> listener.ended(position, creation)),
                 window,
                 done);
         scheduler.soon(run::advance);
     }
 
     /** Null once {@code done} has heard why there is none. */
-    private ShardJob.@Nullable Order order(NewVolume volume, Request.@Nullable Key key, Consumer<Creation> done) {
+    private ShardJob.@Nullable Order order(
+            NewVolume volume, Request.@Nullable Key key, Requester requester, Consumer<Creation> done) {
         if (shards.count() == 0) {
             done.accept(Creation.without(Status.FAILED, "the cluster has no catalog: it is not founded yet"));
             return null;
@@ -142,6 +155,7 @@ public final class Creator {
                     siteOf(volume.primary(), volume),
                     secondary == null ? null : siteOf(secondary, volume),
                     key,
+                    requester,
                     done);
         } catch (IllegalArgumentException e) {
             done.accept(Creation.without(Status.BAD_INPUT, String.valueOf(e.getMessage())));

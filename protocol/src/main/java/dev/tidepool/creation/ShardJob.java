@@ -1,6 +1,7 @@
 package dev.tidepool.creation;
 
 import dev.tidepool.catalog.Entries;
+import dev.tidepool.catalog.FenceHold;
 import dev.tidepool.cell.Amendment;
 import dev.tidepool.cell.CatalogEntry;
 import dev.tidepool.cell.CellState;
@@ -18,6 +19,7 @@ import dev.tidepool.roster.Protocol;
 import dev.tidepool.topology.Site;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -62,9 +64,14 @@ final class ShardJob {
         final @Nullable Site primary;
         final @Nullable Site secondary;
         final Request.@Nullable Key key;
+        final Requester requester;
         final Consumer<Creation> done;
 
-        /** The name's last cell, once it is known not to have seen the key. A later fence casts no doubt on that. */
+        /** The cell that had the name, or had it last, when this order first looked. */
+        @Nullable
+        Long firstSeenCell;
+
+        /** The name's last cell, once it is known not to be the work of another try. A later fence casts no doubt on that. */
         long clearedCell;
 
         Order(
@@ -73,7 +80,9 @@ final class ShardJob {
                 @Nullable Site primary,
                 @Nullable Site secondary,
                 Request.@Nullable Key key,
+                Requester requester,
                 Consumer<Creation> done) {
+            this.requester = requester;
             this.key = key;
             this.volume = volume;
             this.leastEpoch = leastEpoch;
@@ -151,9 +160,11 @@ final class ShardJob {
     }
 
     private void build(Order order, CatalogEntry entry) {
-        String name = order.volume.name();
         Heritage heritage = order.volume.heritage();
         boolean replaces = entry.names(heritage.replaces());
+        if (order.firstSeenCell == null) {
+            order.firstSeenCell = entry.cell();
+        }
         if (entry.location() != null && !replaces) {
             meetIncumbent(order, entry.location());
             return;
@@ -162,10 +173,38 @@ final class ShardJob {
             order.done.accept(Creation.without(Status.FAILED, "it was recovered by another run, and deleted since"));
             return;
         }
-        if (order.key != null && entry.cell() != order.clearedCell && entry.mayHaveApplied(order.key.stamp())) {
+        if (entry.cell() == order.clearedCell) {
+            makeCell(order, entry);
+        } else if (order.key == null) {
+            reuseUnlessLate(order, entry);
+        } else if (entry.mayHaveApplied(order.key.stamp())) {
             order.done.accept(Creation.FORGOTTEN);
+        } else {
+            makeCell(order, entry);
+        }
+    }
+
+    /** The claim holds only for this version of the entry, so no delay after this can revive a later volume. */
+    private void reuseUnlessLate(Order order, CatalogEntry entry) {
+        if (!Objects.equals(order.firstSeenCell, entry.cell())) {
+            order.done.accept(Creation.OVERTAKEN);
             return;
         }
+        building++;
+        order.requester.confirm(stillWaits -> {
+            if (stillWaits) {
+                makeCell(order, entry);
+            } else {
+                order.done.accept(Creation.OVERTAKEN);
+            }
+            built();
+        });
+    }
+
+    private void makeCell(Order order, CatalogEntry entry) {
+        String name = order.volume.name();
+        Heritage heritage = order.volume.heritage();
+        boolean replaces = entry.names(heritage.replaces());
         order.clearedCell = entry.cell();
         long epoch = Math.max(order.leastEpoch, entry.nextEpoch());
         long cell = shop.rpc().random().nextLong();
@@ -192,13 +231,8 @@ final class ShardJob {
         newCell.start();
     }
 
-    /** A keyed creation's caller asks the cell itself, for its receipt. */
     private void meetIncumbent(Order order, Location location) {
         String name = order.volume.name();
-        if (order.key != null) {
-            order.done.accept(Creation.existing(name, location));
-            return;
-        }
         building++;
         shop.incumbents().ask(name, location, shop.priority(), Math.max(1, timeoutNs.getAsLong()), state -> {
             switch (state) {
@@ -210,10 +244,15 @@ final class ShardJob {
         });
     }
 
-    /** A revived volume's epoch is 7 bytes longer than the one that it had, and its shard may lack the room. */
+    /**
+     * A revived volume's epoch is 7 bytes longer than the one that it had, and its shard may lack the room. And a watch
+     * tells a reused name from a recovered volume by an entry that begins just after the last volume's end.
+     */
     private static Amendment claim(Order order, CatalogEntry entry, CellState first) {
         boolean revived = !order.volume.heritage().equals(Heritage.NONE);
-        long epoch = revived ? entry.nextEpoch() : first.record().epoch();
+        long epoch = revived || entry.epoch() > 0
+                ? entry.nextEpoch()
+                : first.record().epoch();
         return new Amendment.Claim(first.name(), entry.version(), epoch, first.location());
     }
 
@@ -260,6 +299,9 @@ final class ShardJob {
                 return;
             }
             int index = amendments.size() - cells.size();
+            if (entries != null && tries > 1) {
+                holdFences(cells, entries.list().subList(index, amendments.size()));
+            }
             for (Made cell : cells) {
                 Creation creation = entries == null
                         ? Creation.without(
@@ -273,6 +315,20 @@ final class ShardJob {
             }
             runAfterPause();
         });
+    }
+
+    /** Fences leave a creation only half a second, so a slower one could lose to every one of them. */
+    private void holdFences(List<Made> cells, List<CatalogEntry> entries) {
+        for (int i = 0; i < cells.size(); i++) {
+            CellState first = cells.get(i).first();
+            CatalogEntry entry = entries.get(i);
+            if (entry.location() == null
+                    && entry.cell() == cells.get(i).order().clearedCell
+                    && entry.horizon() > first.receipts().horizon()) {
+                new FenceHold(first.name(), entry.cell()).tell(shop.rpc(), shop.roster());
+                return;
+            }
+        }
     }
 
     /** The clean-up of a cell that lost can defeat the next one, so tries in quick succession could all lose. */

@@ -1,5 +1,7 @@
 package dev.tidepool.watch;
 
+import dev.tidepool.catalog.Entries;
+import dev.tidepool.cell.CatalogEntry;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Location;
 import dev.tidepool.cell.VolumeRecord;
@@ -121,6 +123,31 @@ final class Watch {
             endAsDeleted();
             return;
         }
+        watcher.lookUp(name, reply -> {
+            if (ended) {
+                return;
+            }
+            Entries entries = reply.answer();
+            if (entries == null) {
+                readLater(reply.retryAfterNs() > 0 ? Outcome.Reason.OVERLOADED : Outcome.Reason.NO_MAJORITY);
+            } else if (showsDeletion(entries.first())) {
+                endAsDeleted();
+            } else {
+                askOldCell(old);
+            }
+        });
+    }
+
+    /**
+     * A reused name's entry begins two epochs after the deleted volume's last. A recovery keeps the entry's epoch, but
+     * one by 0.5.0 sets it to the time, which is far beyond.
+     */
+    private boolean showsDeletion(CatalogEntry entry) {
+        long lead = entry.epoch() - Objects.requireNonNull(record).epoch();
+        return lead >= 2 && lead < LEAST_REVIVED_EPOCH;
+    }
+
+    private void askOldCell(Location old) {
         var route = new Route(name, old, null);
         watcher.readCell(route, outcome -> {
             if (ended) {

@@ -1,5 +1,7 @@
 package dev.tidepool.watch;
 
+import dev.tidepool.catalog.CatalogReply;
+import dev.tidepool.catalog.Entries;
 import dev.tidepool.cell.Location;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.cell.Transaction;
@@ -8,11 +10,13 @@ import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.topology.Names;
 import dev.tidepool.volumes.Volumes;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -115,6 +119,10 @@ public final class Watcher {
     /** Reads one cell, whatever its name stands for by now. */
     void readCell(Route route, Consumer<Outcome> done) {
         volumes.driver().submit(route, Request.of(Transaction.READ, READ_TIMEOUT_NS), done);
+    }
+
+    void lookUp(String name, Consumer<CatalogReply<Entries>> done) {
+        volumes.catalog().lookUp(List.of(name), true, Priority.CLIENT, READ_TIMEOUT_NS, done);
     }
 
     private void startReads() {

@@ -5,6 +5,7 @@ import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.clock.ClusterClock;
 import dev.tidepool.creation.Creation;
 import dev.tidepool.creation.NewVolume;
+import dev.tidepool.creation.Requester;
 import dev.tidepool.driver.Effort;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
@@ -42,11 +43,12 @@ final class Desk {
         };
     }
 
-    void create(NewVolume volume, Request.@Nullable Key key, long timeoutNs, Consumer<Answer> done) {
+    void create(
+            NewVolume volume, Request.@Nullable Key key, Requester requester, long timeoutNs, Consumer<Answer> done) {
         Consumer<Creation> answer = creation -> done.accept(Answer.of(
                 creation, creation.route() == null ? null : creation.route().record()));
         if (key == null) {
-            backend.create(volume, null, timeoutNs, answer);
+            backend.createFor(volume, requester, timeoutNs, answer);
             return;
         }
         long deadlineNs = nowNs() + timeoutNs;

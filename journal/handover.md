@@ -45,6 +45,6 @@ A cell's location is still published early by its newcomers, and by nodes of 0.5
 
 ## Limits
 
-- A shard is driven by its own members. While its former members cannot reach any new one, nobody carries its move over, and it waits for the cut to heal.
+- A shard is driven by its own members. While its former members cannot reach any new one, its move is carried over only once [a caller wants the shard](bugs/moving-shard-waits-for-heal.md).
 - `repair stop` stops hand-overs too. Clients still carry a volume's state over.
 - A draining node takes no new seat, so a rollout does not try its canary there.

@@ -33,7 +33,7 @@ Every count came from seats. So when a cell's last seat was wiped it left the co
 | One member of each shard looks for a seat of each entry | Kept |
 
 A seat vanishes only when its node changes, so after one whole audit a node looks only at entries that list a changed node. It
-waits for repair first, by when few still do. It asks with the request that `recover` uses, which 0.1.0 answers. The findings are
+asks with the request that `recover` uses, which 0.1.0 answers. The findings are
 added to the node's reply to a survey, so no message changed, and the `status` of 0.1.0 shows them too.
 
 Three things could raise a false alarm. A cell that has moved is followed through its former members' pointers. A member whose

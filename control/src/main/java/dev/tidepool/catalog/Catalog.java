@@ -41,6 +41,7 @@ public final class Catalog {
         publisher = new Publisher(rpc, roster.view(), dispatcher.waves());
         service = new ShardService(shards, map, pending, new HeldFences(shards, rpc.scheduler()), rpc.random());
         service.serve(dispatcher);
+        client.carrier.serve(dispatcher);
         dispatcher.serve(CatalogMethods.REFRESH, new RefreshService(client)::onRefresh);
     }
 

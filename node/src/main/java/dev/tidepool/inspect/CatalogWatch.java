@@ -36,13 +36,11 @@ import org.jspecify.annotations.Nullable;
  * whole once, and after that only for the volumes that list a node that has changed.
  */
 final class CatalogWatch {
-    /** With the wait for repair, this lets most entries drop a dead node before they are looked at. */
+    /** Lets the changes of one outage gather. */
     private static final long DELAY_NS = 10 * Scheduler.SECOND;
 
     /** A silent rack has every node ask after dozens of cells. So 2,800 nodes begin within 28 s, and not at once. */
     private static final long STAGGER_NS_PER_NODE = 10 * Scheduler.MS;
-
-    private static final long MAX_REPAIR_WAIT_NS = 60 * Scheduler.SECOND;
 
     /** While cells are unseated, since this member may miss the write that ends that. */
     private static final long RECHECK_NS = 60 * Scheduler.SECOND;
@@ -162,7 +160,7 @@ final class CatalogWatch {
             int turn = Math.max(0, Collections.binarySearch(roster.nodeIds(), replicas.node()));
             scheduler.after(
                     DELAY_NS + turn * STAGGER_NS_PER_NODE,
-                    () -> repair.whenSettled(MAX_REPAIR_WAIT_NS, () -> {
+                    () -> repair.pacer().whenCalm(() -> {
                         passPlanned = false;
                         begin();
                     }));

@@ -23,7 +23,6 @@ import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.RequestCount;
-import dev.tidepool.testing.KnownBug;
 import dev.tidepool.topology.Words;
 import java.util.ArrayList;
 import java.util.List;
@@ -67,12 +66,9 @@ class CatalogWatchTest {
         pool.change(new RosterChange().stopRepair(true));
         wipe(pool, pool.members(0));
         pool.clock.runFor(45 * SECOND);
-        KnownBug.expect(
-                "cell-counts-lag",
-                "lost cells in the metrics",
-                () -> assertThat(watched(pool, all(pool), Count.NEEDS_RECOVERY))
-                        .as("lost cells in the metrics")
-                        .isPositive());
+        assertThat(watched(pool, all(pool), Count.NEEDS_RECOVERY))
+                .as("lost cells in the metrics")
+                .isPositive();
     }
 
     @Test

@@ -3,6 +3,7 @@ package dev.tidepool.repair;
 import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidepool.catalog.Contacts;
 import dev.tidepool.catalog.ShardMap;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.CellState;
@@ -22,6 +23,7 @@ import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.testing.KnownBug;
+import dev.tidepool.volumes.Volumes;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
@@ -90,12 +92,18 @@ class HandoverTest {
         var creator = new Creator(pool.client, roster());
         Creation creation = pool.await(done -> creator.create(new NewVolume("new", "s0", "s1"), done));
 
-        KnownBug.expect(
-                "moving-shard-waits-for-heal",
-                "the new volume",
-                () -> assertThat(creation.route())
-                        .as("the new volume: %s", creation)
-                        .isNotNull());
+        assertThat(creation.route()).as("the new volume: %s", creation).isNotNull();
+    }
+
+    @Test
+    void soIsAClientThatHasNoRoster() {
+        new HalfMove(pool, pool.newest(shard().cell()));
+        pool.clock.runFor(30 * SECOND);
+        var volumes = new Volumes(pool.client, Contacts.among(roster()::nodeIds, roster()::node, null));
+
+        Outcome outcome = pool.await(done -> volumes.submit("v0", Request.of(new Action.Delete(), 10 * SECOND), done));
+
+        assertThat(outcome).isInstanceOf(Outcome.Answered.class);
     }
 
     @Test

@@ -18,7 +18,7 @@ import dev.tidepool.wire.Writable;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** Asks the catalog, from a client or a node. It keeps nothing between calls. Each callback runs once, later. */
+/** Asks the catalog, from a client or a node. It keeps no answers between calls. Each callback runs once, later. */
 public final class CatalogClient {
     /** The most names of one {@link #refresh}. With short names, the question fits one datagram. */
     public static final int MAX_REFRESH_NAMES = 64;
@@ -37,6 +37,7 @@ public final class CatalogClient {
 
     private final Rpc rpc;
     private final Contacts contacts;
+    final ShardCarrier carrier;
 
     /** What {@link #settle} found. */
     public enum Fate {
@@ -52,6 +53,7 @@ public final class CatalogClient {
     public CatalogClient(Rpc rpc, Contacts contacts) {
         this.rpc = rpc;
         this.contacts = contacts;
+        carrier = new ShardCarrier(rpc, contacts);
     }
 
     /** Looks up names of one shard. A location may be stale; with {@code fresh}, which cell has the name is not. */
@@ -156,6 +158,6 @@ public final class CatalogClient {
 
     private <Q extends Writable, R extends Writable> void ask(
             ShardCall.Question<Q, R> question, long timeoutNs, Consumer<CatalogReply<R>> done) {
-        new ShardCall<>(rpc, contacts, question, timeoutNs, done).askNext();
+        new ShardCall<>(rpc, contacts, carrier, question, timeoutNs, done).askNext();
     }
 }

@@ -21,8 +21,11 @@ final class ShardCall<Q extends Writable, R extends Writable> implements Rpc.Lis
     /** Bounds the time that is lost after a cut heals. */
     private static final long LONGEST_PAUSE_NS = 400 * Scheduler.MS;
 
+    private static final long HELP_EVERY_NS = Scheduler.SECOND;
+
     private final Rpc rpc;
     private final Contacts contacts;
+    private final ShardCarrier carrier;
     private final Question<Q, R> question;
     private final Consumer<CatalogReply<R>> done;
     private final Rpc.Exchange<Q, Routed<R>> exchange;
@@ -37,19 +40,28 @@ final class ShardCall<Q extends Writable, R extends Writable> implements Rpc.Lis
     private int hints;
     private int denials;
     private long lastHintNs;
+    private long helpedAtNs;
 
     /** {@code hedgeNs} is the first pause. Later ones double at every other try. */
     record Question<Q extends Writable, R extends Writable>(
             Method<Q, Routed<R>> method, Q request, int shardKey, Priority priority, long hedgeNs) {}
 
-    ShardCall(Rpc rpc, Contacts contacts, Question<Q, R> question, long timeoutNs, Consumer<CatalogReply<R>> done) {
+    ShardCall(
+            Rpc rpc,
+            Contacts contacts,
+            ShardCarrier carrier,
+            Question<Q, R> question,
+            long timeoutNs,
+            Consumer<CatalogReply<R>> done) {
         this.rpc = rpc;
         this.contacts = contacts;
+        this.carrier = carrier;
         this.question = question;
         this.done = done;
         this.exchange = rpc.open(question.method(), question.priority(), this);
         this.startNs = rpc.scheduler().nowNs();
         this.deadlineNs = startNs + timeoutNs;
+        this.helpedAtNs = startNs;
     }
 
     void askNext() {
@@ -121,14 +133,19 @@ final class ShardCall<Q extends Writable, R extends Writable> implements Rpc.Lis
 
     @Override
     public void busy(int node, long retryAfterNs) {
-        unable(node, retryAfterNs);
+        quietUntilNs.put(node, rpc.scheduler().nowNs() + retryAfterNs);
         lastHintNs = retryAfterNs;
         hints++;
     }
 
     @Override
     public void unable(int node, long retryAfterNs) {
-        quietUntilNs.put(node, rpc.scheduler().nowNs() + retryAfterNs);
+        long nowNs = rpc.scheduler().nowNs();
+        quietUntilNs.put(node, nowNs + retryAfterNs);
+        if (nowNs - helpedAtNs >= HELP_EVERY_NS) {
+            helpedAtNs = nowNs;
+            carrier.help(question.shardKey());
+        }
     }
 
     @Override

@@ -1,0 +1,98 @@
+package dev.tidepool.catalog;
+
+import dev.tidepool.cell.Location;
+import dev.tidepool.cell.Transaction;
+import dev.tidepool.driver.Driver;
+import dev.tidepool.driver.Request;
+import dev.tidepool.driver.Route;
+import dev.tidepool.env.Role;
+import dev.tidepool.env.Scheduler;
+import dev.tidepool.rpc.Dispatcher;
+import dev.tidepool.rpc.Method;
+import dev.tidepool.rpc.Nothing;
+import dev.tidepool.rpc.Priority;
+import dev.tidepool.rpc.Rpc;
+import dev.tidepool.topology.NodeInfo;
+import dev.tidepool.wire.WireWriter;
+import dev.tidepool.wire.Writable;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finishes a shard's move from outside. Only its members drive a shard, so if the former ones cannot reach the new ones,
+ * none can serve. A read by a party that reaches both carries the state over, as it does for a volume.
+ */
+final class ShardCarrier {
+    private static final Method<Plea, Nothing> METHOD = new Method<Plea, Nothing>(
+                    72, "catalog.carry", in -> new Plea(in.upTo(Integer.MAX_VALUE)), Nothing::read)
+            .openTo(Role.READER);
+
+    /** For each read, and from its start to the shard's next. */
+    private static final long TURN_NS = 2 * Scheduler.SECOND;
+
+    /** Thousands of calls may wait for a shard that is simply down. */
+    private static final long PLEA_PAUSE_NS = 100 * Scheduler.MS;
+
+    private static final int SHARDS_AT_ONCE = 8;
+    private static final int HELPERS = 3;
+
+    private final Rpc rpc;
+    private final Contacts contacts;
+    private final Set<Integer> resting = new HashSet<>(0);
+    private @Nullable Driver driver;
+    private long nextPleaNs;
+
+    private record Plea(int shardKey) implements Writable {
+        @Override
+        public void write(WireWriter out) {
+            out.varint(shardKey);
+        }
+    }
+
+    ShardCarrier(Rpc rpc, Contacts contacts) {
+        this.rpc = rpc;
+        this.contacts = contacts;
+        nextPleaNs = rpc.scheduler().nowNs();
+    }
+
+    void serve(Dispatcher dispatcher) {
+        dispatcher.serve(METHOD, (plea, responder) -> carry(plea.shardKey()));
+    }
+
+    /** For a shard that cannot serve. This party may not know where it is, or be cut off too, so it asks a few nodes as well. */
+    void help(int shardKey) {
+        carry(shardKey);
+        long nowNs = rpc.scheduler().nowNs();
+        if (nowNs - nextPleaNs < 0) {
+            return;
+        }
+        nextPleaNs = nowNs + PLEA_PAUSE_NS;
+        List<NodeInfo> nodes = contacts.knownNodes();
+        for (int i = 0; i < HELPERS && !nodes.isEmpty(); i++) {
+            int node = nodes.get(rpc.random().nextInt(nodes.size())).id();
+            contacts.met(node);
+            rpc.tell(List.of(node), METHOD, Priority.BACKGROUND, new Plea(shardKey));
+        }
+    }
+
+    private void carry(int shardKey) {
+        if (!(contacts instanceof ShardMap map) || rpc.claims() != null) {
+            return;
+        }
+        Location location = map.locate(shardKey);
+        if (location == null || location.generation() == 0 || resting.size() == SHARDS_AT_ONCE) {
+            return;
+        }
+        int shard = shardKey % map.count();
+        if (resting.add(shard)) {
+            rpc.scheduler().after(TURN_NS, () -> resting.remove(shard));
+            if (driver == null) {
+                driver = new Driver(rpc, (route, priority) -> {});
+            }
+            var read = new Request(Transaction.READ, Priority.BACKGROUND, TURN_NS);
+            driver.submit(new Route(Shards.cellName(shard), location, null), read, outcome -> {});
+        }
+    }
+}

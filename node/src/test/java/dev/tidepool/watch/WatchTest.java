@@ -32,6 +32,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WatchTest {
     private static final int HOST = -7;
@@ -184,6 +186,28 @@ class WatchTest {
         replaceUnheard(1, 0);
         pool.within(Subscription.LEASE_NS, () -> deleted);
         assertThat(heard).containsExactly(FIRST);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 1_800_000_000_000_000L})
+    void aListenerThatComesAfterThatHearsOnlyTheNewVolume(long leastEpoch) {
+        replaceUnheard(leastEpoch, 0);
+        var news = new ArrayList<Object>();
+        watcher.watch("v0", new Watcher.Listener() {
+            @Override
+            public void changed(VolumeRecord record) {
+                news.add(record);
+            }
+
+            @Override
+            public void deleted() {
+                news.add("deleted");
+            }
+        });
+        pool.clock.runFor(Subscription.LEASE_NS);
+
+        assertThat(deleted).isTrue();
+        assertThat(news).containsExactly(new VolumeRecord(Math.max(3, leastEpoch), "s2", null));
     }
 
     @Test

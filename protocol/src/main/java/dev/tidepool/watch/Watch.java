@@ -12,7 +12,7 @@ import dev.tidepool.env.Scheduler;
 import dev.tidepool.watch.Notices.Notice;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -31,8 +31,8 @@ final class Watch {
     private static final long LEAST_REVIVED_EPOCH = 1_000_000;
 
     final String name;
-    final Set<Watcher.Listener> listeners = new LinkedHashSet<>(2);
 
+    private final Map<Watcher.Listener, Stage> listeners = new LinkedHashMap<>(2);
     private final Watcher watcher;
     private final Scheduler scheduler;
     private final Map<Notices.Round, Set<Integer>> voters = new HashMap<>(0);
@@ -47,15 +47,34 @@ final class Watch {
     /** A cell that has lost the name, and of which nobody says that it was deleted. */
     private long recoveredCell;
 
+    /** This watch may follow a volume that was deleted before a listener came, so only a later read speaks to that one. */
+    private enum Stage {
+        JOINED,
+        /** A read has begun since it joined. */
+        READING,
+        /** Such a read has found the volume that this watch follows. */
+        BOUND
+    }
+
     Watch(Watcher watcher, Scheduler scheduler, String name) {
         this.watcher = watcher;
         this.scheduler = scheduler;
         this.name = name;
     }
 
-    @Nullable
-    VolumeRecord record() {
-        return record;
+    void add(Watcher.Listener listener) {
+        listeners.putIfAbsent(listener, Stage.JOINED);
+        read();
+    }
+
+    void remove(Watcher.Listener listener) {
+        if (listeners.remove(listener) != null && listeners.isEmpty()) {
+            end();
+        }
+    }
+
+    void readBegins() {
+        listeners.replaceAll((listener, stage) -> stage == Stage.JOINED ? Stage.READING : stage);
     }
 
     List<Integer> members() {
@@ -107,11 +126,12 @@ final class Watch {
             }
             if (trouble != null) {
                 trouble = null;
-                tell(Watcher.Listener::hearsAgain);
+                tell(Stage.JOINED, Watcher.Listener::hearsAgain);
             }
             learn(answered.state().record());
+            bindReaders();
         } else if (outcome instanceof Outcome.NotApplied failed && failed.reason() == Outcome.Reason.GONE) {
-            endAsDeleted();
+            endAsDeleted(Stage.READING);
         } else {
             readLater(Objects.requireNonNull(outcome.reason()));
         }
@@ -120,7 +140,7 @@ final class Watch {
     /** The name has another cell: the volume was recovered, or it was deleted and this is another. */
     private void askWhatBecameOf(Location old, VolumeRecord successor) {
         if (successor.epoch() < LEAST_REVIVED_EPOCH) {
-            endAsDeleted();
+            endAsDeleted(Stage.BOUND);
             return;
         }
         watcher.lookUp(name, reply -> {
@@ -131,7 +151,7 @@ final class Watch {
             if (entries == null) {
                 readLater(reply.retryAfterNs() > 0 ? Outcome.Reason.OVERLOADED : Outcome.Reason.NO_MAJORITY);
             } else if (showsDeletion(entries.first())) {
-                endAsDeleted();
+                endAsDeleted(Stage.BOUND);
             } else {
                 askOldCell(old);
             }
@@ -156,7 +176,7 @@ final class Watch {
             CellState last = route.state();
             Outcome.Reason why = outcome.reason();
             if (last != null && last.deleted()) {
-                endAsDeleted();
+                endAsDeleted(Stage.BOUND);
             } else if (why == null || why == Outcome.Reason.GONE) {
                 recoveredCell = old.cell();
                 read();
@@ -166,9 +186,24 @@ final class Watch {
         });
     }
 
-    private void endAsDeleted() {
-        List<Watcher.Listener> told = List.copyOf(listeners);
+    private void bindReaders() {
+        for (Watcher.Listener listener : List.copyOf(listeners.keySet())) {
+            if (listeners.replace(listener, Stage.READING, Stage.BOUND)) {
+                listener.changed(Objects.requireNonNull(record));
+            }
+        }
+    }
+
+    /** Listeners at an earlier stage may have come for the name's next volume, and get a new watch. */
+    private void endAsDeleted(Stage least) {
+        List<Watcher.Listener> told = listenersFrom(least);
+        told.forEach(listeners::remove);
+        List<Watcher.Listener> later = listenersFrom(Stage.JOINED);
         end();
+        later.forEach(listener -> watcher.watch(name, listener));
+        if (trouble != null) {
+            later.forEach(Watcher.Listener::hearsAgain);
+        }
         told.forEach(Watcher.Listener::deleted);
     }
 
@@ -176,7 +211,7 @@ final class Watch {
         trouble = why;
         again.cancel();
         again = scheduler.after(READ_AGAIN_NS, this::read);
-        tell(listener -> listener.cannotHear(why));
+        tell(Stage.JOINED, listener -> listener.cannotHear(why));
     }
 
     void memberFellSilent() {
@@ -190,7 +225,7 @@ final class Watch {
         return trouble == null && record == null ? Outcome.Reason.NO_MAJORITY : trouble;
     }
 
-    void end() {
+    private void end() {
         ended = true;
         listeners.clear();
         cancelTimer();
@@ -211,15 +246,22 @@ final class Watch {
             voters.clear();
             cancelTimer();
         }
-        tell(listener -> listener.changed(decided));
+        tell(Stage.BOUND, listener -> listener.changed(decided));
     }
 
-    private void tell(Consumer<Watcher.Listener> news) {
-        for (Watcher.Listener listener : List.copyOf(listeners)) {
-            if (listeners.contains(listener)) {
+    private void tell(Stage least, Consumer<Watcher.Listener> news) {
+        for (Watcher.Listener listener : listenersFrom(least)) {
+            if (listeners.containsKey(listener)) {
                 news.accept(listener);
             }
         }
+    }
+
+    private List<Watcher.Listener> listenersFrom(Stage least) {
+        return listeners.entrySet().stream()
+                .filter(each -> each.getValue().compareTo(least) >= 0)
+                .map(Map.Entry::getKey)
+                .toList();
     }
 
     private void read() {

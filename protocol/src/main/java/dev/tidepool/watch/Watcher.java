@@ -60,7 +60,7 @@ public final class Watcher {
         this.id = rpc.random().nextLong();
     }
 
-    /** The listener first hears the newest record that is known: within this call, if the volume is watched already. */
+    /** The listener first hears the current record, from a read that begins after this call. */
     public void watch(String volume, Listener listener) {
         Watch watch = watches.get(Names.check("volume", volume));
         if (watch == null) {
@@ -69,19 +69,14 @@ public final class Watcher {
             }
             watch = new Watch(this, rpc.scheduler(), volume);
             watches.put(volume, watch);
-            read(watch);
         }
-        watch.listeners.add(listener);
-        VolumeRecord known = watch.record();
-        if (known != null) {
-            listener.changed(known);
-        }
+        watch.add(listener);
     }
 
     public void unwatch(String volume, Listener listener) {
         Watch watch = watches.get(volume);
-        if (watch != null && watch.listeners.remove(listener) && watch.listeners.isEmpty()) {
-            watch.end();
+        if (watch != null) {
+            watch.remove(listener);
         }
     }
 
@@ -130,6 +125,7 @@ public final class Watcher {
             Watch watch = each.next();
             if (reading.add(watch)) {
                 each.remove();
+                watch.readBegins();
                 volumes.submit(watch.name, Request.of(Transaction.READ, READ_TIMEOUT_NS), outcome -> {
                     reading.remove(watch);
                     watch.heard(outcome);

@@ -17,6 +17,7 @@ final class WaitingWatch implements Watcher.Listener {
     private final Consumer<Answer> done;
     private Scheduler.Timer timer = () -> {};
     private boolean ended;
+    private boolean heard;
 
     WaitingWatch(Watcher watcher, Order.Watch order, Consumer<Answer> done) {
         this.watcher = watcher;
@@ -33,12 +34,14 @@ final class WaitingWatch implements Watcher.Listener {
     void endWithoutNews() {
         if (!ended) {
             Outcome.Reason trouble = watcher.trouble(order.volume());
+            trouble = trouble == null && !heard ? Outcome.Reason.NO_MAJORITY : trouble;
             end(trouble == null ? new Answer(Code.OK, Answer.reply(Code.OK).build()) : Answer.notApplied(trouble));
         }
     }
 
     @Override
     public void changed(VolumeRecord record) {
+        heard = true;
         if (record.epoch() > order.epoch()) {
             end(Answer.of(new Result(Verdict.OK, record, List.of())));
         }

@@ -96,6 +96,21 @@ class HandoverTest {
     }
 
     @Test
+    void alsoIfTheNewMembersCannotHearOfTheMove() {
+        List<Integer> former = shard().nodes();
+        pool.network.cut(former::contains, to -> pool.running.containsKey(to) && !former.contains(to));
+        var move = new HalfMove(pool, pool.newest(shard().cell()));
+        pool.clock.runFor(30 * SECOND);
+        assertThat(move.installed()).isZero();
+
+        var creator =
+                new Creator(pool.client, pool.at(former.get(0)).node().roster().view());
+        Creation creation = pool.await(done -> creator.create(new NewVolume("new", "s0", "s1"), done));
+
+        assertThat(creation.route()).as("the new volume: %s", creation).isNotNull();
+    }
+
+    @Test
     void soIsAClientThatHasNoRoster() {
         new HalfMove(pool, pool.newest(shard().cell()));
         pool.clock.runFor(30 * SECOND);

@@ -119,7 +119,12 @@ final class ShardCall<Q extends Writable, R extends Writable> implements Rpc.Lis
     public void answered(int node, Routed<R> reply) {
         if (reply.answer() != null) {
             finish(reply.answer());
-        } else if (!members.containsAll(reply.members())) {
+            return;
+        }
+        if (members.contains(node)) {
+            helpIfStuck(); // Former and new members that do not hear each other each point to the others.
+        }
+        if (!members.containsAll(reply.members())) {
             // Only the first redirect is followed at once, or two nodes with stale rosters could bounce it for ever.
             boolean first = members.isEmpty();
             members = reply.members();
@@ -140,8 +145,12 @@ final class ShardCall<Q extends Writable, R extends Writable> implements Rpc.Lis
 
     @Override
     public void unable(int node, long retryAfterNs) {
+        quietUntilNs.put(node, rpc.scheduler().nowNs() + retryAfterNs);
+        helpIfStuck();
+    }
+
+    private void helpIfStuck() {
         long nowNs = rpc.scheduler().nowNs();
-        quietUntilNs.put(node, nowNs + retryAfterNs);
         if (nowNs - helpedAtNs >= HELP_EVERY_NS) {
             helpedAtNs = nowNs;
             carrier.help(question.shardKey());

@@ -137,19 +137,14 @@ Each page says what was tried.
 | [slow-after-flood](bugs/slow-after-flood.md) | Some operations still wait for seconds after a flood |
 | [storm-repair-slows-clients](bugs/storm-repair-slows-clients.md) | The repair of two deaths in a storm slows clients too much |
 
-### Open, with no fix tried (17)
+### Open, with no fix tried (12)
 
 | page | bug |
 | --- | --- |
-| [cell-counts-lag](bugs/cell-counts-lag.md) | The metrics' counts of cells can be late or wrong |
-| [drain-passes-emptied-cell](bugs/drain-passes-emptied-cell.md) | A drain passes the members of a cell that all run on empty folders |
 | [full-member-stops-growth](bugs/full-member-stops-growth.md) | One full member stops the growth of all its volumes |
 | [handshakes-share-a-thread](bugs/handshakes-share-a-thread.md) | TLS handshakes share the gateway's one thread |
 | [key-marks-run-out](bugs/key-marks-run-out.md) | The marks of a volume's keys can run out |
-| [keyed-create-fails-on-half-deleted](bugs/keyed-create-fails-on-half-deleted.md) | A keyed creation of a half-deleted name ends as unknown |
-| [late-create-revives-volume](bugs/late-create-revives-volume.md) | A late `create` with no key brings a deleted volume back |
 | [lost-ticks-void-a-zone](bugs/lost-ticks-void-a-zone.md) | Disks that lose their last syncs void an idle zone |
-| [moving-shard-waits-for-heal](bugs/moving-shard-waits-for-heal.md) | A catalog shard whose move is cut takes no writes |
 | [operator-token-not-revocable](bugs/operator-token-not-revocable.md) | An operator's or monitor's token cannot be revoked |
 | [reader-needs-members-to-meet](bugs/reader-needs-members-to-meet.md) | A reader can need the members to reach each other |
 | [rebooted-members-defer-attaches](bugs/rebooted-members-defer-attaches.md) | Rebooted members defer attaches until they reach three nodes (open) |
@@ -159,7 +154,7 @@ Each page says what was tried.
 | [stolen-credential-lives-on](bugs/stolen-credential-lives-on.md) | Expiry does not always end a stolen credential |
 | [unexplained-on-the-fleet](bugs/unexplained-on-the-fleet.md) | Three results on the fleet were never explained |
 
-### Fixed in part (21)
+### Fixed in part (23)
 
 Each page says what is left.
 
@@ -167,6 +162,8 @@ Each page says what is left.
 | --- | --- |
 | [attach-passes-in-doubt](bugs/attach-passes-in-doubt.md) | An attach of an unknown server passed when too few nodes could deny it |
 | [back-restarts-unheard-nodes-at-once](bugs/back-restarts-unheard-nodes-at-once.md) | `rollout --back` restarted at once all nodes that it could not hear |
+| [cell-counts-lag](bugs/cell-counts-lag.md) | The metrics' counts of cells can be late or wrong |
+| [late-create-revives-volume](bugs/late-create-revives-volume.md) | A late `create` with no key brings a deleted volume back |
 | [leftover-cells-hide-volumes](bugs/leftover-cells-hide-volumes.md) | Cells of an interrupted creation hid volumes from `remove --lost` and `what-if` |
 | [live-housekeeping-makes-copies](bugs/live-housekeeping-makes-copies.md) | A backup of running nodes, and a power cut, made good disks copies |
 | [old-command-revocation-loses](bugs/old-command-revocation-loses.md) | A revocation by a command of 0.5.0 lost to an earlier one |
@@ -187,7 +184,7 @@ Each page says what is left.
 | [up-starts-removed-nodes](bugs/up-starts-removed-nodes.md) | Removed nodes that started first granted promotes |
 | [watch-misses-deletion](bugs/watch-misses-deletion.md) | A watch followed the next volume of its name |
 
-### Fixed (150)
+### Fixed (154)
 
 | page | bug |
 | --- | --- |
@@ -223,6 +220,7 @@ Each page says what is left.
 | [dead-deleter-stalls-credentials](bugs/dead-deleter-stalls-credentials.md) | A deleter that died halfway left calls under a credential unanswered |
 | [dead-neighbours-fill-send-buffer](bugs/dead-neighbours-fill-send-buffer.md) | A dead rack on the same subnet filled an agent's send buffer |
 | [dead-promote-fails-each-node-once](bugs/dead-promote-fails-each-node-once.md) | A dead promote failed a short write once at each node |
+| [drain-passes-emptied-cell](bugs/drain-passes-emptied-cell.md) | A drain passed the members of a cell that all ran on empty folders |
 | [drain-returns-at-once](bugs/drain-returns-at-once.md) | A node that had just started passed for drained |
 | [drain-returns-too-soon](bugs/drain-returns-too-soon.md) | A drain ended before the new members had the state |
 | [drain-stuck-after-lost-packet](bugs/drain-stuck-after-lost-packet.md) | One lost datagram held up a later drain |
@@ -243,6 +241,7 @@ Each page says what is left.
 | [hint-hides-moved-cell](bugs/hint-hides-moved-cell.md) | A former member with a failed disk hid a moved cell |
 | [init-again-adds-removed-server](bugs/init-again-adds-removed-server.md) | A repeated `init` brought a removed server back |
 | [keyed-attach-404-not-binding](bugs/keyed-attach-404-not-binding.md) | A keyed attach's 404 did not bind its other tries |
+| [keyed-create-fails-on-half-deleted](bugs/keyed-create-fails-on-half-deleted.md) | A keyed creation of a half-deleted name ended as unknown |
 | [keyed-promote-fast-clock](bugs/keyed-promote-fast-clock.md) | The retry of a granted promote was refused if its key was ahead |
 | [keyed-refusal-changes-reason](bugs/keyed-refusal-changes-reason.md) | A retry turned `barred` into `condition_failed` |
 | [keyed-write-twice](bugs/keyed-write-twice.md) | A key from a fast clock was applied again when its time came |
@@ -260,8 +259,10 @@ Each page says what is left.
 | [mount-guard-refuses-subvolume](bugs/mount-guard-refuses-subvolume.md) | The guard against an unmounted disk refused a mounted subvolume |
 | [move-stuck-after-heal](bugs/move-stuck-after-heal.md) | A moving cell stayed dead for ten minutes after a cut |
 | [moved-volume-not-found](bugs/moved-volume-not-found.md) | A move was forgotten when all who knew of it restarted |
+| [moving-shard-waits-for-heal](bugs/moving-shard-waits-for-heal.md) | A catalog shard whose move was cut took no writes |
 | [name-with-two-addresses](bugs/name-with-two-addresses.md) | A host name with two addresses took a healthy cluster down |
 | [new-location-is-dead-end](bugs/new-location-is-dead-end.md) | A moving cell's new location was a dead end |
+| [new-watch-told-live-volume-deleted](bugs/new-watch-told-live-volume-deleted.md) | A new watch was told that a live volume was deleted |
 | [null-argument-stops-client](bugs/null-argument-stops-client.md) | One null argument stopped the whole client |
 | [old-copy-voids-real-folder](bugs/old-copy-voids-real-folder.md) | One start on an old copy voided the real folder |
 | [old-remove-fails-on-new-nodes](bugs/old-remove-fails-on-new-nodes.md) | `remove` of 0.5.0 reported a failure against nodes of 0.6.0 |

@@ -18,4 +18,4 @@ Clients did not feel that in a run with 200 requests a second: all were answered
 
 **Cost.** A rebooted node waits up to 10 s longer for a partner that says it is that late.
 
-**Test.** `CrowdingTest.renewalEndsThoughManyCellsNeedTheVoteOfOneSlowMachine`.
+**Test.** `CrowdingTest.renewalEndsThoughManyCellsNeedTheVoteOfOneSlowMachine`, whose last check is an expected failure.

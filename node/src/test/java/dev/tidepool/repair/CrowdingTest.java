@@ -87,7 +87,12 @@ class CrowdingTest {
     @Test
     void renewalEndsThoughManyCellsNeedTheVoteOfOneSlowMachine() {
         CrowdedPool crowd = new CrowdedPool(21, 144, 12_000, 4, SLOW_MESSAGE_NS).slowOneCore(4);
-        assertThat(crowd.rebootAZone(110 * SECOND).ended()).isTrue();
+        CrowdedPool.Course course = crowd.rebootAZone(110 * SECOND);
+        assertThat(course.ended()).isTrue();
+        KnownBug.expect(
+                "slow-machine-stalls-renewal",
+                "taken for dead",
+                () -> assertThat(course.takenForDead()).as("taken for dead").isZero());
     }
 
     @Test

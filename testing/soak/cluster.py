@@ -32,6 +32,8 @@ def shell(*words: object, given: str | None = None) -> None:
 
 
 class Cluster:
+    zones = 1
+
     def __init__(self, work: Path) -> None:
         self.work = work
         self.running: dict[str, subprocess.Popen[bytes]] = {}
@@ -56,9 +58,10 @@ class Cluster:
 
     def found(self) -> None:
         nodes, servers = self.work / "nodes.csv", self.work / "servers.csv"
-        rows = [f"{n},z,r{i % 3},m{i},{address(n)}:{PORT}\n" for i, n in enumerate(NODES)]
+        rows = [f"{n},z{i % self.zones},r{i % 3},m{i},{address(n)}:{PORT}\n" for i, n in enumerate(NODES)]
         nodes.write_text("node,zone,rack,machine,address\n" + "".join(rows))
-        servers.write_text("server,zone,rack\n" + "".join(f"{s},z,r{i % 3}\n" for i, s in enumerate(SERVERS)))
+        rows = [f"{s},z{i % self.zones},r{i % 3}\n" for i, s in enumerate(SERVERS)]
+        servers.write_text("server,zone,rack\n" + "".join(rows))
         self.require("init", nodes, "--max-volumes", 20000, "--no-wait")
         for node in NODES:
             (self.work / node).mkdir()
@@ -234,4 +237,23 @@ class Cluster:
     def _unmount(self, node: str) -> None:
         """The machine goes down, and its mark with it."""
         shell("umount", self.work / node)
+        shutil.rmtree(f"/dev/shm/{node}-marks", ignore_errors=True)
+
+
+class ZonesOnFolders(Cluster):
+    """Each rack is a zone, and the disks are plain folders. A power cut then takes only the mark."""
+
+    zones = 3
+
+    def fail_disk(self, node: str) -> None:
+        """A folder cannot be made to lose what was not synced."""
+
+    def _format(self, node: str) -> None:
+        shutil.rmtree(self.work / node)
+        (self.work / node).mkdir()
+
+    def _mount(self, image: str, node: str) -> None:
+        """The folder is there all the time."""
+
+    def _unmount(self, node: str) -> None:
         shutil.rmtree(f"/dev/shm/{node}-marks", ignore_errors=True)

@@ -38,6 +38,8 @@ class Nemesis:
         rounds += [self._one_node, self._mixed, self._mixed, self._mixed, self._old_disk, self._wipes]
         rounds += [self._bad_disks, self._damaged_disk, self._restored_folder, self._restored_cluster, self._one_rack]
         rounds += [self._late_packets]
+        if self.cluster.zones > 1:
+            rounds = [self._one_zone, self._mixed, self._drain, self._wipes]
         if wanted := os.environ.get("SOAK_ROUNDS"):
             rounds = [getattr(self, f"_{name}") for name in wanted.split()]
         end = self.history.now() + seconds
@@ -283,6 +285,17 @@ class Nemesis:
         self.history.note(f"  switch dies: {' '.join(rack)}")
         self._isolate(rack)
         self._harmless("one rack is down", 14)
+
+    def _one_zone(self) -> None:
+        """A zone is cut off, perhaps without power, and other faults come before it is back."""
+        zone = self.chance.choice(RACKS)
+        self.history.note(f"  a zone is cut off: {' '.join(zone)}")
+        self._isolate(zone)
+        self._wait(1, 4)
+        if self.chance.random() < 0.5:
+            self._go_down(zone)
+            self._start(zone)
+        self._mixed()
 
     def _mixed(self) -> None:
         for _ in range(self.chance.randint(4, 7)):

@@ -1,9 +1,10 @@
 """Usage: soak.py SEED MINUTES FOLDER. Started by `run`, as the first process of its namespaces."""
 
+import os
 import sys
 from pathlib import Path
 
-from cluster import Cluster
+from cluster import Cluster, ZonesOnFolders
 from history import History
 from interfaces import INTERFACES
 from nemesis import Nemesis
@@ -12,7 +13,7 @@ from workload import AGENTS, Workload
 
 def main(seed: int, minutes: float, work: Path) -> None:
     history = History(work / "history.jsonl")
-    cluster = Cluster(work)
+    cluster = ZonesOnFolders(work) if os.environ.get("SOAK_ZONES") else Cluster(work)
     cluster.found()
     for agent in AGENTS:
         cluster.start(agent)

@@ -55,5 +55,5 @@ No node exited. On full nodes, the command of 0.3.0 had its promote and read ans
 
 ## Left
 
-- Cells are not moved off a full node. Former members keep their rows for a while, so it would help late, and it could fill the others.
+- Cells were not moved off a full node, for fear of filling the others. [They now are](bugs/full-member-stops-growth.md).
 - No file is kept in reserve to delete when something else fills the disk.

@@ -29,6 +29,7 @@ import dev.tidepool.repair.reconfigure.CellDriver;
 import dev.tidepool.repair.reconfigure.LocationPublisher;
 import dev.tidepool.repair.reconfigure.Reconfigurer;
 import dev.tidepool.repair.reconfigure.Republisher;
+import dev.tidepool.repair.reconfigure.Shedding;
 import dev.tidepool.repair.schedule.Pacer;
 import dev.tidepool.repair.schedule.RepairQueue;
 import dev.tidepool.repair.schedule.RepairScheduler;
@@ -70,6 +71,7 @@ public final class Repair {
     private final ReplicaScanner scanner;
     private final Handover handover;
     private final Reconfigurer reconfigurer;
+    private final Shedding shedding;
     private final ReplicaGc replicaGc;
     private final OrphanSeatGc orphans;
     private final Leftovers leftovers;
@@ -116,6 +118,7 @@ public final class Repair {
         var missedSwaps = new MissedSwaps(rpc, replicas, links);
         reconfigurer = new Reconfigurer(
                 rpc, cluster, planner, queue, links, driver, locations, scanner::isSetAside, missedSwaps::suspect);
+        shedding = new Shedding(replicas, rpc, dispatcher, cluster, planner, reconfigurer, queue, pacer);
         replicaGc = new ReplicaGc(replicas, driver, links, reconfigurer, locations, queue, catalog.client(), scheduler);
         orphans = new OrphanSeatGc(replicas, rpc, ownRoster);
         handover = new Handover(
@@ -305,6 +308,7 @@ public final class Repair {
                 case MEND_NO_SLACK, MEND_TWO, MEND_ONE, MEND_IN_DOUBT, DRAIN ->
                     seat != null && reconfigurer.mend(task, state, done);
                 case FOLLOW, REBALANCE -> seat != null && !state.deleted() && reconfigurer.move(state, done);
+                case SHED -> seat != null && shedding.start(state, done);
                 case RENEW -> seat != null && reconfigurer.renew(state, done);
                 // The swap renews all members, so whichever comes first leaves nothing for the others to do.
                 case RESTORE_SHORTCUTS ->

@@ -26,11 +26,11 @@ import dev.tidepool.member.Limits;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.store.Table;
-import dev.tidepool.testing.KnownBug;
 import dev.tidepool.wire.Bytes;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -181,8 +181,40 @@ class FullNodesTest {
         pool.run(0, put(1, 2_000));
         pool.clock.runFor(SECOND);
         Outcome outcome = pool.run(0, put(1, 4_000));
-        KnownBug.expect(
-                "full-member-stops-growth", "FULL", () -> assertThat(outcome).isInstanceOf(Outcome.Answered.class));
+        assertThat(outcome).isInstanceOf(Outcome.Answered.class);
+    }
+
+    @Test
+    void aSeatThatLeftAFullNodeDoesNotReturnToItsRow() {
+        var pool = new Pool(12, 12, 6, 1, 3);
+        int full = pool.members(0).get(0);
+        fill(pool, List.of(full), 88);
+        pool.within(60 * SECOND, () -> !pool.members(0).contains(full));
+        List<Integer> members = pool.members(0);
+        for (int look = 0; look < 120; look++) {
+            pool.clock.runFor(SECOND);
+            assertThat(pool.members(0)).isEqualTo(members);
+        }
+    }
+
+    @Test
+    void aFullNodeGivesSeatsOnlyToNodesWithPlentyOfRoom() {
+        var pool = new Pool(13, 9, 3, 1, 60);
+        int full = pool.id(0);
+        int roomy = pool.id(1);
+        List<Integer> low = pool.running.keySet().stream()
+                .filter(id -> id != full && id != roomy)
+                .toList();
+        LongSupplier seatsOfLow =
+                () -> low.stream().mapToLong(id -> seats(pool, id)).sum();
+        long ofLow = seatsOfLow.getAsLong();
+        long ofRoomy = seats(pool, roomy);
+        fill(pool, low, 72);
+        fill(pool, List.of(full), 200);
+        pool.clock.runFor(200 * SECOND);
+
+        assertThat(seats(pool, roomy)).isGreaterThan(ofRoomy);
+        assertThat(seatsOfLow.getAsLong()).isEqualTo(ofLow);
     }
 
     @Test
@@ -229,6 +261,10 @@ class FullNodesTest {
                 .filteredOn(node -> node.shortage() != null)
                 .map(node -> node.node() + " " + node.condition() + ": " + node.shortage())
                 .containsExactly("n1 UP: low on disk space", "n2 FULL: short of disk space, and refuses growth");
+    }
+
+    private static long seats(Pool pool, int node) {
+        return pool.at(node).node().repair().census().seats();
     }
 
     /** Gives the nodes disks of which their rows take this share. */

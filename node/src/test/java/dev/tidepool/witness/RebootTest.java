@@ -144,6 +144,23 @@ class RebootTest extends DiskStories {
                 () -> assertThat(zone).as("disks found old").noneMatch(node -> finding(node) == Finding.OLD));
     }
 
+    /** To every node this is the story above, but for a write after the last ticks that the witnesses heard. */
+    @Test
+    void forgivingThoseTicksWouldLoseAWrite() {
+        pool = new Pool(3, 36, 12, 3, 30);
+        pool.clock.runFor(5 * SECOND);
+        List<Integer> zone = zone("z0");
+        assertThat(zone).containsAll(pool.members(0));
+        image(zone);
+        pool.clock.runFor(600 * MS);
+        pool.network.cut(zone::contains, node -> node > 0 && !zone.contains(node));
+        write(0);
+        pool.clock.runFor(10 * MS); // Or the write's last packets would reach the restarted nodes.
+        restore(zone, false);
+        pool.network.heal();
+        assertNeverStaleFor(20 * SECOND);
+    }
+
     /** Repair offers them seats in each boot, which no quorum can decide. */
     @ParameterizedTest
     @ValueSource(ints = {6, 70})

@@ -37,6 +37,7 @@ public final class Limits {
     private long calmBelowBytes = Long.MAX_VALUE;
 
     private @Nullable Shortage shortage;
+    private Runnable whileFull = () -> {};
 
     public Limits(Store store) {
         this.store = store;
@@ -63,6 +64,19 @@ public final class Limits {
                 ? 0
                 : Math.min(memoryCapacityBytes, diskCapacityBytes) / 100 * calmPercent;
         shortage = shortage();
+        if (refusesGrowth()) {
+            whileFull.run();
+        }
+    }
+
+    /** The listener hears of each measurement that finds the node full. */
+    public void whileFull(Runnable listener) {
+        whileFull = listener;
+    }
+
+    /** How many more bytes of rows the node can take with no warning. */
+    public long ampleBytes() {
+        return Math.max(0, calmBelowBytes - store.heapBytes());
     }
 
     /** Null while there is none, which takes one comparison to find. */

@@ -1,6 +1,7 @@
 package dev.tidepool.repair.detect;
 
 import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Seat;
 import dev.tidepool.repair.detect.ClusterView.SeatHealth;
 import dev.tidepool.repair.schedule.RepairTask;
 import dev.tidepool.roster.RosterView;
@@ -67,6 +68,9 @@ public final class Planner {
         IntPredicate allowed = welcome.or(members::contains);
         List<Integer> unwelcome =
                 best.stream().filter(node -> !allowed.test(node)).toList();
+        if (best.stream().allMatch(node -> members.contains(node) || unwelcome.contains(node))) {
+            return null; // Their stand-ins are seated, and may have been chosen for having more room.
+        }
         if (!unwelcome.isEmpty()) {
             best = view.placement().replace(state.cell(), primary, secondary, best, unwelcome, allowed);
         }
@@ -77,6 +81,23 @@ public final class Planner {
         }
         // Silent members are left behind only for a better shape, as when a copy has left their rack.
         return held.isEmpty() || view.placement().isBetter(primary, secondary, plan.nodes(), members) ? plan : null;
+    }
+
+    /** Replaces one member of a whole cell, if some welcome node can. */
+    public @Nullable Plan without(int member, CellState state, ClusterView view, IntPredicate welcome) {
+        if (new RepairNeed(state, view).nodes(SeatHealth.HEALTHY).size() < Seat.PER_CELL) {
+            return null;
+        }
+        List<Integer> members = state.membership().nodes();
+        List<Integer> nodes = view.placement()
+                .replace(
+                        state.cell(),
+                        primary(state),
+                        secondary(state),
+                        members,
+                        List.of(member),
+                        welcome.and(node -> node != member));
+        return nodes.equals(members) ? null : Plan.of(state, nodes, List.of(), false);
     }
 
     /** Members that stay keep their positions, so the cell mostly keeps its driver, who counts it in the census. */

@@ -111,8 +111,19 @@ public final class Reconfigurer {
     /** Takes the cell to where a new one would be placed. */
     public boolean move(CellState state, Runnable done) {
         Plan plan = planner.move(state, cluster.now(), this::hasRoom);
-        Runnable again = () -> queue.add(RepairTask.FOLLOW, state.cell());
+        Runnable again = () -> {
+            if (plan == null || plan.asksOnly(this::hasRoom)) {
+                queue.add(RepairTask.FOLLOW, state.cell());
+            } else {
+                // Later the notice has run out, and it would ask the same full node.
+                queue.retry(RepairTask.FOLLOW, state.cell());
+            }
+        };
         return plan != null && swap(state, new RepairNeed(state, cluster.now()), plan, done, again);
+    }
+
+    boolean tryOnce(CellState state, Plan plan, Runnable done) {
+        return swap(state, new RepairNeed(state, cluster.now()), plan, done, () -> {});
     }
 
     /** Gives every member that answers a new seat, and so all that need one. The scrub repeats it if it fails. */

@@ -307,8 +307,12 @@ public final class Repair {
             return switch (task) {
                 case MEND_NO_SLACK, MEND_TWO, MEND_ONE, MEND_IN_DOUBT, DRAIN ->
                     seat != null && reconfigurer.mend(task, state, done);
-                case FOLLOW, REBALANCE -> seat != null && !state.deleted() && reconfigurer.move(state, done);
-                case SHED -> seat != null && shedding.start(state, done);
+                case FOLLOW, REBALANCE ->
+                    seat != null
+                            && !state.deleted()
+                            && (task == RepairTask.REBALANCE && shedding.mustLeave(state)
+                                    ? shedding.start(state, done)
+                                    : reconfigurer.move(state, done));
                 case RENEW -> seat != null && reconfigurer.renew(state, done);
                 // The swap renews all members, so whichever comes first leaves nothing for the others to do.
                 case RESTORE_SHORTCUTS ->

@@ -106,30 +106,28 @@ public final class Shedding {
 
     private void consider(Replica replica) {
         CellState state = replica.state();
-        if (state != null && replica.seat(replicas.node()) != null && isWorthMoving(state)) {
-            queue.add(RepairTask.SHED, state.cell());
+        if (state != null && replica.seat(replicas.node()) != null && mustLeave(state)) {
+            queue.add(RepairTask.REBALANCE, state.cell());
         }
     }
 
     /** The cluster's own cells grow on a full node too. */
-    private static boolean isWorthMoving(CellState state) {
-        return !state.isSystem() && !state.deleted();
+    public boolean mustLeave(CellState state) {
+        return limits.refusesGrowth() && !state.isSystem() && !state.deleted();
     }
 
     /** Returns false if it starts nothing, and otherwise runs {@code done} once, later. The next pass tries again. */
     public boolean start(CellState state, Runnable done) {
         long bytes = ROW_BYTES + Growth.bytes(state);
-        Plan plan = limits.refusesGrowth() && isWorthMoving(state)
-                ? planner.without(
-                        replicas.node(), state, cluster.now(), node -> allowances.getOrDefault(node, bytes) >= bytes)
-                : null;
+        Plan plan = planner.without(
+                replicas.node(), state, cluster.now(), node -> allowances.getOrDefault(node, bytes) >= bytes);
         if (plan == null) {
             return false;
         }
         int newcomer = plan.asked().get(0);
         if (!allowances.containsKey(newcomer)) {
             askForRoom(newcomer);
-            queue.retry(RepairTask.SHED, state.cell());
+            queue.retry(RepairTask.REBALANCE, state.cell());
             return false;
         }
         allowances.merge(newcomer, -bytes, Long::sum);

@@ -65,7 +65,7 @@ public final class Pacer {
         return switch (task) {
             case MEND_NO_SLACK, MEND_TWO, MEND_ONE, MEND_IN_DOUBT -> 0;
             case DRAIN, HAND_OVER, FOLLOW_UP, RENEW -> mending.leftNs();
-            case LOOK_UP, ABANDONED, FOLLOW, REBALANCE, SHED, RETIRE, SCRUB, RESTORE_SHORTCUTS -> chores.leftNs();
+            case LOOK_UP, ABANDONED, FOLLOW, REBALANCE, RETIRE, SCRUB, RESTORE_SHORTCUTS -> chores.leftNs();
         };
     }
 

@@ -21,10 +21,8 @@ public enum RepairTask {
     RENEW(1),
     /** The copies have moved. */
     FOLLOW(1),
-    /** The usable nodes have changed. */
+    /** The usable nodes have changed, or this one is full. */
     REBALANCE(1),
-    /** This node is full. */
-    SHED(1),
     /** The cell has no quorum, or cannot be mended. That is no trouble if the catalog shows it to be a leftover. */
     LOOK_UP(0.4),
     /** Its creator has given the cell up, which the catalog has to confirm. */
@@ -73,16 +71,7 @@ public enum RepairTask {
 
     long delayNs(RepairSettings settings) {
         return switch (this) {
-            case MEND_NO_SLACK,
-                    MEND_TWO,
-                    MEND_ONE,
-                    DRAIN,
-                    RENEW,
-                    REBALANCE,
-                    SHED,
-                    ABANDONED,
-                    SCRUB,
-                    RESTORE_SHORTCUTS -> 0;
+            case MEND_NO_SLACK, MEND_TWO, MEND_ONE, DRAIN, RENEW, REBALANCE, ABANDONED, SCRUB, RESTORE_SHORTCUTS -> 0;
             case MEND_IN_DOUBT -> 2 * Scheduler.SECOND;
             // Longer than a swap takes, so that none under way is fenced.
             case HAND_OVER, FOLLOW_UP -> 5 * Scheduler.SECOND;

@@ -13,6 +13,6 @@
 - Files are set aside oldest first, and `store.id` last, so that a crash in between leaves a log with no beginning.
 
 **Cost.** Two `stat` calls for each sync, and one for each segment when a name in the folder has just changed. A log that only 0.5.0 or an earlier release has written has no copy of the file.
-If it loses both the file and its mark, the node refuses to start.
+If it loses both the file and its mark, the node [needs an operator's word](upgrade-refuses-log-without-store-id.md).
 
 **Test.** `DiskStoreTest.whatIsConfirmedAfterFilesWereDeletedIsThereAtTheNextStart`, and `VerdictTest.aLogOutlivesItsIdentityFile`.

@@ -11,11 +11,14 @@ import dev.tidepool.env.Scheduler;
 import dev.tidepool.testing.SimDisk;
 import dev.tidepool.testing.SimScheduler;
 import dev.tidepool.testing.SimStorage;
+import dev.tidepool.wire.WireWriter;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -179,6 +182,39 @@ class VerdictTest {
                 rebooted ? DiskVerdict.NO_MARK : DiskVerdict.WHOLE, rebooted ? Standing.SUSPECT : Standing.CURRENT);
         assertThat(store.get(REPLICAS, 1)).isNotNull();
         assertThat(disk.snapshot().get(Identity.FILE)).isEqualTo(identity);
+    }
+
+    @Test
+    void anEarlierReleasesLogWithNoIdentityFileAndNoMarkOpensOnTheOperatorsWord() {
+        save(1);
+        process.kill();
+        Disk raw = disk.attach(time.party());
+        var log = new LogReader(
+                Objects.requireNonNull(new LogFiles(raw).identity()).logId(),
+                new Tables(new SplittableRandom(1)),
+                List.of());
+        log.read(new LogFiles(raw));
+        var removal = new WireWriter();
+        Tables.encode(removal, Tables.OWN, Identity.KEY, null);
+        long end = log.end().position();
+        raw.write("segment-99", 0, new SegmentHeader(log.end(), log.base(), end).encode(log.logId()));
+        raw.write(
+                "segment-99",
+                SegmentHeader.BYTES,
+                Frame.of(log.logId(), log.end(), 1, end, removal).bytes());
+        raw.syncNow();
+        var files = disk.snapshot();
+        files.remove(Identity.FILE);
+        files.put("store.of-0000000000000002-1", new byte[0]);
+        disk.restore(files);
+        storage.mark().lose();
+
+        String word = "store.of-0000000000000001-1";
+        assertThatThrownBy(() -> storage.open(time.party())).hasMessageContaining(word);
+        files.put(word, new byte[0]);
+        disk.restore(files);
+        restartFinds(DiskVerdict.NO_MARK, Standing.SUSPECT);
+        assertThat(store.get(REPLICAS, 1)).isNotNull();
     }
 
     @Test

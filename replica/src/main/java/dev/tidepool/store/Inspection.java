@@ -33,7 +33,7 @@ record Inspection(DiskVerdict verdict, LogReader log, List<String> earlierFiles,
             }
             if (verdict.keepsData()) {
                 if (identity == null) {
-                    requireOwner(log, verdict, cluster, node);
+                    requireOwner(log, verdict, files, cluster, node);
                     begin(disk, files.identityFile(), new Identity(cluster, node, logId));
                 }
                 // With no mark to say where the log ends, what cannot be read may be its last syncs.
@@ -61,15 +61,16 @@ record Inspection(DiskVerdict verdict, LogReader log, List<String> earlierFiles,
         disk.syncNow();
     }
 
-    /** For a log whose identity file is missing or damaged. */
-    private static void requireOwner(LogReader log, DiskVerdict verdict, long cluster, int node) {
+    /** For a log whose identity file is missing or damaged. No row of a release before 0.6.0 names the cluster. */
+    private static void requireOwner(LogReader log, DiskVerdict verdict, LogFiles files, long cluster, int node) {
         Identity own = Identity.in(log.tables());
+        String operatorsWord = String.format("store.of-%016x-%s", cluster, node);
         if (own != null) {
             own.requireOwner(cluster, node);
-        } else if (!verdict.agreesWithMark()) {
+        } else if (!verdict.agreesWithMark() && !files.names.contains(operatorsWord)) {
             throw new DiskException("the data folder has a whole log, but " + Identity.FILE + " is missing or damaged,"
-                    + " and nothing else says whose log it is: put that file back from any copy of this folder, or use"
-                    + " an empty folder");
+                    + " and nothing else says whose log it is. If it is this node's, in this cluster, create an empty"
+                    + " file named " + operatorsWord + " in the folder. Otherwise use another folder");
         }
     }
 

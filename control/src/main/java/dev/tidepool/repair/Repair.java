@@ -294,6 +294,11 @@ public final class Repair {
             return replicas.quarantine().call(cell, () -> startOn(cell, task, done), false);
         }
 
+        private boolean move(RepairTask task, CellState state, Runnable done) {
+            boolean leaves = task == RepairTask.REBALANCE && shedding.mustLeave(state);
+            return leaves ? shedding.start(state, done) : reconfigurer.move(state, done);
+        }
+
         private boolean startOn(long cell, RepairTask task, Runnable done) {
             Replica replica = replicas.get(cell);
             CellState state = replica == null ? null : replica.state();
@@ -307,12 +312,7 @@ public final class Repair {
             return switch (task) {
                 case MEND_NO_SLACK, MEND_TWO, MEND_ONE, MEND_IN_DOUBT, DRAIN ->
                     seat != null && reconfigurer.mend(task, state, done);
-                case FOLLOW, REBALANCE ->
-                    seat != null
-                            && !state.deleted()
-                            && (task == RepairTask.REBALANCE && shedding.mustLeave(state)
-                                    ? shedding.start(state, done)
-                                    : reconfigurer.move(state, done));
+                case FOLLOW, REBALANCE -> seat != null && !state.deleted() && move(task, state, done);
                 case RENEW -> seat != null && reconfigurer.renew(state, done);
                 // The swap renews all members, so whichever comes first leaves nothing for the others to do.
                 case RESTORE_SHORTCUTS ->

@@ -110,6 +110,11 @@ public final class DiskStore implements AutoCloseable {
         return store;
     }
 
+    /** The task runs on the thread that syncs. A sync of the log's position may save the times of all other files too. */
+    public void beforeTimesAreSynced(Runnable task) {
+        disk.beforeTimesAreSynced(task);
+    }
+
     public SetAside setAside() {
         return disk.setAside;
     }

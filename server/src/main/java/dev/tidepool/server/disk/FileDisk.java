@@ -42,6 +42,7 @@ final class FileDisk implements Disk, AutoCloseable {
     private final WriteQueue writes;
     private final IdentityFile identity;
     private volatile boolean closed;
+    private volatile Runnable beforeTimesAreSynced = () -> {};
 
     FileDisk(Path folder, Executor loop, IntSupplier extraSyncMs) throws IOException {
         this.folder = folder;
@@ -123,6 +124,7 @@ final class FileDisk implements Disk, AutoCloseable {
     public void sync(long position, Done done) {
         Work work = () -> {
             syncLog();
+            beforeTimesAreSynced.run();
             // After the log, or a power cut could leave it ahead. Before the replies, or a restore could hide them.
             identity.notePosition(position);
         };
@@ -135,6 +137,10 @@ final class FileDisk implements Disk, AutoCloseable {
         if (failure != null) {
             throw failure;
         }
+    }
+
+    void beforeTimesAreSynced(Runnable task) {
+        beforeTimesAreSynced = task;
     }
 
     /** Call this once the store has opened, and so has checked or written the identity file. */

@@ -120,6 +120,17 @@ public final class FolderOrigin implements AutoCloseable {
         renewer.scheduleWithFixedDelay(() -> renew(false), RENEW_EVERY_MS, RENEW_EVERY_MS, TimeUnit.MILLISECONDS);
     }
 
+    /** Undoes what a tool has done to the files' times, before a sync can save that. It may wait for the disk. */
+    public void mendIfTouched() {
+        try {
+            if (started && (anyNoteWasTouched() || !touchedSegments().isEmpty())) {
+                renew(false);
+            }
+        } catch (IOException fileHasGone) {
+            // The next round looks again.
+        }
+    }
+
     /** While the node may go back to release 0.4.0, which takes a folder without its own note for a copy. */
     void keepNoteOf04(boolean keep) {
         mayGoBackTo04 = keep;
@@ -156,7 +167,7 @@ public final class FolderOrigin implements AutoCloseable {
         }
     }
 
-    private void renew(boolean sync) {
+    private synchronized void renew(boolean sync) {
         Path next = folder.resolve(FILE_NOTE + ".new");
         try {
             // While the node runs its files are its own, whatever touched them.

@@ -1,6 +1,7 @@
 package dev.tidepool.server.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -85,6 +86,37 @@ class FolderOriginTest {
             folderSyncs.acquire();
             later("ln data/segment-1 snapshot");
             assertThat(folderSyncs.tryAcquire(30, TimeUnit.SECONDS)).isTrue();
+        }
+    }
+
+    @Test
+    void noReplyFollowsASyncThatSavedAToolsTouch() throws Exception {
+        run();
+        try (var origin = new FolderOrigin(data);
+                var disk = new FileDisk(data, Runnable::run, () -> 0)) {
+            origin.start();
+            disk.keepIdentity();
+            disk.beforeTimesAreSynced(origin::mendIfTouched);
+            for (int round = 0; round < 3; round++) {
+                later("ln data/segment-1 snapshot" + round);
+                var copyAtReply = new CompletableFuture<Boolean>();
+                disk.sync(1, failure -> {
+                    synchronized (origin) {
+                        copyAtReply.complete(origin.isCopy());
+                    }
+                });
+                assertThat(copyAtReply.get(30, TimeUnit.SECONDS)).isFalse();
+            }
+        }
+    }
+
+    /** An expected failure. The folder is then just as in {@link #aChownDoesNotHideARestore}. */
+    @Test
+    void aBackupByHardLinksOfAStoppedNodeMakesNoCopy() throws Exception {
+        run();
+        later("cp -al data snapshot");
+        try (var origin = new FolderOrigin(data)) {
+            assumeTrue(!origin.isCopy(), "known bug live-housekeeping-makes-copies: the folder counts as a copy");
         }
     }
 

@@ -118,7 +118,7 @@ public final class Shedding {
 
     /** Returns false if it starts nothing, and otherwise runs {@code done} once, later. The next pass tries again. */
     public boolean start(CellState state, Runnable done) {
-        long bytes = ROW_BYTES + Growth.bytes(state);
+        long bytes = (long) ROW_BYTES + Growth.bytes(state);
         Plan plan = planner.without(
                 replicas.node(), state, cluster.now(), node -> allowances.getOrDefault(node, bytes) >= bytes);
         if (plan == null) {

@@ -117,12 +117,13 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 
 Models found them all. Each page says which part was under test. The [README](../README.md#known-issues) describes the open ones for users.
 
-### Argued to be impossible to fix (4)
+### Argued to be impossible to fix (5)
 
 Each page has the argument. A second model tried to refute all but that about old releases.
 
 | page | bug |
 | --- | --- |
+| [lost-ticks-void-a-zone](bugs/lost-ticks-void-a-zone.md) | Disks that lose their last syncs void an idle zone |
 | [old-release-keeps-its-faults](bugs/old-release-keeps-its-faults.md) | Programs of an earlier release keep its faults |
 | [resumed-node-forgets-votes](bugs/resumed-node-forgets-votes.md) | A node that is resumed from a snapshot of its memory forgets its votes |
 | [two-old-disks](bugs/two-old-disks.md) | Two old disks in one cell give an epoch two primaries |
@@ -137,14 +138,12 @@ Each page says what was tried.
 | [slow-after-flood](bugs/slow-after-flood.md) | Some operations still wait for seconds after a flood |
 | [storm-repair-slows-clients](bugs/storm-repair-slows-clients.md) | The repair of two deaths in a storm slows clients too much |
 
-### Open, with no fix tried (12)
+### Open, with no fix tried (10)
 
 | page | bug |
 | --- | --- |
-| [full-member-stops-growth](bugs/full-member-stops-growth.md) | One full member stops the growth of all its volumes |
 | [handshakes-share-a-thread](bugs/handshakes-share-a-thread.md) | TLS handshakes share the gateway's one thread |
 | [key-marks-run-out](bugs/key-marks-run-out.md) | The marks of a volume's keys can run out |
-| [lost-ticks-void-a-zone](bugs/lost-ticks-void-a-zone.md) | Disks that lose their last syncs void an idle zone |
 | [operator-token-not-revocable](bugs/operator-token-not-revocable.md) | An operator's or monitor's token cannot be revoked |
 | [reader-needs-members-to-meet](bugs/reader-needs-members-to-meet.md) | A reader can need the members to reach each other |
 | [rebooted-members-defer-attaches](bugs/rebooted-members-defer-attaches.md) | Rebooted members defer attaches until they reach three nodes (open) |
@@ -154,7 +153,7 @@ Each page says what was tried.
 | [stolen-credential-lives-on](bugs/stolen-credential-lives-on.md) | Expiry does not always end a stolen credential |
 | [unexplained-on-the-fleet](bugs/unexplained-on-the-fleet.md) | Three results on the fleet were never explained |
 
-### Fixed in part (23)
+### Fixed in part (24)
 
 Each page says what is left.
 
@@ -163,6 +162,7 @@ Each page says what is left.
 | [attach-passes-in-doubt](bugs/attach-passes-in-doubt.md) | An attach of an unknown server passed when too few nodes could deny it |
 | [back-restarts-unheard-nodes-at-once](bugs/back-restarts-unheard-nodes-at-once.md) | `rollout --back` restarted at once all nodes that it could not hear |
 | [cell-counts-lag](bugs/cell-counts-lag.md) | The metrics' counts of cells can be late or wrong |
+| [full-member-stops-growth](bugs/full-member-stops-growth.md) | One full member stopped the growth of all its volumes |
 | [late-create-revives-volume](bugs/late-create-revives-volume.md) | A late `create` with no key brings a deleted volume back |
 | [leftover-cells-hide-volumes](bugs/leftover-cells-hide-volumes.md) | Cells of an interrupted creation hid volumes from `remove --lost` and `what-if` |
 | [live-housekeeping-makes-copies](bugs/live-housekeeping-makes-copies.md) | A backup of running nodes, and a power cut, made good disks copies |
@@ -184,7 +184,7 @@ Each page says what is left.
 | [up-starts-removed-nodes](bugs/up-starts-removed-nodes.md) | Removed nodes that started first granted promotes |
 | [watch-misses-deletion](bugs/watch-misses-deletion.md) | A watch followed the next volume of its name |
 
-### Fixed (154)
+### Fixed (155)
 
 | page | bug |
 | --- | --- |
@@ -328,6 +328,7 @@ Each page says what is left.
 | [up-breaks-on-reused-address](bugs/up-breaks-on-reused-address.md) | `up` and `down` failed after a successor took an address |
 | [up-says-ok-unfounded](bugs/up-says-ok-unfounded.md) | `up` exited 0 on a cluster that was never founded |
 | [upgrade-hold-misses-risen-level](bugs/upgrade-hold-misses-risen-level.md) | `upgrade hold` said that nodes could go back after the level had risen |
+| [upgrade-refuses-log-without-store-id](bugs/upgrade-refuses-log-without-store-id.md) | A whole log of 0.5.0 that lacked `store.id` could not be opened after a reboot |
 | [upgrade-rollout-blocks-itself](bugs/upgrade-rollout-blocks-itself.md) | An upgrade's own restarts blocked its rollout, and the way back |
 | [veto-hits-wrong-promote](bugs/veto-hits-wrong-promote.md) | A sound promote was refused for another caller's veto |
 | [waiting-zone-counts-as-healthy](bugs/waiting-zone-counts-as-healthy.md) | The metrics counted the cells of a zone that cast no vote as healthy |

@@ -42,5 +42,5 @@ work until it ends, so a reset buys no more than a plain request does.
 
 ## What is left
 
-Handshakes share the gateway's one thread, so a steady flood of them slows every caller of that node. That was not measured. A
+Handshakes now have [a thread of their own](bugs/handshakes-share-a-thread.md), so a flood of them slows only new connections. A
 node's votes are on another thread, and callers should know several nodes.

@@ -9,8 +9,10 @@
 **Fix.** After a start, `SharedDoubt` asks seven nodes whether they doubt a jump. If most of those that answer do, the node takes over their time and what is left of their hour. It never goes below the time that it had saved.
 One node's word is not enough, as a machine that was suspended sees a false jump.
 
-**What is left.** If most nodes restart together, none has seen the jump, and it counts at once.
+A node also saves its own doubt, so nodes that restart together keep it. Their time off counts toward the hour.
 
-**Cost.** Seven requests at a start.
+**What is left.** A jump while most nodes are off counts at once. They see just what they would after that long without power.
 
-**Test.** `SharedDoubtTest`. Its `soDoNodesThatRestartTogether` is an expected failure.
+**Cost.** Seven requests at a start, and a small write every 10 s during a doubt.
+
+**Test.** `SharedDoubtTest`.

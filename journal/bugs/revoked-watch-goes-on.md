@@ -6,8 +6,8 @@
 
 **Cause.** Access was checked when a request came, and a watch is answered up to a minute later.
 
-**Fix.** A member checks the credential before each notice. A gateway puts a server's token to the members again before it shows a record. A token that only expires during a watch still gets that one answer.
+**Fix.** A member checks the credential before each notice. A gateway puts a server's token to the members again before it shows a record. Any token is also checked again before the answer, as it may have expired, or its key been retired.
 
 **Cost.** One more round trip before a server's token hears of a change.
 
-**Tests.** `AgentCredentialTest.aWatchIsShownNothingOnceItsCredentialIsRevoked` and `AccessTest.aRevokedTokenGetsNoNewsFromItsWatchAndHoldsUpNoKey`.
+**Tests.** `AgentCredentialTest.aWatchIsShownNothingOnceItsCredentialIsRevoked` and `AccessTest.aRevokedTokenGetsNoNewsFromItsWatchAndHoldsUpNoKey` and `aTokenThatExpiresDuringItsWatchGetsNoNews`.

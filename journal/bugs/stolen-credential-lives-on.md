@@ -6,6 +6,9 @@
 
 **Cause.** A thief's request for a renewal is the same as the server's. Clocks that were set back look the same as fast clocks that were set right, and those must not lock every server out for good.
 
+Two tests in `ExpiryClockTest` show that no rule on a node can do both. One history is the other shifted by a year, the expiry too, and they need opposite answers.
+Only a credential that names the era of its issue could tell them apart. That needs a new form, which nodes of 0.5.0 do not read, and we did not build it.
+
 **What helps.** `credential revoke` ends a credential and all its renewals, by no clock. `--no-renew` issues one that ends.
 
 **Test.** `ExpiryClockTest.whatHasExpiredStaysSoForMoreThanAWeekOfSlowClocks`, an expected failure. The renewal has none, since nothing marks a copy as stolen.

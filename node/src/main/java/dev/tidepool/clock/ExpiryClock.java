@@ -20,10 +20,12 @@ public final class ExpiryClock implements ExpiryTime {
 
     private static final long US_PER_SECOND = 1_000_000;
 
-    /** The row of {@link Table#NODE} that holds the last known time, in seconds. */
+    /** The row of {@link Table#NODE} that holds the last known time, in seconds. During a doubt, its length and the machine's time follow. */
     private static final long ROW = 13;
 
     private static final long SAVE_EVERY_SECONDS = 600;
+
+    private static final long SAVE_DOUBT_EVERY_SECONDS = 10;
 
     private final Scheduler scheduler;
     private final LongSupplier clusterUs;
@@ -34,6 +36,7 @@ public final class ExpiryClock implements ExpiryTime {
     private final long savedAtStartSeconds;
     private boolean told;
     private boolean doubting;
+    private boolean savedDoubt;
     private long savedSeconds;
     private long offsetUs;
     private long agreedNs;
@@ -46,10 +49,24 @@ public final class ExpiryClock implements ExpiryTime {
         this.store = store;
         elapsed = new ElapsedSpan(store, scheduler.nowNs());
         byte[] row = store.get(Table.NODE, ROW);
-        savedSeconds = row == null ? 0 : new WireReader(row).varint();
+        var in = new WireReader(row == null ? new byte[1] : row);
+        savedSeconds = in.varint();
         savedAtStartSeconds = savedSeconds;
         offsetUs = savedSeconds * US_PER_SECOND - scheduler.nowNs() / 1_000;
+        savedDoubt = in.hasMore();
+        if (savedDoubt) {
+            resumeDoubt(in.varint(), in.int64());
+        }
         tick();
+    }
+
+    /** The time off counts toward the hour. If the machine's clock went back meanwhile, the jump may have been undone. */
+    private void resumeDoubt(long lastedUs, long savedAtUs) {
+        long offUs = ownUs.getAsLong() - savedAtUs;
+        if (offUs >= 0 && lastedUs + offUs < DOUBT_NS / 1_000) {
+            share(new SharedDoubt.Doubt(savedSeconds + offUs / US_PER_SECOND, (lastedUs + offUs) * 1_000));
+            doubting = true;
+        }
     }
 
     @Override
@@ -92,10 +109,21 @@ public final class ExpiryClock implements ExpiryTime {
         }
         long knownUs = offsetUs + nowNs / 1_000;
         nowSeconds = (told ? knownUs : Math.max(knownUs, ownUs.getAsLong())) / US_PER_SECOND;
-        if (told && Math.abs(nowSeconds - savedSeconds) >= SAVE_EVERY_SECONDS && store.fault() == null) {
-            savedSeconds = nowSeconds;
-            store.put(Table.NODE, ROW, new WireWriter().varint(savedSeconds).toArray());
+        boolean due = doubting != savedDoubt
+                || Math.abs(nowSeconds - savedSeconds) >= (doubting ? SAVE_DOUBT_EVERY_SECONDS : SAVE_EVERY_SECONDS);
+        if (told && due && store.fault() == null) {
+            save(nowNs);
         }
         scheduler.after(Scheduler.SECOND, this::tick);
+    }
+
+    private void save(long nowNs) {
+        savedSeconds = nowSeconds;
+        savedDoubt = doubting;
+        WireWriter out = new WireWriter().varint(savedSeconds);
+        if (doubting) {
+            out.varint((nowNs - agreedNs) / 1_000).int64(ownUs.getAsLong());
+        }
+        store.put(Table.NODE, ROW, out.toArray());
     }
 }

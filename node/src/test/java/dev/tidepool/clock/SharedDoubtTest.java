@@ -4,7 +4,6 @@ import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.repair.Pool;
-import dev.tidepool.testing.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -37,7 +36,6 @@ class SharedDoubtTest {
         assertThat(restarted).allMatch(clock -> clock.hasPassed(START + YEAR / 2));
     }
 
-    /** They see what they would after a year without power. */
     @Test
     void soDoNodesThatRestartTogether() {
         nodes.forEach(this::equip);
@@ -49,12 +47,9 @@ class SharedDoubtTest {
         nodes.forEach(pool::start);
         List<ExpiryClock> restarted = nodes.stream().map(this::equip).toList();
         pool.clock.runFor(10 * SECOND);
-        KnownBug.expect(
-                "restart-believes-clock-jump",
-                "clocks that doubt",
-                () -> assertThat(restarted)
-                        .as("clocks that doubt")
-                        .noneMatch(clock -> clock.hasPassed(START + YEAR / 2)));
+        assertThat(restarted).noneMatch(clock -> clock.hasPassed(START + YEAR / 2));
+        pool.clock.runFor(ExpiryClock.DOUBT_NS);
+        assertThat(restarted).allMatch(clock -> clock.hasPassed(START + YEAR / 2));
     }
 
     private ExpiryClock equip(int id) {

@@ -263,6 +263,21 @@ class AccessTest extends ServedCluster {
     }
 
     @Test
+    void aTokenThatExpiresDuringItsWatchGetsNoNews() throws Exception {
+        Instant expiry = Instant.now().plusSeconds(3);
+        Http brief = first.token(new Tokens(cluster.cluster.clusterId(), cluster.cluster::keys)
+                .mint(new Caller(Caller.Role.OPERATOR, "brief"), expiry));
+        var watch = new FutureTask<>(() -> brief.get("/v1/watch?volume=v&epoch=1"));
+        new Thread(watch).start();
+        while (brief.get("/v1/whoami").status() == 200) {
+            LockSupport.parkNanos(50 * Scheduler.MS);
+        }
+        assertThat(second.post("promote", PROMOTE).summary()).isEqualTo("200 ok");
+
+        assertThat(watch.get().summary()).isEqualTo(STRANGER);
+    }
+
+    @Test
     void anExpiryOfZeroDoesNotMeanNever() {
         String endless = new Tokens(cluster.cluster.clusterId(), cluster.cluster::keys)
                 .mint(new Caller(Caller.Role.SERVER, "west"), Instant.EPOCH);

@@ -146,7 +146,10 @@ public final class VolumeApi {
                             watch.volume(),
                             timeoutNs,
                             (leftNs, done) -> desk.watch(watch, leftNs, hungUp, done)),
-                    reply);
+                    answer -> {
+                        exchange.identifyAgain();
+                        reply.accept(answer);
+                    });
         } else if (order instanceof InventoryOrder inventory) {
             long timeoutNs = timeoutOf(exchange).toNanos();
             onLoop(

@@ -42,6 +42,7 @@ public final class Exchange {
     private final Executor thread;
     private final BiConsumer<Code, FullHttpResponse> sink;
     private final Supplier<CompletionStage<?>> hangUps;
+    private final Doorman doorman;
     private byte[] body;
     private volatile @Nullable Thread resumedOn;
     private boolean answered;
@@ -50,6 +51,7 @@ public final class Exchange {
             HttpRequest head,
             boolean grpc,
             Caller caller,
+            Doorman doorman,
             byte[] body,
             Executor thread,
             Supplier<CompletionStage<?>> hangUps,
@@ -58,6 +60,7 @@ public final class Exchange {
         this.head = head;
         this.grpc = grpc;
         this.caller = caller;
+        this.doorman = doorman;
         this.body = body;
         this.thread = thread;
         this.sink = sink;
@@ -65,6 +68,11 @@ public final class Exchange {
 
     public Caller caller() {
         return caller;
+    }
+
+    /** After a long wait, on the server's thread. It throws if the token has expired since, or its key was retired. */
+    public void identifyAgain() {
+        doorman.identify(head.headers());
     }
 
     public boolean isGrpc() {

@@ -14,12 +14,18 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** One TCP port or Unix socket, and its one thread, which sleeps while nobody calls. An idle connection stays open until room is short. */
+/** One TCP port or Unix socket, and its one thread for calls, which sleeps while nobody calls. An idle connection stays open until room is short. */
 public final class HttpServer implements AutoCloseable {
     private final EventLoopGroup thread;
+    /** Its thread starts with the first handshake. */
+    private final ExecutorService handshakes =
+            Executors.newSingleThreadExecutor(new DefaultThreadFactory("handshakes", true));
+
     private final ServerBootstrap bootstrap;
     private Channel listener;
 
@@ -34,7 +40,7 @@ public final class HttpServer implements AutoCloseable {
             protected void initChannel(Channel connection) {
                 room.connected(connection);
                 if (tls != null) {
-                    connection.pipeline().addLast(tls.handlerFor(connection));
+                    connection.pipeline().addLast(tls.handlerFor(connection, handshakes));
                 }
                 connection.pipeline().addLast(new Protocols(routes, doorman, room));
             }
@@ -72,6 +78,7 @@ public final class HttpServer implements AutoCloseable {
     @Override
     public void close() {
         stop(thread);
+        handshakes.shutdownNow();
     }
 
     private static ServerBootstrap bootstrapFor(SocketAddress bind) {

@@ -180,6 +180,7 @@ final class Intake extends SimpleChannelInboundHandler<HttpObject> {
                 current.head,
                 grpc,
                 current.caller,
+                doorman,
                 current.body.toByteArray(),
                 context.executor(),
                 () -> listenForHangUp(context, current),

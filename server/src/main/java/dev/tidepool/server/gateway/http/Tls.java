@@ -14,6 +14,7 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
+import java.util.concurrent.Executor;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
@@ -24,8 +25,6 @@ import javax.net.ssl.TrustManager;
  * @param required whether nothing is answered in the clear
  */
 public record Tls(SslContext context, boolean required) {
-    /** How long an evicted connection whose caller reads nothing may keep its descriptor. */
-    private static final long GOODBYE_MS = 100;
 
     private static final ApplicationProtocolConfig ALPN = new ApplicationProtocolConfig(
             ApplicationProtocolConfig.Protocol.ALPN,
@@ -52,21 +51,15 @@ public record Tls(SslContext context, boolean required) {
         return new Tls(context, required);
     }
 
-    ChannelHandler handlerFor(Channel connection) {
+    ChannelHandler handlerFor(Channel connection, Executor handshakes) {
         return required
-                ? sslHandlerFor(connection)
+                ? Handshake.begin(context, connection, handshakes)
                 : new OptionalSslHandler(context) {
                     @Override
                     protected SslHandler newSslHandler(ChannelHandlerContext unused, SslContext same) {
-                        return sslHandlerFor(connection);
+                        return Handshake.begin(context, connection, handshakes);
                     }
                 };
-    }
-
-    private SslHandler sslHandlerFor(Channel connection) {
-        SslHandler handler = context.newHandler(connection.alloc());
-        handler.setCloseNotifyFlushTimeoutMillis(GOODBYE_MS);
-        return handler;
     }
 
     static SSLContext trustingNobody(KeyManager... keys) throws IOException {

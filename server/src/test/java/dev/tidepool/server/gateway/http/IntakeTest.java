@@ -83,6 +83,7 @@ class IntakeTest {
                 head,
                 false,
                 Caller.ANYONE,
+                headers -> Caller.ANYONE,
                 new byte[0],
                 queue::add,
                 CompletableFuture::new,

@@ -112,7 +112,7 @@ We simulated 240 nodes that boot at random within 20 s, and timed each from its 
 | `bar` also marks the silent nodes, and members veto a seat for one until it clears its mark | A veto on repair's path, and a race between clearing and the next bar. Three silent nodes could still pass for an old disk's three peers, so it would excuse only two |
 | **`bar` succeeds only once every node that is not removed has the mark** | Chosen |
 
-We reasoned about the first three, and built none. The price is high in a large cluster, where some node is nearly always dead: `bar` exits with 4 until that one is back or removed, as `credential revoke` does. The third option is the way to lower it.
+We reasoned about the first three, and built none. The price is high in a large cluster, where some node is nearly always dead: `bar` exits with 4 until that one is back or removed, as `credential revoke` does. A [fifth option](bugs/silent-node-blocks-bar.md) has since lowered it.
 The caller's roster may lack a new node, so a node that knows of other nodes than the caller also keeps the bar from succeeding.
 
 On 8 real nodes `bar` exited with 4 while a node was stopped, and with 0 once it was back or removed. We then restarted all, one on a folder from before the bar. Clients of 0.5.0 and 0.4.0 attached other servers at once, and were refused the barred one.

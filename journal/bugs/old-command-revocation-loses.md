@@ -11,8 +11,9 @@ Bars, unbars and the entries of removed servers are not affected: both releases 
 
 **Not chosen.** Nodes could raise each revocation's version to its generation. In a mixed cluster, an earlier revocation on a new node would then beat a later one on old nodes, even if both came from commands of 0.5.0.
 
-**What is left.** The later revocation still loses if only nodes of 0.5.0 hold it, as [they merge by version alone](old-release-keeps-its-faults.md). So revoke with the command of 0.6.0 from the start of an upgrade.
+**A second fix.** The later revocation still lost if only nodes of 0.5.0 held it, as they merge by version alone. So during an upgrade a revocation first keeps the version that it found, and wins only by its greater value.
+Once most nodes have saved it, the command writes it again with its generation as the version. A later command of 0.5.0 that succeeds has then seen that.
 
-**Cost.** A node keeps one more number in memory for each revoked name.
+**Cost.** A node keeps one more number in memory for each revoked name. During an upgrade a revocation is written twice.
 
-**Test.** `RosterTest.aRevocationByAnEarlierReleaseOutlastsAnEarlierOneOfAHigherVersion`. What is left is an expected failure: `RosterTest.aRevocationThatOnlyNodesOfAnEarlierReleaseHoldOutlastsAnEarlierOne`.
+**Tests.** `RosterTest.aRevocationByAnEarlierReleaseOutlastsAnEarlierOneOfAHigherVersion`, and the two tests after it.

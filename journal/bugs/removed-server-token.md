@@ -17,10 +17,12 @@ a request needs a majority of its cell anyway, so that majority can be asked.
 We reasoned about the first three, and built none.
 
 **Fix.** `TokenCheck` asks the cell's members for the server's two roster entries, merges them, and goes on once four have answered and the token is still good.
-A list, `whoami` and a volume that does not exist have no cell, so any four nodes are asked. `credential revoke server` now succeeds with up to three silent nodes.
+A list, `whoami` and a volume that does not exist have no cell, so most of up to 64 nodes must answer. `credential revoke server` now succeeds with up to three silent nodes.
 
-**What is left.** A member of 0.5.0 cannot say, and counts as a yes. Four nodes that all missed the revocation can pass a list, or pass for a cell that has left them. The command exits with 4 in both cases.
+At first any four nodes could pass a list, and four former members could pass for a cell that had left them. Now each member also says whether it is seated and has voted for no move. If fewer than four are, a read finds the cell.
 
-**Cost.** One more round trip and 7 more requests for each call with a server's token, and a read if the gateway has no route. Agents and Java clients pay nothing.
+**What is left.** A member of 0.5.0 cannot say, and counts as a yes. A revocation that most of a cell or of the cluster has missed is not enforced there, and its command exits with 4.
+
+**Cost.** One more round trip and 7 more requests for each call with a server's token, and a read if the gateway has no route. A token cannot list on the small side of a cut. Agents and Java clients pay nothing.
 
 **Test.** `TokenCheckTest`, and `AccessTest.aGatewayThatHearsNoMajorityActsOnNoServersToken`.

@@ -1,14 +1,36 @@
-# One silent node keeps `bar` from succeeding (partly open)
+# One silent node kept `bar` from succeeding
 
 **Found by** a model that read [bars](../bars.md#a-member-that-came-later).
 
-**How it shows.** While any node is silent and not removed, `bar` hands the volumes over and exits with 4. So do `unbar` and `remove-server`, which [now follow the same rule](remove-server-races-attach.md).
-One cell without a quorum does the same, and keeps each list with a condition incomplete, since that cell may name the server.
+**How it showed.** While any node was silent and not removed, `bar` handed the volumes over and exited with 4. So did `unbar` and `remove-server`, once they [followed the same rule](remove-server-races-attach.md).
 
-**Cause.** The silent node may get a seat before it hears of the bar, and its one vote can be forced through.
+**Cause.** The silent node may come back, or get a seat, before it hears of the bar. Its one vote for an attach can then be forced through.
 
-**Fixed in part.** `credential revoke server` had the same limit. It succeeds with up to three silent nodes, now that [members judge tokens](removed-server-token.md).
+| Option | Trouble |
+| --- | --- |
+| Members refuse a seat to a node that a bar has missed | A veto on repair's path, and no help while the node has seats |
+| A second mark, after which members veto overrides too | One vote of that node can block a cell, promotes included |
+| The caller asks a quorum before each attach | A round more, and clients of 0.5.0 do not |
+| **The node learns it from the state, which it needs before it can vote** | Chosen |
 
-**Why the rest is open.** Members would have to refuse a seat to a node that a bar has missed, which puts a veto on repair's path. We did not build that. `remove --lost` ends the wait.
+We reasoned about the first three, and built none.
 
-**Tests.** `BarTest.aBarSucceedsWhileOneNodeIsDead`, an expected failure. `CredentialsTest.aChangeThatSilentNodesCouldDefeatIsNoSuccess` has the fixed part.
+**Fix.** The command decides a `BarNotice` in each cell of a silent node. That is a write that changes nothing, and whose id shows in the receipts.
+A member defers attaches in a cell once it learns a notice, skips more receipts than the state keeps, or gets a seat. Its `BarCheck` ends that by pulling the rosters of three other nodes, and a row makes it outlast a restart.
+So a bar may miss three nodes. With eight machines or more, all of this counts machines. Such a member also defers where it would veto, as it may have missed an `unbar`.
+
+Two more things were needed:
+
+- The silent node may hold the first state of a cell that no other node has yet. So the search drops the seats that have no state, and their creators start again.
+- It may hold an earlier `unbar` that ended as unknown. So these changes take the time as their version, once no command of 0.5.0 should be in use.
+
+**A form that failed.** The first checked at once after each new seat. That slowed repair on busy cores, which `CrowdingTest` showed. A check now waits a second for more seats, unless an attach needs it.
+
+**Cost.** Six small requests a second from a node that is getting seats, and up to 120 while volumes are created. A member that is behind in one of those ways, and reaches fewer than three nodes, votes for no attach in that cell.
+
+**What it rests on.** The silent nodes and the disks from before the bar are together no more than three. A node that comes back knows whether the cluster has eight machines.
+
+**What is left.** The exit code is still 4 with more silent nodes, during an upgrade, or if a cell has no quorum. So it is while one node shares over 1,000 cells with silent ones, until repair has replaced them.
+`credential revoke server` succeeds with up to three silent nodes, as [members judge tokens](removed-server-token.md).
+
+**Tests.** `MissedBarTest` and `BarTest.aBarSucceedsWhileOneNodeIsDead`. Without the check, a barred server gets a copy in 12 of the 30 seeds of `BarRaceTest`.

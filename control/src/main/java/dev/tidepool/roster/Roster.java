@@ -32,6 +32,7 @@ public final class Roster {
     private final ServerLookUp servers;
     private final OwnEntries own;
     private final Introduction introduction;
+    private final BarCheck barCheck;
 
     /** Loads the stored copy. The network must know the addresses of the seeds, which may include this node. */
     public Roster(NodeInfo self, List<Integer> seeds, Store store, Trust trust, Rpc rpc, Dispatcher dispatcher) {
@@ -69,12 +70,8 @@ public final class Roster {
                 responder.answer(nothing);
             }
         });
+        barCheck = new BarCheck(self.id(), view, rows, rpc);
         introduction = new Introduction(self.id(), view, rpc, this::markKnown);
-        dispatcher.serve(TokenFacts.METHOD, (query, responder) -> {
-            if (whole()) {
-                responder.answer(TokenFacts.of(query.server(), view));
-            }
-        });
         Charter.serve(store, dispatcher);
         servers = new ServerLookUp(this, seeds, rpc, dispatcher);
         own = new OwnEntries(self, trust, rpc.scheduler(), view);
@@ -139,6 +136,10 @@ public final class Roster {
     /** Whether the copy has whatever all nodes have saved, such as a bar. After a reboot or a join only peers can show that. */
     public boolean hasAllSaved() {
         return rows.hasBeenCurrent();
+    }
+
+    public BarCheck barCheck() {
+        return barCheck;
     }
 
     public Gossip gossip() {

@@ -19,6 +19,8 @@ final class RosterRows {
     /** There while the node has yet to finish its {@link Introduction}. Removed after the buckets are written. */
     private static final long STRANGER_ROW = WHOLE_ROW + 2;
 
+    /** There while a {@link BarCheck} is due. Written before the state that calls for it, and removed after the buckets. */
+    private static final long BEHIND_ROW = WHOLE_ROW + 3;
     /** A burst of changes rewrites each bucket once. What a crash loses is pulled again. */
     private static final long SAVE_DELAY_NS = 200 * Scheduler.MS;
 
@@ -29,6 +31,7 @@ final class RosterRows {
     private boolean whole;
     private boolean current;
     private boolean known;
+    private boolean behind;
     private boolean saveDue;
 
     RosterRows(Store store, Scheduler scheduler) {
@@ -42,6 +45,7 @@ final class RosterRows {
         }
         whole = store.get(Table.ROSTER, WHOLE_ROW) != null;
         known = whole && store.get(Table.ROSTER, STRANGER_ROW) == null;
+        behind = store.get(Table.ROSTER, BEHIND_ROW) != null;
         byte[] since = store.get(Table.ROSTER, CURRENT_ROW);
         current = since != null && store.standing(new WireReader(since).int32()).isProven();
         if (since != null && !current) {
@@ -77,6 +81,22 @@ final class RosterRows {
         save();
     }
 
+    boolean behind() {
+        return behind;
+    }
+
+    void markBehind() {
+        behind = true;
+        if (store.get(Table.ROSTER, BEHIND_ROW) == null) {
+            store.put(Table.ROSTER, BEHIND_ROW, new byte[] {1});
+        }
+    }
+
+    void markCaughtUp() {
+        behind = false;
+        save();
+    }
+
     void markCurrent() {
         current = true;
         save();
@@ -90,6 +110,9 @@ final class RosterRows {
         }
         unsaved.stream().forEach(bucket -> store.put(Table.ROSTER, bucket, ledger.packed(bucket)));
         unsaved.clear();
+        if (!behind && store.get(Table.ROSTER, BEHIND_ROW) != null) {
+            store.remove(Table.ROSTER, BEHIND_ROW);
+        }
         boolean stranger = store.get(Table.ROSTER, STRANGER_ROW) != null;
         if (known && stranger) {
             store.remove(Table.ROSTER, STRANGER_ROW);

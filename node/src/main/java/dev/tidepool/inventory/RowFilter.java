@@ -21,6 +21,7 @@ final class RowFilter {
     private final Coverage coverage;
     private final TreeSet<Bytes> names = new TreeSet<>();
     private final Set<Long> shardCells = new TreeSet<>();
+    private final Set<Long> emptyCells = new TreeSet<>();
     private byte @Nullable [] last;
 
     RowFilter(Findings.Inquiry inquiry, Coverage coverage) {
@@ -41,6 +42,7 @@ final class RowFilter {
             at = afterNumber(row, afterNumber(row, at + Integer.BYTES));
         }
         if (row[at] == 0) {
+            emptyCells.add(cell);
             return;
         }
         at = afterNumber(row, afterNumber(row, at + 1 + Long.BYTES)); // The cell, the slot and the generation.
@@ -73,6 +75,11 @@ final class RowFilter {
             byte[] name = Bytes.utf8(volume).toArray();
             add(name, 0, name.length);
         }
+    }
+
+    /** Those in which the node has a seat, and no state yet. */
+    Set<Long> emptyCells() {
+        return emptyCells;
     }
 
     Set<Long> shardCells() {

@@ -129,6 +129,8 @@ public final class SearchService {
         private final RowFilter filter;
         private final Responder<?> responder;
         private final Consumer<Findings> answer;
+        /** A silent node may have a new cell's first state already, and no notice could reach it in that cell. */
+        private final boolean endsCreations;
 
         Pass(Findings.Inquiry inquiry, Responder<?> responder, Consumer<Findings> answer) {
             this.id = inquiry.search().id();
@@ -136,6 +138,7 @@ public final class SearchService {
             this.filter = new RowFilter(inquiry, coverage);
             this.responder = responder;
             this.answer = answer;
+            endsCreations = inquiry.everyVote() && !inquiry.search().silent().isEmpty() && responder.claims() == null;
         }
 
         void start() {
@@ -180,10 +183,22 @@ public final class SearchService {
         }
 
         private void visitStates() {
-            replicas.pass(
-                    PassPace.steady(scheduler, ROWS_PER_SLICE, 0),
-                    orDoubt(filter::visit),
-                    () -> catalogCheck.run(filter.shardCells(), coverage, this::end));
+            replicas.pass(PassPace.steady(scheduler, ROWS_PER_SLICE, 0), orDoubt(filter::visit), () -> {
+                if (endsCreations) {
+                    filter.emptyCells().forEach(cell -> replicas.quarantine().run(cell, () -> dropIfEmpty(cell)));
+                }
+                catalogCheck.run(filter.shardCells(), coverage, this::end);
+            });
+        }
+
+        /** Its creator then starts again with a new cell. */
+        private void dropIfEmpty(long cell) {
+            Replica replica = replicas.read(cell);
+            if (replica != null && replica.state() != null) {
+                orDoubt(filter::visit).visit(cell, replica.encode());
+            } else if (replica != null) {
+                replicas.drop(cell);
+            }
         }
 
         private void end() {

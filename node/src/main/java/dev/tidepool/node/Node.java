@@ -161,12 +161,14 @@ public final class Node {
         new SearchService(replicas, roster, health, rpc).serve(dispatcher);
         new WatchService(store, replicas, scheduler, dispatcher).serve();
         new DroppedReceipts(replicas, scheduler).serve(dispatcher);
+        TokenCheck.serve(dispatcher, roster, replicas);
         // Its cells may have been recovered without it, and must not answer beside their successors.
         replicas.abstainWhile(() -> roster.view().role(replicas.node()) == NodeRole.REMOVED);
         RosterView view = roster.view();
         replicas.bars().follow(view::shutOut, server -> roster.ready() && view.server(server) == null);
         seating.refuseNewCellsWhile(() -> view.role(replicas.node()) == NodeRole.DRAINING);
         replicas.bars().deferUntil(roster::hasAllSaved);
+        replicas.bars().catchUpWith(roster.barCheck()::fellBehindIn, roster.barCheck()::holdsUp);
         replicas.bars().onVeto(SlotFinisher.afterVetoes(replicas, driver(), rpc));
         dispatcher.serve(
                 TimeOfDay.METHOD,

@@ -1,23 +1,31 @@
 package dev.tidepool.node;
 
+import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Location;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.cell.Transaction;
+import dev.tidepool.consensus.Vote;
 import dev.tidepool.driver.Effort;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.member.Replica;
+import dev.tidepool.member.Replicas;
+import dev.tidepool.roster.Keepers;
+import dev.tidepool.roster.Roster;
 import dev.tidepool.roster.RosterView;
-import dev.tidepool.roster.ServerStanding;
 import dev.tidepool.roster.TokenFacts;
 import dev.tidepool.rpc.Denial;
+import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,20 +44,28 @@ public final class TokenCheck implements Rpc.Listener<TokenFacts> {
     private final Priority priority;
     private final long deadlineNs;
     private final Consumer<Outcome.@Nullable NotApplied> done;
-    private final Rpc.Exchange<ServerStanding.Query, TokenFacts> exchange;
+    private final Rpc.Exchange<TokenFacts.Query, TokenFacts> exchange;
     private final Set<Integer> heard = new HashSet<>();
+    private final Map<Integer, Location> seatedAt = new HashMap<>();
+    /** A node of 0.5.0 cannot say, and failovers must go on during an upgrade. */
+    private final Set<Integer> older = new HashSet<>();
+
+    /** The route's, until a read has shown where the cell is. Members that it has left do not count. */
+    private @Nullable Location unproven;
+
     private List<Integer> members = List.of();
     private Scheduler.Timer timer = () -> {};
     private long pauseNs = FIRST_PAUSE_NS;
     private long hintNs;
     private boolean hasNoCell;
     private boolean seeking;
+    private boolean located;
     private boolean ended;
 
     /** What a server's token says, once its signature has been checked. */
     public record Token(String server, long generation) {}
 
-    /** With no volume, any four nodes will do. {@code done} hears null if the token is good, and runs once, later. */
+    /** With no volume, most of the {@link Keepers} are asked. {@code done} hears null if the token is good, and runs once, later. */
     public TokenCheck(
             Node node,
             Token token,
@@ -69,15 +85,40 @@ public final class TokenCheck implements Rpc.Listener<TokenFacts> {
         this.exchange = node.rpc().open(TokenFacts.METHOD, priority, this);
     }
 
+    static void serve(Dispatcher dispatcher, Roster roster, Replicas replicas) {
+        dispatcher.serve(TokenFacts.METHOD, (query, responder) -> {
+            if (roster.whole()) {
+                Location seated =
+                        replicas.quarantine().callOrNull(query.cell(), () -> seatedAt(query.cell(), replicas));
+                responder.answer(TokenFacts.of(query.server(), roster.view(), seated));
+            }
+        });
+    }
+
+    /** Four such answers show that the cell has not moved, as a move needs the vote of one of them. */
+    private static @Nullable Location seatedAt(long cell, Replicas replicas) {
+        Replica replica = replicas.read(cell);
+        CellState state = replica == null ? null : replica.state();
+        if (replica == null || state == null || replica.seat(replicas.node()) == null) {
+            return null;
+        }
+        Vote vote = replicas.pledge(state).vote();
+        CellState next = vote == null ? state : vote.value().applyTo(state);
+        return next.deleted() || next.generation() != state.generation() ? null : state.location();
+    }
+
     public void start() {
-        Route route = volume == null ? null : node.route(volume);
-        if (route != null) {
-            members = route.location().nodes();
-        } else if (hasNoCell) {
-            members = someNodes();
+        Route route = volume == null || located ? null : node.route(volume);
+        if (hasNoCell) {
+            members = Keepers.of(roster.nodes());
+        } else if (route != null) {
+            unproven = route.location();
+            members = unproven.nodes();
         }
         ask();
-        if (members.isEmpty() || pauseNs == MAX_PAUSE_NS) {
+        if (members.isEmpty()
+                || pauseNs == MAX_PAUSE_NS
+                || members.stream().filter(heard::contains).count() >= Seat.MAJORITY) {
             seekCell();
         }
         long leftNs = leftNs();
@@ -87,8 +128,13 @@ public final class TokenCheck implements Rpc.Listener<TokenFacts> {
 
     private void ask() {
         exchange.send(
-                members.stream().filter(member -> !heard.contains(member)).toList(),
-                new ServerStanding.Query(token.server()));
+                members.stream().filter(member -> !counts(member)).toList(),
+                new TokenFacts.Query(token.server(), unproven == null ? 0 : unproven.cell()));
+    }
+
+    private boolean counts(int member) {
+        return heard.contains(member)
+                && (unproven == null || older.contains(member) || unproven.equals(seatedAt.get(member)));
     }
 
     /** A read finds a cell, or follows its move. The check does not wait for it once there is a route. */
@@ -103,10 +149,11 @@ public final class TokenCheck implements Rpc.Listener<TokenFacts> {
             }
             seeking = false;
             if (outcome instanceof Outcome.Answered answered) {
+                hasNoCell = false;
                 turnTo(answered.state().membership().nodes());
             } else if (outcome.reason() == Outcome.Reason.GONE) {
                 hasNoCell = true;
-                turnTo(someNodes());
+                turnTo(Keepers.of(roster.nodes()));
             } else if (outcome instanceof Outcome.NotApplied failed && members.isEmpty()) {
                 end(failed);
             }
@@ -115,29 +162,25 @@ public final class TokenCheck implements Rpc.Listener<TokenFacts> {
 
     private void turnTo(List<Integer> nodes) {
         members = nodes;
+        located = true;
+        unproven = null;
         ask();
         judge();
-    }
-
-    /** Each round asks others, so that a cut or a dead rack only costs time. */
-    private List<Integer> someNodes() {
-        List<Integer> all = roster.nodeIds();
-        int first = all.isEmpty() ? 0 : node.rpc().random().nextInt(all.size());
-        return IntStream.range(0, Math.min(all.size(), 2 * Seat.PER_CELL))
-                .mapToObj(i -> all.get((first + i) % all.size()))
-                .toList();
     }
 
     @Override
     public void answered(int member, TokenFacts facts) {
         facts.addTo(roster);
+        if (facts.seatedAt() != null) {
+            seatedAt.put(member, facts.seatedAt());
+        }
         heard.add(member);
         judge();
     }
 
-    /** A node of 0.5.0 cannot say, and failovers must go on during an upgrade. */
     @Override
     public void notUnderstood(int member) {
+        older.add(member);
         heard.add(member);
         judge();
     }
@@ -151,10 +194,7 @@ public final class TokenCheck implements Rpc.Listener<TokenFacts> {
     private void judge() {
         if (node.access().objectionToToken(token.server(), token.generation()) == Denial.REVOKED) {
             end(new Outcome.NotApplied(Outcome.Reason.CREDENTIAL_REVOKED, 0, Effort.NONE));
-        } else if ((hasNoCell
-                        ? heard.size()
-                        : members.stream().filter(heard::contains).count())
-                >= Seat.MAJORITY) {
+        } else if (members.stream().filter(this::counts).count() >= Math.max(Seat.MAJORITY, members.size() / 2 + 1)) {
             end(null);
         }
     }

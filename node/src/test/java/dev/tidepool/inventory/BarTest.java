@@ -38,6 +38,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -168,9 +169,9 @@ class BarTest {
     }
 
     @Test
-    void aRemovalOrAnUnbarThatMissesANodeIsUnknownUntilItIsRepeated() {
+    void aRemovalOrAnUnbarThatMissesFourNodesIsUnknownUntilItIsRepeated() {
         assertThat(bar("s3")).isEqualTo(Status.OK);
-        pool.network.isolate(node -> node == members.get(6));
+        pool.network.isolate(fourOutsiders()::contains);
         assertThat(change(inventory::unbar, "s3").status()).isEqualTo(Status.UNKNOWN);
         assertThat(change(inventory::remove, "s4").status()).isEqualTo(Status.UNKNOWN);
         pool.network.heal();
@@ -227,24 +228,21 @@ class BarTest {
         fail("no bar ended before its cut");
     }
 
-    /** It has no seat, but a swap or a creation could give it one before gossip reaches it. */
+    /** They have no seat, but could get seats and be each other's peers before gossip reaches them. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aBarSucceedsOnlyOnceANodeThatMissedItIsBackOrRemoved(boolean removed) {
-        int away = members.get(6);
-        pool.network.isolate(node -> node == away);
-        pool.within(
-                60 * SECOND,
-                () -> pool.census().cellsWithAtMost(6) == 0 && !pool.members(0).contains(away));
-        pool.clock.runFor(30 * SECOND);
+    void aBarThatMissedFourNodesSucceedsOnlyOnceOneIsBackOrRemoved(boolean removed) {
+        List<Integer> away = fourOutsiders();
+        pool.network.isolate(away::contains);
+        pool.clock.runFor(60 * SECOND);
         assertThat(bar("s3")).isEqualTo(Status.UNKNOWN);
-
         if (removed) {
-            pool.kill(away);
-            pool.change(
-                    new RosterChange().setRole(requireNonNull(roster.node(away)).name(), NodeRole.REMOVED));
+            pool.kill(away.get(0));
+            pool.change(new RosterChange()
+                    .setRole(requireNonNull(roster.node(away.get(0))).name(), NodeRole.REMOVED));
         } else {
             pool.network.heal();
+            pool.network.isolate(away.subList(1, 4)::contains);
         }
         pool.clock.runFor(10 * SECOND);
         assertThat(bar("s3")).isEqualTo(Status.OK);
@@ -327,10 +325,7 @@ class BarTest {
         pool.kill(members.get(6));
         pool.becomesWholeWithin(60 * SECOND);
         ServerChange barred = change(inventory::bar, "s3");
-        KnownBug.expect(
-                "silent-node-blocks-bar",
-                "nodes that did not answer (1)",
-                () -> assertThat(barred.status()).as(barred.message()).isEqualTo(Status.OK));
+        assertThat(barred.status()).as(barred.message()).isEqualTo(Status.OK);
     }
 
     @Test
@@ -362,7 +357,7 @@ class BarTest {
         List<Integer> away = members.subList(4, 7);
         pool.change(new RosterChange().stopRepair(true));
         pool.network.isolate(away::contains);
-        assertThat(bar("s3")).isEqualTo(Status.UNKNOWN);
+        pool.change(new RosterChange().barServer("s3", true));
         pool.network.heal();
         pool.network.cut(from -> from >= 0, away::contains);
 
@@ -411,6 +406,14 @@ class BarTest {
         Outcome sound = pool.await(done -> driver.submit(route, Request.of(new Action.Promote("s0", 1), SECOND), done));
 
         assertThat(((Outcome.Answered) sound).result().verdict()).isEqualTo(Verdict.OK);
+    }
+
+    private List<Integer> fourOutsiders() {
+        return IntStream.range(10, 30)
+                .mapToObj(pool::id)
+                .filter(node -> !members.contains(node))
+                .limit(4)
+                .toList();
     }
 
     private static Batch valueOf(Action action) {

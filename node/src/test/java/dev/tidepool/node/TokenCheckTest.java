@@ -1,14 +1,17 @@
 package dev.tidepool.node;
 
 import static dev.tidepool.env.Scheduler.SECOND;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.repair.Pool;
+import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.rpc.Priority;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -63,6 +66,31 @@ class TokenCheckTest {
         }
         pool.clock.runFor(30 * SECOND);
         assertThat(check("v0", 0)).isEqualTo("good");
+    }
+
+    @ParameterizedTest
+    @NullSource
+    @ValueSource(strings = "no such volume")
+    void fourNodesThatMissedARevocationPassNothingThatHasNoCell(@Nullable String volume) {
+        List<Integer> away = pool.running.keySet().stream().skip(25).toList();
+        assertThat(away).contains(gatewayId);
+        pool.network.isolate(away::contains);
+        pool.change(new RosterChange().revoke("s3", 1));
+        assertThat(check(volume, 0)).isEqualTo("NO_MAJORITY");
+    }
+
+    /** They have heard of the cell's move, and of nothing since. */
+    @Test
+    void norDoFourFormerMembers() {
+        assertThat(check("v0", 0)).isEqualTo("good");
+        List<Integer> former = members.subList(0, 4);
+        former.forEach(node -> pool.change(new RosterChange()
+                .setRole(requireNonNull(gateway.roster().view().node(node)).name(), NodeRole.DRAINING)));
+        pool.within(600 * SECOND, () -> Collections.disjoint(pool.members(0), former));
+        assertThat(requireNonNull(gateway.route("v0")).location().nodes()).containsAll(former);
+        pool.network.isolate(node -> node == gatewayId || former.contains(node));
+        pool.change(new RosterChange().revoke("s3", 1));
+        assertThat(check("v0", 0)).isEqualTo("NO_MAJORITY");
     }
 
     private String check(@Nullable String volume, long generation) {

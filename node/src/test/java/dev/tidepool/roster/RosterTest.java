@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -369,12 +370,21 @@ class RosterTest {
         Entry later = new RosterChange().revoke("hosts", 200).entries(old).get(0);
         old.ledger.merge(List.of(new Entry(later.key(), 1, later.value())));
         old.ledger.merge(earlier);
-        KnownBug.expect(
-                "old-command-revocation-loses",
-                "the generation after the merge",
-                () -> assertThat(old.generationOf("hosts"))
-                        .as("the generation after the merge")
-                        .isEqualTo(200));
+        assertThat(old.generationOf("hosts")).isEqualTo(200);
+    }
+
+    @Test
+    void aRevocationThatMostNodesSavedDuringAnUpgradeOutlastsAnEarlierOneOfAnEarlierRelease() {
+        cluster.protocol = Protocol.V3;
+        cluster.founded(0, 0);
+        var old = new RosterView(new Ledger(Kind.GROUPS));
+        Entry earlier = new RosterChange().revoke("hosts", 100).entries(old).get(0);
+        old.ledger.merge(List.of(new Entry(earlier.key(), 3, earlier.value())));
+        assertThat(cluster.apply(new RosterChange().revoke("hosts", 200))).isNull();
+        RosterView saved = cluster.node(20).view();
+        assertThat(saved.protocol()).isEqualTo(Protocol.V3);
+        old.ledger.merge(List.of(Objects.requireNonNull(saved.ledger.get(earlier.key()))));
+        assertThat(old.generationOf("hosts")).isEqualTo(200);
     }
 
     @Test

@@ -5,6 +5,7 @@ import dev.tidepool.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -104,6 +105,20 @@ public final class Receipts {
             }
         }
         return null;
+    }
+
+    /** Whether such a command was applied since the earlier receipts, or may have been if {@code skipped} slots hide it. */
+    boolean mayHaveGained(LongPredicate id, Receipts earlier, boolean skipped) {
+        int last = earlier.ids.length - 1;
+        for (int i = ids.length - 1; i >= 0; i--) {
+            if (last >= 0 && ids[i] == earlier.ids[last] && stamps[i] == earlier.stamps[last]) {
+                return false;
+            }
+            if (id.test(ids[i])) {
+                return true;
+            }
+        }
+        return skipped && (last >= 0 || horizon != earlier.horizon);
     }
 
     /** Adds one slot's receipts, all of which are kept until the next slot. */

@@ -70,7 +70,11 @@ public record Request(
 
     /** Changes nothing, but has a slot decided, as any write with a key does. That ends all that was proposed before. */
     public static Request closingSlotAfter(CellState state, long timeoutNs, RandomGenerator random) {
-        var key = new Key(random.nextLong() | 1, Math.max(1, state.receipts().nextStamp()));
+        return closingSlotAfter(state, timeoutNs, random.nextLong() | 1);
+    }
+
+    public static Request closingSlotAfter(CellState state, long timeoutNs, long id) {
+        var key = new Key(id, Math.max(1, state.receipts().nextStamp()));
         return new Request(Transaction.REFUSAL, Priority.CLIENT, timeoutNs, key);
     }
 

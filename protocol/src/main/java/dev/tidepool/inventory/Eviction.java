@@ -2,6 +2,7 @@ package dev.tidepool.inventory;
 
 import dev.tidepool.catalog.Entries;
 import dev.tidepool.cell.Amendment;
+import dev.tidepool.cell.BarNotice;
 import dev.tidepool.cell.Result;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.driver.Outcome;
@@ -48,8 +49,8 @@ final class Eviction {
         Listing of(VolumeQuery query, Consumer<VolumePage> done);
     }
 
-    /** The heir gets each volume that has no other copy, or only one that is shut out. */
-    record Plan(String evicted, String heir, Predicate<String> shutOut) {}
+    /** The heir gets each volume that has no other copy, or only one that is shut out. With {@code notifies}, each slot that is closed leaves a {@link BarNotice}. */
+    record Plan(String evicted, String heir, Predicate<String> shutOut, boolean notifies) {}
 
     /**
      * @param settled no volume names the evicted, and nothing that is under way can make one do so
@@ -113,7 +114,10 @@ final class Eviction {
     /** A vote or a creation that names the evicted may be under way for this volume, and could still be completed. */
     private void defeatLateWriter(String name, Outcome read, Runnable then) {
         if (read instanceof Outcome.Answered answered) {
-            submit(name, Request.closingSlotAfter(answered.state(), TIMEOUT_NS, rpc.random()), result -> {
+            long id = plan.notifies()
+                    ? BarNotice.newId(rpc.random())
+                    : rpc.random().nextLong() | 1;
+            submit(name, Request.closingSlotAfter(answered.state(), TIMEOUT_NS, id), result -> {
                 settled &= result != null && !result.record().hasCopyOn(plan.evicted());
                 then.run();
             });

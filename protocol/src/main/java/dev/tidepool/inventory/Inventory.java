@@ -8,6 +8,7 @@ import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterEditor;
 import dev.tidepool.roster.RosterView;
+import dev.tidepool.roster.Spread;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.topology.Names;
 import dev.tidepool.topology.NodeInfo;
@@ -18,7 +19,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 
 /** Lists volumes and storage servers, and bars and removes servers, for any party. Each callback runs once, later. */
 public final class Inventory {
@@ -87,21 +87,25 @@ public final class Inventory {
      * status is unknown, the server is granted nothing from then on, and all volumes of the stand-in are listed.
      */
     public void bar(String server, Consumer<ServerChange> done) {
-        Runnable bar = () ->
-                shutOut(server, new RosterChange().barServer(server, true), done, ended -> done.accept(ended.asBar()));
+        Runnable bar = () -> shutOut(
+                server,
+                new RosterChange().barServer(server, true).madeAt(nowMs()),
+                done,
+                ended -> done.accept(ended.asBar()));
         ifKnown(server, done, bar, bar);
     }
 
     /** Also gives the server back the volumes that its stand-in has. */
     public void unbar(String server, Consumer<ServerChange> done) {
         Runnable unbar = () -> change(
-                new RosterChange().barServer(server, false),
+                new RosterChange().barServer(server, false).madeAt(nowMs()),
                 done,
                 unreached -> evict(
                         Names.standInFor(server),
                         server,
-                        listing -> listing,
-                        report -> done.accept(unbarred(server, unreached, report))));
+                        !unreached.isEmpty() && unexcused(unreached).isEmpty(),
+                        unreached,
+                        report -> done.accept(unbarred(server, unexcused(unreached), report))));
         ifKnown(server, done, unbar, () -> done.accept(noSuchServer(server)));
     }
 
@@ -145,8 +149,20 @@ public final class Inventory {
 
     /** The time ends even a generation that the roster has lost, as in a restore from files. */
     private RosterChange removal(String server) {
-        long nowSeconds = (rpc.scheduler().nowNs() + rpc.scheduler().wallOffsetNs()) / Scheduler.SECOND;
-        return new RosterChange().removeServer(server).revoke(server, nowSeconds);
+        return new RosterChange()
+                .removeServer(server)
+                .revoke(server, nowMs() / 1_000)
+                .madeAt(nowMs());
+    }
+
+    private long nowMs() {
+        return (rpc.scheduler().nowNs() + rpc.scheduler().wallOffsetNs()) / Scheduler.MS;
+    }
+
+    /** None of the nodes that missed a change, if each is sure to fetch it before its vote could matter. Otherwise all. */
+    private Set<Integer> unexcused(Set<Integer> unreached) {
+        boolean fetch = roster().protocol() >= Protocol.V4 && unreached.stream().noneMatch(roster()::outdated);
+        return fetch && Spread.of(unreached, roster()) <= Spread.MOST_MISSED ? Set.of() : unreached;
     }
 
     /** Has the members veto the server, and then takes it out of every record. */
@@ -160,16 +176,18 @@ public final class Inventory {
                 unreached -> evict(
                         server,
                         standIn,
-                        Listing::seekingEveryVote,
+                        true,
+                        unreached,
                         report -> allNaming(
                                 standIn,
                                 "",
                                 new ArrayList<>(),
                                 sole -> unlessLifted(
                                         server,
-                                        unreached,
+                                        unexcused(unreached),
                                         failed,
-                                        () -> then.accept(new ShutOut(server, enforced, unreached, report, sole))))));
+                                        () -> then.accept(
+                                                new ShutOut(server, enforced, unexcused(unreached), report, sole))))));
     }
 
     /** An unbar that came meanwhile may have looked for the stand-in's volumes before it had them. */
@@ -178,7 +196,7 @@ public final class Inventory {
             then.run(); // The outcome is unknown already.
             return;
         }
-        editor.reader().fetchFresh(TIMEOUT_NS, fresh -> {
+        editor.reader().fetchBars(TIMEOUT_NS, fresh -> {
             if (fresh && roster().shutOut(server)) {
                 then.run();
             } else {
@@ -189,11 +207,23 @@ public final class Inventory {
         });
     }
 
-    private void evict(String evicted, String heir, UnaryOperator<Listing> search, Consumer<Eviction.Report> done) {
-        Set<Integer> unheard = new TreeSet<>();
-        Eviction.Lister lister = (query, then) ->
-                search.apply(new Listing(rpc, volumes, roster().nodes(), unheard, query, TIMEOUT_NS, then));
-        new Eviction(rpc, volumes, lister, new Eviction.Plan(evicted, heir, roster()::shutOut), done).start();
+    private void evict(
+            String evicted, String heir, boolean everyVote, Set<Integer> unreached, Consumer<Eviction.Report> done) {
+        // An unknown outcome still hands over all that it can, and counts on whoever answers for that.
+        Set<Integer> excused = unexcused(unreached).isEmpty() ? unreached : Set.of();
+        Set<Integer> unheard = new TreeSet<>(excused);
+        Eviction.Lister lister = (query, then) -> {
+            Listing listing =
+                    new Listing(rpc, volumes, roster().nodes(), unheard, query, TIMEOUT_NS, then).discounting(excused);
+            return everyVote ? listing.seekingEveryVote() : listing;
+        };
+        new Eviction(
+                        rpc,
+                        volumes,
+                        lister,
+                        new Eviction.Plan(evicted, heir, roster()::shutOut, !excused.isEmpty()),
+                        done)
+                .start();
     }
 
     private void ifUnused(String server, Consumer<ServerChange> refused, Runnable then) {

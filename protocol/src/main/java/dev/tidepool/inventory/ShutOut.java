@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * What a bar or a removal has achieved, and what its caller is told. One rule says when either has succeeded.
  *
  * @param enforced whether every node is known to run a release that vetoes the server
- * @param unreached the nodes that did not save the change
+ * @param unreached the nodes that did not save the change, if they are too many to do without
  * @param sole the volumes of the server's stand-in
  */
 record ShutOut(String server, boolean enforced, Set<Integer> unreached, Eviction.Report report, VolumePage sole) {
@@ -61,7 +61,7 @@ record ShutOut(String server, boolean enforced, Set<Integer> unreached, Eviction
         if (!enforced) {
             return "nodes of 0.4.0 could still give it a copy, so " + repeat + " after `tidepool upgrade finish`";
         }
-        // Even a node with no seat counts, since it could get one before it hears of the change.
+        // Even nodes with no seat count, since they could get seats and be each other's peers.
         if (!unreached.isEmpty()) {
             return "it could still get a copy, so " + repeat + " " + onceBack(unreached);
         }

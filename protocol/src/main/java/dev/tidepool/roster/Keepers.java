@@ -8,10 +8,10 @@ import java.util.List;
  * The nodes on which a new server is confirmed, and which must deny one before it is called unknown. They depend on
  * nobody's seeds. See journal/bugs/added-server-refused-across-cut.md.
  */
-final class Keepers {
+public final class Keepers {
     private Keepers() {}
 
-    static List<Integer> of(List<NodeInfo> nodes) {
+    public static List<Integer> of(List<NodeInfo> nodes) {
         return Upload.order(List.of(), nodes).stream()
                 .limit(Upload.MAX_NODES_TRIED)
                 .toList();

@@ -15,6 +15,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
@@ -37,6 +38,7 @@ public final class RosterChange {
     private final Set<Long> enforced = new HashSet<>();
     private final List<Entry> adopted = new ArrayList<>();
     private boolean keepsKnownServers;
+    private long leastVersion;
     private int protocol = Protocol.V1;
 
     /** Also relabels a node. A removed one stays removed. A running node has the last word on its own labels. */
@@ -97,6 +99,12 @@ public final class RosterChange {
     /** A bar outlasts {@link #addServer}, so that loading an old list of servers does not lift it. */
     public RosterChange barServer(String name, boolean barred) {
         return enforce(RosterView.barSetting(Names.check("server", name)), Boolean.toString(barred));
+    }
+
+    /** The change then beats each earlier one of what it enforces, also one that only silent nodes have. */
+    public RosterChange madeAt(long timeMs) {
+        leastVersion = timeMs;
+        return this;
     }
 
     /** It has no effect if a later generation is known. */
@@ -187,7 +195,11 @@ public final class RosterChange {
     /** In key order, each with a version above the one in the view. */
     List<Entry> entries(RosterView view) {
         var entries = new TreeMap<Long, Entry>();
-        BiConsumer<Long, Writable> put = (key, value) -> entries.put(key, view.ledger.next(key, Kind.encode(value)));
+        BiConsumer<Long, Writable> put = (key, value) -> {
+            long version =
+                    Math.max(view.ledger.version(key) + 1, enforced.contains(key) && !mixed(view) ? leastVersion : 0);
+            entries.put(key, new Entry(key, version, Kind.encode(value)));
+        };
         for (NodeInfo node : nodes) {
             put.accept(Kind.NODE.key(node.id()), node);
         }
@@ -210,7 +222,9 @@ public final class RosterChange {
             long next = Math.max(view.generationOf(holder) + 1, least);
             long key = Kind.SETTING.key(name);
             // The generation is the version too, so that no merge lowers it.
-            long version = Math.max(next, view.ledger.version(key) + 1);
+            // Until it is firm, it wins only by its greater value.
+            long held = view.ledger.version(key);
+            long version = mixed(view) ? Math.max(1, held) : Math.max(next, held + 1);
             entries.put(key, new Entry(key, version, Kind.encode(new Setting(name, Long.toString(next)))));
         });
         shards.forEach(shard -> entries.merge(shard.key(), shard, (one, other) -> one.beats(other) ? one : other));
@@ -219,6 +233,23 @@ public final class RosterChange {
             entries.put(level.key(), level);
         }
         return List.copyOf(entries.values());
+    }
+
+    /** Once most nodes have this change: gives its revocations their generations as versions, if they lack them. */
+    RosterChange madeFirm(RosterView view) {
+        var firm = new RosterChange();
+        for (String holder : revoked.keySet()) {
+            Entry held = Objects.requireNonNull(view.ledger.get(Kind.SETTING.key(RosterView.revokedSetting(holder))));
+            if (held.version() < view.generationOf(holder)) {
+                firm.adopt(new Entry(held.key(), view.generationOf(holder), held.value()));
+            }
+        }
+        return firm;
+    }
+
+    /** Commands of 0.5.0 count versions, so a later change of theirs would lose to a time that they have not seen. */
+    private static boolean mixed(RosterView view) {
+        return view.protocol() < Protocol.V4;
     }
 
     private static Writable encoding(NodeRole role) {

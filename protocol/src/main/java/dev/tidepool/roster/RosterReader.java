@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** A client's copy of the roster, which it pulls from any node. A fetch after the first moves only what differs. */
@@ -69,10 +70,31 @@ public final class RosterReader {
      * network must {@linkplain RosterView#followNodes follow} the view.
      */
     public void fetchFresh(long timeoutNs, Consumer<Boolean> done) {
+        fetchUntil(this::hasEachConfirmed, timeoutNs, done);
+    }
+
+    /** Like {@link #fetchFresh}, but for the bars, removals and unbars that succeeded, which few nodes can have missed. */
+    public void fetchBars(long timeoutNs, Consumer<Boolean> done) {
+        fetchUntil(
+                merged -> Spread.of(
+                                merged.stream()
+                                        .filter(node -> view.node(node) != null)
+                                        .toList(),
+                                view)
+                        > Spread.MOST_MISSED,
+                timeoutNs,
+                done);
+    }
+
+    private boolean hasEachConfirmed(Set<Integer> merged) {
+        return holdersBut(merged).size() < Upload.COPIES;
+    }
+
+    private void fetchUntil(Predicate<Set<Integer>> enough, long timeoutNs, Consumer<Boolean> done) {
         long deadlineNs = rpc.scheduler().nowNs() + timeoutNs;
         attempt(deadlineNs, false, fetched -> {
             if (fetched) {
-                mergeHolders(new HashSet<>(), deadlineNs, done);
+                mergeHolders(enough, new HashSet<>(), deadlineNs, done);
             } else {
                 done.accept(false);
             }
@@ -98,6 +120,7 @@ public final class RosterReader {
                 sure.accept(true);
             } else {
                 mergeHolders(
+                        this::hasEachConfirmed,
                         new HashSet<>(),
                         rpc.scheduler().nowNs(),
                         fresh -> sure.accept(fresh || view.missingServers(names).isEmpty()));
@@ -142,7 +165,8 @@ public final class RosterReader {
         });
     }
 
-    private void mergeHolders(Set<Integer> merged, long deadlineNs, Consumer<Boolean> done) {
+    private void mergeHolders(
+            Predicate<Set<Integer>> enough, Set<Integer> merged, long deadlineNs, Consumer<Boolean> done) {
         List<Integer> asked = holdersBut(merged);
         BiConsumer<Integer, Runnable> merge = (node, next) -> fetchFrom(node, result -> {
             if (result == Pull.Result.LEVEL) {
@@ -153,11 +177,11 @@ public final class RosterReader {
         BoundedWork.over(asked, Upload.MAX_NODES_TRIED, merge, () -> {
             // The copies may have named more nodes.
             List<Integer> unheard = holdersBut(merged);
-            boolean fresh = unheard.size() < Upload.COPIES;
+            boolean fresh = enough.test(merged);
             if ((fresh && asked.containsAll(unheard)) || rpc.scheduler().nowNs() - deadlineNs >= 0) {
                 done.accept(fresh);
             } else {
-                rpc.scheduler().after(RETRY_PAUSE_NS, () -> mergeHolders(merged, deadlineNs, done));
+                rpc.scheduler().after(RETRY_PAUSE_NS, () -> mergeHolders(enough, merged, deadlineNs, done));
             }
         });
     }

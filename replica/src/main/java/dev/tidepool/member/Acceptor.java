@@ -132,9 +132,12 @@ public final class Acceptor {
         }
         if (replicas.bars().vetoes(vote, row)) {
             replicas.bars().vetoedIn(accept.cell());
-            return Answer.VETOED;
+            // The bar may have been lifted. In the kept ballot a veto only makes the caller look the server up.
+            boolean unsure =
+                    replicas.bars().isBehindIn(accept.cell()) && !vote.ballot().equals(Ballot.KEPT);
+            return unsure ? Answer.DEFERRED : Answer.VETOED;
         }
-        if (replicas.bars().defers(vote.value())) {
+        if (replicas.bars().defers(accept.cell(), vote.value())) {
             return Answer.DEFERRED;
         }
         Limits limits = replicas.limits();

@@ -1,13 +1,16 @@
 package dev.tidepool.member;
 
 import dev.tidepool.cell.Action;
+import dev.tidepool.cell.BarNotice;
 import dev.tidepool.cell.Batch;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Command;
 import dev.tidepool.consensus.Ballot;
 import dev.tidepool.consensus.Vote;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +23,33 @@ public final class Bars {
     private Predicate<String> unknown = server -> false;
     private BooleanSupplier current = () -> true;
     private LongConsumer onVeto = cell -> {};
+
+    private LongPredicate behind = cell -> false;
+    private Consumer<CellState> onFallingBehind = state -> {};
+
+    /** The listener hears of each cell in which the node may have missed a bar, which is {@code behind} until it knows. */
+    public void catchUpWith(Consumer<CellState> listener, LongPredicate isBehind) {
+        onFallingBehind = listener;
+        behind = isBehind;
+    }
+
+    /** Before the state is stored. A bar leaves no notice in a cell of which the node is no member at the time. */
+    void learning(int node, @Nullable CellState old, CellState decided) {
+        boolean stayed = old != null
+                && (decided.generation() == old.generation()
+                        || (decided.generation() == old.generation() + 1
+                                && old.membership().seatOf(node) != null));
+        if ((old == null || !stayed || BarNotice.mayLieBetween(old, decided))
+                && !decided.isSystem()
+                && !decided.deleted()
+                && decided.membership().seatOf(node) != null) {
+            onFallingBehind.accept(decided);
+        }
+    }
+
+    boolean isBehindIn(long cell) {
+        return behind.test(cell);
+    }
 
     public void onVeto(LongConsumer listener) {
         onVeto = listener;
@@ -39,10 +69,10 @@ public final class Bars {
     }
 
     /** An old disk may lack a bar. Once that has succeeded, no record names its server, so only an attach could. */
-    boolean defers(Batch value) {
-        return !current.getAsBoolean()
-                && !value.overridesVeto()
-                && value.commands().stream().anyMatch(command -> command.action() instanceof Action.Attach);
+    boolean defers(long cell, Batch value) {
+        return !value.overridesVeto()
+                && value.commands().stream().anyMatch(command -> command.action() instanceof Action.Attach)
+                && (isBehindIn(cell) || !current.getAsBoolean());
     }
 
     boolean refusesTakeover(@Nullable String secondary) {

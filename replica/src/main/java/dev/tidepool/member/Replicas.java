@@ -249,6 +249,7 @@ public final class Replicas {
         Replica after = before.learn(node, decided);
         // All that can throw comes before the first write, so that a fault leaves no change half made.
         byte[] keptPromise = old == null ? null : promiseKept(old, decided);
+        bars.learning(node, old, decided);
         if (!put(decided.cell(), before, after)) {
             return before;
         }

@@ -55,7 +55,7 @@ public abstract class ServerCommand extends ClusterCommand {
             description = {
                 "Each of its volumes is handed to the other copy, in the next epoch, and it is granted nothing until `unbar`.",
                 "A volume with no other copy names barred:SERVER until then. Those are listed, and the exit code is 1.",
-                "It is safe to run again, and exits with 4 if it must be, as while any node is silent."
+                "It is safe to run again, and exits with 4 if it must be, as while many nodes are silent."
             })
     public static final class Bar extends ServerCommand {
         @Override
@@ -79,7 +79,7 @@ public abstract class ServerCommand extends ClusterCommand {
             header = "Forget a storage server that no volume names, and revoke it.",
             description = {
                 "A volume that gets a copy there meanwhile is handed over as by `bar`, and the exit code is then 1.",
-                "It is safe to run again, and exits with 4 if it must be, as while any node is silent."
+                "It is safe to run again, and exits with 4 if it must be, as while many nodes are silent."
             })
     public static final class Remove extends ServerCommand {
         @Override

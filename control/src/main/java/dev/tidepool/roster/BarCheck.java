@@ -1,0 +1,191 @@
+package dev.tidepool.roster;
+
+import dev.tidepool.cell.CellState;
+import dev.tidepool.env.Scheduler;
+import dev.tidepool.gossip.Pull;
+import dev.tidepool.rpc.BoundedWork;
+import dev.tidepool.rpc.Nothing;
+import dev.tidepool.rpc.Priority;
+import dev.tidepool.rpc.Rpc;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fetches the bars that a node may have missed while it was silent, before it votes for an attach in a cell that says
+ * so or is new to it. It pulls from more nodes than a bar may miss. See journal/bugs/silent-node-blocks-bar.md.
+ */
+public final class BarCheck {
+    private static final long TIMEOUT_NS = 300 * Scheduler.MS;
+    /** One check serves all the cells that came meanwhile. */
+    private static final long PAUSE_NS = 50 * Scheduler.MS;
+    /** Repair brings seats for seconds on end, and must not pay for many checks. A new volume is soon used. */
+    private static final long GATHER_NS = Scheduler.SECOND;
+
+    private static final long MAX_PAUSE_NS = Scheduler.SECOND;
+    private static final int ASKED_AT_ONCE = Spread.MOST_MISSED;
+    private static final int ASKED_IN_A_TRY = 16;
+
+    private final int self;
+    private final RosterView view;
+    private final RosterRows rows;
+    private final Rpc rpc;
+    private final Pull pull;
+    /** The members of those cells, which are the likeliest to be in reach. */
+    private final Set<Integer> fellows = new LinkedHashSet<>();
+
+    private Set<Long> waiting = new HashSet<>();
+    /** The cells that came before the running check began. */
+    private Set<Long> covered = Set.of();
+    /** A restart has lost which cells were behind. */
+    private boolean allBehind;
+
+    private boolean running;
+    private Scheduler.@Nullable Timer timer;
+    /** When the next check is wanted, if a cell waits. */
+    private long dueNs;
+
+    private long endedNs;
+
+    BarCheck(int self, RosterView view, RosterRows rows, Rpc rpc) {
+        this.self = self;
+        this.view = view;
+        this.rows = rows;
+        this.rpc = rpc;
+        pull = new Pull(rpc, RosterMethods.TOPIC, view.ledger, Kind.GROUPS, Priority.CLIENT);
+        allBehind = rows.behind();
+        endedNs = rpc.scheduler().nowNs() - PAUSE_NS;
+        if (allBehind) {
+            dueNs = endedNs;
+            schedule();
+        }
+    }
+
+    public void fellBehindIn(CellState state) {
+        rows.markBehind();
+        wantWithin(state.slot() == 0 ? 0 : GATHER_NS);
+        waiting.add(state.cell());
+        fellows.addAll(state.membership().nodes());
+    }
+
+    /** For a vote that would have to wait, so it also hastens the check. */
+    public boolean holdsUp(long cell) {
+        if (waiting.contains(cell)) {
+            wantWithin(0);
+            return true;
+        }
+        return allBehind || covered.contains(cell);
+    }
+
+    private void wantWithin(long delayNs) {
+        long wantedNs = rpc.scheduler().nowNs() + delayNs;
+        if ((waiting.isEmpty() && timer == null) || wantedNs - dueNs < 0) {
+            dueNs = wantedNs;
+            schedule();
+        }
+    }
+
+    private void schedule() {
+        if (timer != null) {
+            timer.cancel();
+        }
+        long nowNs = rpc.scheduler().nowNs();
+        long delayNs = Math.max(0, Math.max(dueNs - nowNs, endedNs + PAUSE_NS - nowNs));
+        timer = running ? null : rpc.scheduler().after(delayNs, this::run);
+    }
+
+    private void run() {
+        timer = null;
+        running = true;
+        covered = waiting;
+        waiting = new HashSet<>();
+        new Check().attempt(PAUSE_NS);
+    }
+
+    private final class Check {
+        private final Set<Integer> level = new HashSet<>(Set.of(self));
+        private final List<Integer> untried = new ArrayList<>(fellows);
+        private boolean ended;
+
+        void attempt(long pauseNs) {
+            BoundedWork.over(nextToAsk(), ASKED_AT_ONCE, this::ask, () -> {
+                if (!ended) {
+                    rpc.scheduler().after(pauseNs, () -> attempt(Math.min(2 * pauseNs, MAX_PAUSE_NS)));
+                }
+            });
+        }
+
+        private List<Integer> nextToAsk() {
+            if (!rows.whole() || view.node(self) == null) {
+                return List.of();
+            }
+            if (untried.isEmpty()) {
+                untried.addAll(fellows);
+            }
+            var asked = new LinkedHashSet<Integer>();
+            while (asked.size() < ASKED_IN_A_TRY / 2 && !untried.isEmpty()) {
+                asked.add(untried.remove(untried.size() - 1));
+            }
+            List<Integer> all = view.nodeIds();
+            int first = rpc.random().nextInt();
+            for (int i = 0; i < all.size() && asked.size() < ASKED_IN_A_TRY; i++) {
+                asked.add(all.get(Math.floorMod((long) first + i, all.size())));
+            }
+            return asked.stream()
+                    .filter(node ->
+                            !level.contains(node) && view.node(node) != null && view.role(node) != NodeRole.REMOVED)
+                    .toList();
+        }
+
+        /** A node that is not known yet may have copied its roster from one that missed a bar. One of 0.5.0 cannot say. */
+        private void ask(int node, Runnable next) {
+            if (ended) {
+                rpc.scheduler().soon(next);
+                return;
+            }
+            rpc.askOrElse(
+                    node,
+                    RosterMethods.IS_KNOWN,
+                    Priority.CLIENT,
+                    Nothing.NOTHING,
+                    TIMEOUT_NS,
+                    known -> {
+                        if (known == null || ended) {
+                            next.run();
+                        } else {
+                            pullFrom(node, next);
+                        }
+                    },
+                    () -> pullFrom(node, next));
+        }
+
+        private void pullFrom(int node, Runnable next) {
+            pull.from(node, false, result -> {
+                if (result == Pull.Result.LEVEL
+                        && !ended
+                        && level.add(node)
+                        && Spread.of(level, view) > Spread.MOST_MISSED) {
+                    end();
+                }
+                next.run();
+            });
+        }
+
+        private void end() {
+            ended = true;
+            covered = Set.of();
+            allBehind = false;
+            running = false;
+            endedNs = rpc.scheduler().nowNs();
+            if (waiting.isEmpty()) {
+                fellows.clear();
+                rows.markCaughtUp();
+            } else {
+                schedule();
+            }
+        }
+    }
+}

@@ -1,0 +1,261 @@
+package dev.tidepool.inventory;
+
+import static dev.tidepool.env.Scheduler.MS;
+import static dev.tidepool.env.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidepool.catalog.ShardMap;
+import dev.tidepool.cell.Action;
+import dev.tidepool.cell.Batch;
+import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Command;
+import dev.tidepool.cell.Membership;
+import dev.tidepool.cell.Seat;
+import dev.tidepool.cell.Transaction;
+import dev.tidepool.cell.Verdict;
+import dev.tidepool.cell.VolumeRecord;
+import dev.tidepool.consensus.Accept;
+import dev.tidepool.consensus.AcceptorState;
+import dev.tidepool.consensus.Ballot;
+import dev.tidepool.consensus.Consensus;
+import dev.tidepool.consensus.Install;
+import dev.tidepool.consensus.Offer;
+import dev.tidepool.consensus.Vote;
+import dev.tidepool.driver.Driver;
+import dev.tidepool.driver.Outcome;
+import dev.tidepool.driver.Request;
+import dev.tidepool.driver.Route;
+import dev.tidepool.inventory.ServerChange.Status;
+import dev.tidepool.repair.Pool;
+import dev.tidepool.roster.RosterChange;
+import dev.tidepool.roster.RosterView;
+import dev.tidepool.rpc.Denial;
+import dev.tidepool.rpc.Priority;
+import dev.tidepool.rpc.Rpc;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Nodes that were silent while a bar succeeded, and that callers reach before gossip does. */
+class MissedBarTest {
+    private static final VolumeRecord FIRST = new VolumeRecord(1, "s0", "s1");
+    private static final Action ATTACH = new Action.Attach("s0", 1, "s3");
+
+    private final Pool pool = new Pool(1, 30, 6, 1, 1);
+    private final long cell = pool.routes.get(0).cell();
+    private final List<Integer> members = pool.members(0);
+    private final List<Integer> away = members.subList(0, 3);
+    private final int informed = members.get(3);
+    private final RosterView roster = pool.at(informed).node().roster().view();
+    private final Inventory inventory =
+            new Inventory(pool.client, new ShardMap(roster, null), roster::nodes, roster.nodeIds(), node -> {});
+
+    /** After 100 writes the notice's receipt is gone. */
+    @ParameterizedTest
+    @CsvSource({"false, 0, false", "true, 0, false", "false, 100, false", "false, 0, true"})
+    void membersThatMissedItCastNoVoteThatCouldBeForcedThrough(boolean removes, int writes, boolean restart) {
+        pool.change(new RosterChange().stopRepair(true));
+        pool.network.isolate(away::contains);
+        assertThat(change(removes ? inventory::remove : inventory::bar)).isEqualTo(Status.OK);
+        for (int i = 1; i <= writes; i++) {
+            Request write = Request.closingSlotAfter(pool.newest(cell), SECOND, i);
+            assertThat(submit(pool.newest(cell), write)).isInstanceOf(Outcome.Answered.class);
+        }
+        reachedOnlyByCallers(away);
+        members.subList(4, 7).forEach(pool::kill);
+        assertThat(record()).isEqualTo(FIRST);
+        if (restart) {
+            pool.clock.runFor(SECOND);
+            away.forEach(pool::kill);
+            away.forEach(pool::start);
+            pool.clock.runFor(SECOND);
+        }
+        submit(pool.newest(cell), Request.of(ATTACH, 5 * SECOND));
+        assertThat(away).noneMatch(this::shutsOut);
+        assertThat(record()).isEqualTo(FIRST);
+        assertThat(pool.answer(0, new Action.Promote("s1", 1)).result().verdict())
+                .isEqualTo(Verdict.OK);
+    }
+
+    @Test
+    void aMemberThatOnlyLagsVotesForAnAttachThoughItReachesNobody() {
+        pool.change(new RosterChange().stopRepair(true));
+        pool.network.isolate(away::contains);
+        for (int i = 1; i <= 10; i++) {
+            submit(pool.newest(cell), Request.closingSlotAfter(pool.newest(cell), SECOND, i));
+        }
+        reachedOnlyByCallers(away);
+        members.subList(4, 7).forEach(pool::kill);
+        assertThat(pool.answer(0, ATTACH).result().verdict()).isEqualTo(Verdict.OK);
+    }
+
+    /** With {@code early}, the silent node had the first state before the bar, and the others get it afterwards. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norDoesANodeThatIsSeatedInANewCell(boolean early) {
+        List<Integer> outsiders = roster.nodeIds().stream()
+                .filter(node -> !members.contains(node))
+                .limit(7)
+                .toList();
+        int silent = outsiders.get(0);
+        CellState first = early ? seat(outsiders) : null;
+        if (first != null) {
+            install(List.of(silent), first);
+            pool.clock.runFor(SECOND);
+        }
+        pool.network.isolate(node -> node == silent);
+        assertThat(change(inventory::bar)).isEqualTo(Status.OK);
+        reachedOnlyByCallers(List.of(silent));
+        CellState state = first == null ? seat(outsiders) : first;
+        assertThat(install(outsiders, state)).as("the creation goes on").isEqualTo(!early);
+        outsiders.subList(4, 7).forEach(pool::kill);
+        submit(state, Request.of(ATTACH, 5 * SECOND));
+        pool.clock.runFor(SECOND);
+        assertThat(shutsOut(silent)).isFalse();
+        assertThat(pool.newest(state.cell()).record()).isEqualTo(FIRST);
+    }
+
+    @Test
+    void norDoesANodeThatASwapBringsIn() {
+        int silent = roster.nodeIds().stream()
+                .filter(node -> !members.contains(node))
+                .findFirst()
+                .orElseThrow();
+        pool.change(new RosterChange().stopRepair(true));
+        pool.network.isolate(node -> node == silent);
+        assertThat(change(inventory::bar)).isEqualTo(Status.OK);
+        reachedOnlyByCallers(List.of(silent));
+        CellState before = pool.newest(cell);
+        var seats = new ArrayList<>(before.membership().seats());
+        seats.set(
+                0,
+                pool.ask(silent, Consensus.OFFER, new Offer(List.of(), List.of(before)))
+                        .seats()
+                        .get(0)
+                        .orElseThrow());
+        var swap = new Command(Command.ANONYMOUS, 0, new Action.Reseat(new Membership(before.generation() + 1, seats)));
+        var accept =
+                new Accept(cell, before.slot() + 1, new Vote(new Ballot(1 << 21, 2), new Batch(List.of(swap))), before);
+        members.forEach(node -> pool.ask(node, Consensus.ACCEPT, accept));
+        assertThat(install(
+                        seats.stream().map(Seat::node).toList(),
+                        accept.vote().value().applyTo(before)))
+                .isTrue();
+        members.subList(4, 7).forEach(pool::kill);
+        submit(pool.newest(cell), Request.of(ATTACH, 5 * SECOND));
+        pool.clock.runFor(SECOND);
+        assertThat(shutsOut(silent)).isFalse();
+        assertThat(pool.newest(cell).record()).isEqualTo(FIRST);
+    }
+
+    @Test
+    void membersThatMissedAnUnbarDoNotHaveTheServerRefused() {
+        pool.change(new RosterChange().stopRepair(true));
+        assertThat(change(inventory::bar)).isEqualTo(Status.OK);
+        pool.network.isolate(away::contains);
+        assertThat(change(inventory::unbar)).isEqualTo(Status.OK);
+        reachedOnlyByCallers(away);
+        assertThat(pool.answer(0, new Action.Promote("s1", 0)).result().record())
+                .isEqualTo(FIRST);
+        CellState state = pool.newest(cell);
+        var value = new Batch(List.of(new Command(1, state.receipts().nextStamp(), ATTACH)));
+        var accept = new Accept(cell, state.slot() + 1, new Vote(new Ballot(1 << 21, 2), value), state);
+        var denials = new ArrayList<Denial>();
+        pool.client
+                .open(Consensus.ACCEPT, Priority.CLIENT, new Rpc.Listener<>() {
+                    @Override
+                    public void answered(int node, AcceptorState reply) {}
+
+                    @Override
+                    public void denied(int node, Denial why) {
+                        denials.add(why);
+                    }
+                })
+                .send(away, accept);
+        pool.clock.runFor(10 * MS);
+        assertThat(denials).containsExactly(Denial.DEFERRED, Denial.DEFERRED, Denial.DEFERRED);
+        pool.network.heal();
+        members.subList(4, 7).forEach(pool::kill);
+        assertThat(pool.answer(0, ATTACH).result().verdict()).isEqualTo(Verdict.OK);
+    }
+
+    @Test
+    void anEarlierUnbarThatOnlySilentNodesHaveDoesNotUndoIt() {
+        pool.network.isolate(party -> party < 0 || away.contains(party));
+        var beyond = new Inventory(pool.client, new ShardMap(roster, null), roster::nodes, away, node -> {});
+        assertThat(change(beyond::unbar)).isEqualTo(Status.UNKNOWN);
+        assertThat(change(
+                        new Inventory(pool.client, new ShardMap(roster, null), roster::nodes, away, node -> {})::unbar))
+                .isEqualTo(Status.UNKNOWN);
+        pool.network.heal();
+        pool.network.isolate(away::contains);
+        assertThat(change(inventory::bar)).isEqualTo(Status.OK);
+        pool.network.heal();
+        pool.clock.runFor(30 * SECOND);
+        assertThat(roster.nodeIds()).allMatch(this::shutsOut);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4})
+    void silentNodesAreCountedByTheirMachines(int machines) {
+        Pool paired = Pool.twoToAMachine(1, 24, 4);
+        for (int node = 24 - 2 * machines; node < 24; node++) {
+            paired.kill(paired.id(node));
+            paired.becomesWholeWithin(300 * SECOND);
+        }
+        RosterView view = paired.at(paired.id(0)).node().roster().view();
+        var caller =
+                new Inventory(paired.client, new ShardMap(view, null), view::nodes, List.of(paired.id(0)), node -> {});
+        paired.change(new RosterChange().addServer("s3", paired.infos.get(0).site()));
+        assertThat(paired.<ServerChange>await(done -> caller.bar("s3", done)).status())
+                .isEqualTo(machines == 3 ? Status.OK : Status.UNKNOWN);
+    }
+
+    private void reachedOnlyByCallers(List<Integer> nodes) {
+        pool.network.heal();
+        pool.network.cut(from -> from >= 0 && !nodes.contains(from), nodes::contains);
+    }
+
+    private CellState seat(List<Integer> nodes) {
+        List<Seat> seats = nodes.stream()
+                .map(node -> pool.ask(node, Consensus.OFFER, new Offer(List.of(77L), List.of()))
+                        .seats()
+                        .get(0)
+                        .orElseThrow())
+                .toList();
+        return CellState.first(77, seats, "new", FIRST);
+    }
+
+    private boolean install(List<Integer> nodes, CellState state) {
+        return nodes.stream()
+                .map(node -> pool.ask(node, Consensus.INSTALL, new Install(List.of(state)))
+                        .holdings()
+                        .get(0))
+                .toList()
+                .stream()
+                .allMatch(Install.Holding.SEATED::equals);
+    }
+
+    /** With no look-up, as from a client of 0.5.0 that was in doubt. */
+    private Outcome submit(CellState state, Request request) {
+        return pool.await(
+                done -> new Driver(pool.client, (lost, priority) -> {}).submit(new Route(state), request, done));
+    }
+
+    private boolean shutsOut(int node) {
+        return pool.at(node).node().roster().view().shutOut("s3");
+    }
+
+    private Status change(BiConsumer<String, Consumer<ServerChange>> change) {
+        return pool.<ServerChange>await(done -> change.accept("s3", done)).status();
+    }
+
+    private VolumeRecord record() {
+        return pool.answer(0, Transaction.READ).result().record();
+    }
+}

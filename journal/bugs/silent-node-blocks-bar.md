@@ -26,7 +26,7 @@ Two more things were needed:
 
 **A form that failed.** The first checked at once after each new seat. That slowed repair on busy cores, which `CrowdingTest` showed. A check now waits a second for more seats, unless an attach needs it.
 
-**Cost.** Six small requests a second from a node that is getting seats, and up to 120 while volumes are created. A member that is behind in one of those ways, and reaches fewer than three nodes, votes for no attach in that cell.
+**Cost.** Six small requests a second from a node that is getting seats, and up to 120 while volumes are created. A member that is behind in one of those ways, and reaches fewer than three nodes, needs [the caller's help](rebooted-members-defer-attaches.md) to vote for an attach in that cell.
 
 **What it rests on.** The silent nodes and the disks from before the bar are together no more than three. A node that comes back knows whether the cluster has eight machines.
 

@@ -60,10 +60,7 @@ public final class Freshness {
 
     void levelWith(int peer) {
         if (!current && level.add(peer) && level.size() >= PEERS) {
-            // A machine's nodes are rolled back together. Three nodes elsewhere may be down, and a small cluster has
-            // few more.
-            long elsewhere = view.nodeIds().stream().filter(this::isElsewhere).count();
-            current = level.stream().filter(this::isElsewhere).count() >= Math.min(PEERS, elsewhere - PEERS);
+            current = areEnough(level);
             if (!crossChecked && (current || level.stream().anyMatch(this::isElsewhere))) {
                 crossChecked = true;
                 crossCheckListeners.forEach(Runnable::run);
@@ -72,6 +69,13 @@ public final class Freshness {
                 listeners.forEach(Runnable::run);
             }
         }
+    }
+
+    /** A machine's nodes are rolled back together. Three nodes elsewhere may be down, and a small cluster has few more. */
+    boolean areEnough(Set<Integer> peers) {
+        long elsewhere = view.nodeIds().stream().filter(this::isElsewhere).count();
+        return peers.size() >= PEERS
+                && peers.stream().filter(this::isElsewhere).count() >= Math.min(PEERS, elsewhere - PEERS);
     }
 
     private boolean isElsewhere(int peer) {

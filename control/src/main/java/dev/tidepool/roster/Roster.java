@@ -138,6 +138,11 @@ public final class Roster {
         return rows.hasBeenCurrent();
     }
 
+    /** Whether the node is past its {@link Introduction}. */
+    boolean isKnown() {
+        return rows.known();
+    }
+
     public BarCheck barCheck() {
         return barCheck;
     }

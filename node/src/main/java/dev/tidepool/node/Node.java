@@ -40,6 +40,7 @@ import dev.tidepool.retry.KeyMarks;
 import dev.tidepool.retry.RefusalNotes;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.Protocol;
+import dev.tidepool.roster.RelayedBars;
 import dev.tidepool.roster.Roster;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Dispatcher;
@@ -168,7 +169,15 @@ public final class Node {
         replicas.bars().follow(view::shutOut, server -> roster.ready() && view.server(server) == null);
         seating.refuseNewCellsWhile(() -> view.role(replicas.node()) == NodeRole.DRAINING);
         replicas.bars().deferUntil(roster::hasAllSaved);
-        replicas.bars().catchUpWith(roster.barCheck()::fellBehindIn, roster.barCheck()::holdsUp);
+        var relayed = new RelayedBars(roster, access, random, dispatcher);
+        replicas.bars().trustFor(relayed::knows);
+        replicas.bars()
+                .catchUpWith(
+                        state -> {
+                            relayed.forget();
+                            roster.barCheck().fellBehindIn(state);
+                        },
+                        roster.barCheck()::holdsUp);
         replicas.bars().onVeto(SlotFinisher.afterVetoes(replicas, driver(), rpc));
         dispatcher.serve(
                 TimeOfDay.METHOD,

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Amend;
 import dev.tidepool.cell.Amendment;
+import dev.tidepool.cell.BarNotice;
 import dev.tidepool.cell.Batch;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Command;
@@ -21,6 +22,7 @@ import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.consensus.Accept;
 import dev.tidepool.consensus.Attestation;
 import dev.tidepool.consensus.Ballot;
+import dev.tidepool.consensus.BarWord;
 import dev.tidepool.consensus.Consensus;
 import dev.tidepool.consensus.Decision;
 import dev.tidepool.consensus.Install;
@@ -67,6 +69,28 @@ class RogueCallerTest {
     private final SplittableRandom random = new SplittableRandom(1);
 
     @Test
+    void membersThatAreBehindTakeOnlySignedWordsOnBars() {
+        cluster.cutNodesFromEachOther();
+        var notice = new Batch(List.of(new Command(BarNotice.newId(random), 1, Transaction.REFUSAL)));
+        cluster.plant(cluster.members, Consensus.DECIDE, new Decision(cell, 1, notice));
+        Guarded.Party primary = cluster.server("s0");
+        var servers = List.of("s0", "s3");
+        var empty = new BarWord.Question(servers, List.of(), List.of());
+        List<BarWord> early = cluster.members.stream()
+                .map(node -> cluster.pool.ask(node, BarWord.METHOD, empty))
+                .toList();
+        List<Long> challenges = early.stream().map(BarWord::challenge).toList();
+        primary.force(BarWord.METHOD, new BarWord.Question(servers, challenges, early));
+
+        var attach = new Action.Attach("s0", 1, "s3");
+        List<String> before = cluster.stored(cell);
+        cluster.plant(
+                cluster.members, Consensus.ACCEPT, new Accept(cell, 2, new Vote(HIGH, Guarded.batchOf(attach)), null));
+        assertThat(cluster.stored(cell)).isEqualTo(before);
+        assertThat(primary.answer(attach).record().secondary()).isEqualTo("s3");
+    }
+
+    @Test
     void onlyTheseMethodsAreOpenToCredentials() {
         assertThat(openTo(cluster.reader())).containsExactlyInAnyOrder(READERS);
         assertThat(openTo(cluster.server("s0")))
@@ -78,8 +102,8 @@ class RogueCallerTest {
     /** Prepare, accept, decide, the node list, look-up, refresh, watch, a shard's carrying, echo, the time, attest, relay and a server's standing. */
     private static final Integer[] READERS = {1, 2, 3, 21, 22, 40, 44, 46, 70, 72, 94, 99, 111, 112, 119};
 
-    /** Listing, reports of waits, finding a server, and what members remember of requests. */
-    private static final Integer[] SERVERS = {39, 45, 47, 86, 95, 110, 116, 117, 118, 120};
+    /** Listing, reports of waits, finding a server and its bar, and what members remember of requests. */
+    private static final Integer[] SERVERS = {15, 39, 45, 47, 86, 95, 110, 116, 117, 118, 120};
 
     @Test
     void outsidersAndFormerHoldersChangeNoByteOfACell() {

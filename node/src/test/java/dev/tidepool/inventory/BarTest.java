@@ -32,7 +32,6 @@ import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterEditor;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Priority;
-import dev.tidepool.testing.KnownBug;
 import dev.tidepool.topology.NodeInfo;
 import java.util.ArrayList;
 import java.util.List;
@@ -313,11 +312,26 @@ class BarTest {
     @Test
     void rebootedMembersGrantAnAttachThoughTheyReachNoPeer() {
         restartApart(pool::losePower);
-        Outcome outcome = submit(new Action.Attach("s0", 1, "s3")).get(0);
-        KnownBug.expect(
-                "rebooted-members-defer-attaches",
-                "the attach is answered",
-                () -> assertThat(outcome).as("the attach is answered").isInstanceOf(Outcome.Answered.class));
+        assertAttachIsGranted();
+    }
+
+    @Test
+    void wordsOnOneServerDoNotLetAMemberWithAnOldDiskVoteForABarredOne() {
+        int restored = members.get(0);
+        pool.clock.runFor(5 * SECOND);
+        var image = pool.storage(restored).disk().snapshot();
+        assertThat(bar("s3")).isEqualTo(Status.OK);
+        restartApart(node -> {
+            pool.losePower(node);
+            if (node == restored) {
+                pool.storage(node).disk().restore(image);
+            }
+        });
+        submit(new Action.Attach("s0", 1, "s4"));
+        assertThat(record()).isEqualTo(new VolumeRecord(2, "s0", "s4"));
+
+        submit(new Action.Attach("s0", 2, "s3"));
+        assertThat(record()).isEqualTo(new VolumeRecord(2, "s0", "s4"));
     }
 
     @Test

@@ -11,6 +11,13 @@ import dev.tidepool.wire.Writable;
  * @param content the member's state and its highest known vote. The caller need not read it
  */
 public record Attestation(Bytes content, Bytes signature) implements Writable {
+    /** Starts whatever else nodes sign. */
+    static final long NO_CELL = 0;
+
+    public boolean isOfCell() {
+        return content.size() >= Long.BYTES && content.reader().int64() != NO_CELL;
+    }
+
     /** Names the cell to attest. */
     public record Request(long cell) implements Writable {
         static Request read(WireReader in) {

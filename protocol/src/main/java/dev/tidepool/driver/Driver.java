@@ -17,6 +17,7 @@ public final class Driver {
 
     final Rpc rpc;
     final DecisionBroadcaster decisions;
+    final BarRelay bars;
     final Locator locator;
     final ProtocolMode mode;
     private final ClientLimiter limiter;
@@ -35,6 +36,7 @@ public final class Driver {
     public Driver(Rpc rpc, Locator locator, ProtocolMode mode) {
         this.rpc = rpc;
         this.decisions = new DecisionBroadcaster(rpc);
+        this.bars = new BarRelay(rpc);
         this.locator = locator;
         this.mode = mode;
         this.limiter = new ClientLimiter(rpc);

@@ -279,6 +279,9 @@ final class Proposer {
         if (!vetoed.contains(accepting.vote().value())) {
             vetoed.add(accepting.vote().value());
         }
+        if (accepting.original() && onlyDeferred) {
+            driver.bars.start(route, accepting.vote().value(), priority);
+        }
         if (accepting.original() && !onlyDeferred) {
             backlog.blameVetoOf(accepting.vote().value());
         } else if (accepting.original() && priority == Priority.FAILOVER) {

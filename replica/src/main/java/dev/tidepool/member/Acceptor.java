@@ -133,8 +133,8 @@ public final class Acceptor {
         if (replicas.bars().vetoes(vote, row)) {
             replicas.bars().vetoedIn(accept.cell());
             // The bar may have been lifted. In the kept ballot a veto only makes the caller look the server up.
-            boolean unsure =
-                    replicas.bars().isBehindIn(accept.cell()) && !vote.ballot().equals(Ballot.KEPT);
+            boolean unsure = replicas.bars().isUnsureOf(accept.cell(), vote.value())
+                    && !vote.ballot().equals(Ballot.KEPT);
             return unsure ? Answer.DEFERRED : Answer.VETOED;
         }
         if (replicas.bars().defers(accept.cell(), vote.value())) {

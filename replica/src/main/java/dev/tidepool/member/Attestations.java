@@ -76,7 +76,7 @@ final class Attestations {
     }
 
     private void take(Attestation attestation, Responder<Nothing> responder) {
-        if (!signer.verifies(attestation.content().toArray(), attestation.signature())) {
+        if (!attestation.isOfCell() || !signer.verifies(attestation.content().toArray(), attestation.signature())) {
             return;
         }
         WireReader in = attestation.content().reader();

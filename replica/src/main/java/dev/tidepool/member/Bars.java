@@ -6,6 +6,7 @@ import dev.tidepool.cell.Batch;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Command;
 import dev.tidepool.consensus.Ballot;
+import dev.tidepool.consensus.BarWord;
 import dev.tidepool.consensus.Vote;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -24,6 +25,7 @@ public final class Bars {
     private BooleanSupplier current = () -> true;
     private LongConsumer onVeto = cell -> {};
 
+    private Predicate<String> told = server -> false;
     private LongPredicate behind = cell -> false;
     private Consumer<CellState> onFallingBehind = state -> {};
 
@@ -47,8 +49,18 @@ public final class Bars {
         }
     }
 
-    boolean isBehindIn(long cell) {
-        return behind.test(cell);
+    /** A bar that the node has may have been lifted. */
+    boolean isUnsureOf(long cell, Batch value) {
+        return behind.test(cell) && !wasToldOf(value);
+    }
+
+    /** The node need not doubt what it knows of these servers. */
+    public void trustFor(Predicate<String> servers) {
+        told = servers;
+    }
+
+    private boolean wasToldOf(Batch value) {
+        return BarWord.serversOf(value).stream().allMatch(told);
     }
 
     public void onVeto(LongConsumer listener) {
@@ -72,7 +84,8 @@ public final class Bars {
     boolean defers(long cell, Batch value) {
         return !value.overridesVeto()
                 && value.commands().stream().anyMatch(command -> command.action() instanceof Action.Attach)
-                && (isBehindIn(cell) || !current.getAsBoolean());
+                && (behind.test(cell) || !current.getAsBoolean())
+                && !wasToldOf(value);
     }
 
     boolean refusesTakeover(@Nullable String secondary) {

@@ -1,0 +1,89 @@
+package dev.tidepool.roster;
+
+import dev.tidepool.consensus.BarWord;
+import dev.tidepool.env.Signer;
+import dev.tidepool.gossip.Entry;
+import dev.tidepool.rpc.Dispatcher;
+import dev.tidepool.rpc.Responder;
+import dev.tidepool.wire.Bytes;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/**
+ * The servers whose bars a node knows from words that a caller has brought, while it cannot compare rosters itself. See
+ * journal/bugs/rebooted-members-defer-attaches.md.
+ */
+public final class RelayedBars {
+    private static final int MAX_SERVERS = 4_096;
+
+    private final Roster roster;
+    private final RosterView view;
+    private final Signer signer;
+    private final RandomGenerator random;
+    private final Set<String> known = new HashSet<>();
+    /** 0 until it is asked for. */
+    private long challenge;
+
+    public RelayedBars(Roster roster, Signer signer, RandomGenerator random, Dispatcher dispatcher) {
+        this.roster = roster;
+        this.view = roster.view();
+        this.signer = signer;
+        this.random = random;
+        dispatcher.serve(BarWord.METHOD, this::answer);
+    }
+
+    public boolean knows(String server) {
+        return known.contains(server);
+    }
+
+    /** The node may have missed another bar, so no word from before counts. */
+    public void forget() {
+        known.clear();
+        challenge = 0;
+    }
+
+    private void answer(BarWord.Question question, Responder<BarWord> responder) {
+        int self = roster.self().id();
+        if (!roster.isKnown() || view.node(self) == null) {
+            return;
+        }
+        if (challenge == 0) {
+            challenge = random.nextLong() | 1;
+        } else if (question.challenges().contains(challenge)) {
+            take(question, responder.claims() == null);
+        }
+        List<Entry> own = question.servers().stream()
+                .flatMap(server -> Stream.of(Kind.SETTING.key(RosterView.barSetting(server)), Kind.SERVER.key(server)))
+                .map(view.ledger::get)
+                .filter(Objects::nonNull)
+                .toList();
+        Bytes entries = Kind.encode(out -> out.list(own));
+        responder.answer(new BarWord(self, challenge, entries, signer.sign(question.signedBy(self, entries))));
+    }
+
+    /** It takes as many peers as a comparison of its own would. */
+    private void take(BarWord.Question question, boolean trusted) {
+        int self = roster.self().id();
+        var nodes = new HashSet<>(Set.of(self));
+        for (BarWord word : question.words()) {
+            if (view.node(word.node()) != null
+                    && view.role(word.node()) != NodeRole.REMOVED
+                    && (trusted || signer.verifies(question.signedBy(word.node(), word.entries()), word.signature()))) {
+                view.ledger.merge(word.entries().reader().whole(RosterMethods.TOPIC::readEntries));
+                nodes.add(word.node());
+            }
+        }
+        boolean spread = Spread.of(nodes, view) > Spread.MOST_MISSED;
+        nodes.remove(self);
+        if (spread && (roster.hasAllSaved() || roster.freshness().areEnough(nodes))) {
+            if (known.size() >= MAX_SERVERS) {
+                known.clear();
+            }
+            known.addAll(question.servers());
+        }
+    }
+}

@@ -1,0 +1,79 @@
+package dev.tidepool.consensus;
+
+import dev.tidepool.cell.Action;
+import dev.tidepool.cell.Batch;
+import dev.tidepool.cell.Command;
+import dev.tidepool.cell.Seat;
+import dev.tidepool.env.Role;
+import dev.tidepool.rpc.Method;
+import dev.tidepool.wire.Bytes;
+import dev.tidepool.wire.WireReader;
+import dev.tidepool.wire.WireWriter;
+import dev.tidepool.wire.Writable;
+import java.util.LinkedHashSet;
+import java.util.List;
+
+/**
+ * One node's signed word on whether some servers are barred, which a caller takes to the members that cannot ask it.
+ *
+ * @param challenge a word counts for this node only if its question had this number, and so came later than its doubt
+ * @param entries of its roster. The caller need not read them
+ */
+public record BarWord(int node, long challenge, Bytes entries, Bytes signature) implements Writable {
+    public static final Method<Question, BarWord> METHOD =
+            new Method<Question, BarWord>(15, "bar.relay", Question::read, BarWord::read).openTo(Role.SERVER);
+
+    private static final int MAX_SERVERS = 64;
+    private static final int MAX_WORDS = Seat.PER_CELL;
+
+    /** @param words other members' answers to the same servers and challenges */
+    public record Question(List<String> servers, List<Long> challenges, List<BarWord> words) implements Writable {
+        static Question read(WireReader in) {
+            var read = new Question(in.list(WireReader::text), in.list(WireReader::int64), in.list(BarWord::read));
+            WireReader.require(
+                    read.servers.size() <= MAX_SERVERS
+                            && Math.max(read.challenges.size(), read.words.size()) <= MAX_WORDS,
+                    "a question about bars is too long");
+            return read;
+        }
+
+        /** What a node signs. It starts unlike any {@link Attestation}, which has the same key. */
+        public byte[] signedBy(int node, Bytes entries) {
+            return new WireWriter()
+                    .int64(Attestation.NO_CELL)
+                    .value(new Question(servers, challenges, List.of()))
+                    .int32(node)
+                    .bytes(entries)
+                    .toArray();
+        }
+
+        @Override
+        public void write(WireWriter out) {
+            out.list(servers, WireWriter::text)
+                    .list(challenges, WireWriter::int64)
+                    .list(words);
+        }
+    }
+
+    /** Those whose bars decide whether a member may vote for the value. */
+    public static List<String> serversOf(Batch value) {
+        var servers = new LinkedHashSet<String>();
+        for (Command command : value.commands()) {
+            if (command.action() instanceof Action.Attach attach) {
+                servers.addAll(List.of(attach.server(), attach.secondary()));
+            } else if (command.action() instanceof Action.Promote promote) {
+                servers.add(promote.server());
+            }
+        }
+        return List.copyOf(servers);
+    }
+
+    private static BarWord read(WireReader in) {
+        return new BarWord(in.int32(), in.int64(), in.bytes(), in.bytes());
+    }
+
+    @Override
+    public void write(WireWriter out) {
+        out.int32(node).int64(challenge).bytes(entries).bytes(signature);
+    }
+}

@@ -12,8 +12,12 @@ The nodes in reach cannot tell a mistyped name from one that was added beyond th
 
 The first form of the fix broke two things. The warm-up's stand-in members knew no server, so its attach waited out its deadline (`DrillTest`). And a node that knew no other node yet threw, which the fleet simulator found with seed 158.
 
-**What is left.** Two changes of the roster at one moment are still not checked against each other, so a rack can end up in two zones. That needs consensus on the roster.
+**Two changes at one moment** were not checked against each other either, so a rack could end up in two zones. Editors that give a rack or machine its zone now take turns (`LabelTurn`).
+Each saves a flag, reads the roster from all the nodes that could have another's, and stands back if it sees one. That costs two small writes and a fresh copy, and leaves one small setting.
+
+**What is left.** It can still happen across a cut, with an editor that is paused for 20 s, between nodes that enter themselves, or if a rack is moved while a server is added to it.
+Closing those needs consensus on the roster, and no machine could then be added on the small side of a cut.
 
 **Cost.** That delay, until gossip brings the server.
 
-**Test.** `AttachGuardTest.aServerThatNoNodeInReachKnowsIsNeitherAttachedNorRefused`. What is left is an expected failure, `RosterTest.ofTwoChangesThatPutOneRackInTwoZonesAtOnceOneIsRefused`.
+**Test.** `AttachGuardTest.aServerThatNoNodeInReachKnowsIsNeitherAttachedNorRefused`. `RosterTest.ofTwoChangesThatPutOneRackInTwoZonesAtOnceOneIsRefused` has the turns, and `soIsOneOfTwoAcrossACut` is an expected failure.

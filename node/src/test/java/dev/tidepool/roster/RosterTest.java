@@ -208,10 +208,42 @@ class RosterTest {
         }
         cluster.clock.runFor(10 * SECOND);
         assertThat(confirmed).hasSize(2);
+        assertThat(confirmed).containsExactlyInAnyOrder(true, false);
+        assertThat(cluster.node(20).view().missingServers(List.of("in-z0", "in-z1")))
+                .hasSize(1);
+    }
+
+    @Test
+    void soIsOneOfTwoAcrossACut() {
+        cluster.founded(0, 0);
+        List<Integer> away =
+                cluster.running().stream().skip(20).limit(4).map(Member::id).toList();
+        cluster.network.isolate(away::contains);
+        assertThat(cluster.apply(new RosterChange().addServer("a", new Site("z0", "new-rack"))))
+                .isNull();
+        cluster.network.heal();
+        cluster.network.isolate(node -> node < 0 || away.contains(node));
+        var editor = new RosterEditor(cluster.client(new HashSet<>(away)), away, node -> {});
+        var problems = new ArrayList<String>();
+        editor.apply(new RosterChange().addServer("b", new Site("z1", "new-rack")), problems::add);
+        cluster.clock.runFor(60 * SECOND);
+        assertThat(problems).hasSize(1);
         KnownBug.expect(
                 "roster-changes-race",
                 "one is refused",
-                () -> assertThat(confirmed).as("one is refused").contains(false));
+                () -> assertThat(problems).as("one is refused").doesNotContainNull());
+    }
+
+    @Test
+    void anEditorThatDiedInItsTurnHoldsUpOnlyTheNext() {
+        cluster.founded(0, 0);
+        assertThat(cluster.apply(new RosterChange().set("labelling.1", "true"))).isNull();
+        assertThat(cluster.apply(new RosterChange().addServer("a", new Site("z0", "rack-a"))))
+                .isNull();
+        long startNs = cluster.clock.nowNs();
+        assertThat(cluster.apply(new RosterChange().addServer("b", new Site("z0", "rack-b"))))
+                .isNull();
+        assertThat(cluster.clock.nowNs() - startNs).isLessThan(SECOND);
     }
 
     @Test

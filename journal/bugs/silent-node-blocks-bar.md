@@ -17,7 +17,7 @@ We reasoned about the first three, and built none.
 
 **Fix.** The command decides a `BarNotice` in each cell of a silent node. That is a write that changes nothing, and whose id shows in the receipts.
 A member defers attaches in a cell once it learns a notice, skips more receipts than the state keeps, or gets a seat. Its `BarCheck` ends that by pulling the rosters of three other nodes, and a row makes it outlast a restart.
-So a bar may miss three nodes. With eight machines or more, all of this counts machines. Such a member also defers where it would veto, as it may have missed an `unbar`.
+So a bar may miss three nodes. With eight machines or more, all of this counts machines. Six nodes are the most, as seven could hide a new cell. Such a member also defers where it would veto, as it may have missed an `unbar`.
 
 Two more things were needed:
 

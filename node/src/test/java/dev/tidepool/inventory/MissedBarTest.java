@@ -201,19 +201,19 @@ class MissedBarTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {3, 4})
-    void silentNodesAreCountedByTheirMachines(int machines) {
-        Pool paired = Pool.twoToAMachine(1, 24, 4);
-        for (int node = 24 - 2 * machines; node < 24; node++) {
-            paired.kill(paired.id(node));
-            paired.becomesWholeWithin(300 * SECOND);
+    @CsvSource({"2, 6, OK", "1, 4, UNKNOWN", "3, 7, UNKNOWN"})
+    void silentNodesAreCountedByTheirMachines(int perMachine, int dead, Status status) {
+        Pool shared = Pool.sharingMachines(24, perMachine);
+        for (int node = 24 - dead; node < 24; node++) {
+            shared.kill(shared.id(node));
+            shared.becomesWholeWithin(300 * SECOND);
         }
-        RosterView view = paired.at(paired.id(0)).node().roster().view();
+        RosterView view = shared.at(shared.id(0)).node().roster().view();
         var caller =
-                new Inventory(paired.client, new ShardMap(view, null), view::nodes, List.of(paired.id(0)), node -> {});
-        paired.change(new RosterChange().addServer("s3", paired.infos.get(0).site()));
-        assertThat(paired.<ServerChange>await(done -> caller.bar("s3", done)).status())
-                .isEqualTo(machines == 3 ? Status.OK : Status.UNKNOWN);
+                new Inventory(shared.client, new ShardMap(view, null), view::nodes, List.of(shared.id(0)), node -> {});
+        shared.change(new RosterChange().addServer("s3", shared.infos.get(0).site()));
+        assertThat(shared.<ServerChange>await(done -> caller.bar("s3", done)).status())
+                .isEqualTo(status);
     }
 
     private void reachedOnlyByCallers(List<Integer> nodes) {

@@ -117,6 +117,11 @@ public final class Pool {
         return new Pool(seed, nodes, 2, 1, volumes, 4, volume -> 1, HEALTH, Protocol.LATEST, 2);
     }
 
+    /** As {@link #twoToAMachine}, with no volume. */
+    public static Pool sharingMachines(int nodes, int perMachine) {
+        return new Pool(1, nodes, 2, 1, 0, 4, volume -> 1, HEALTH, Protocol.LATEST, perMachine);
+    }
+
     private Pool(
             long seed,
             int nodes,

@@ -1,6 +1,7 @@
 package dev.tidepool.inventory;
 
 import dev.tidepool.catalog.Contacts;
+import dev.tidepool.cell.Seat;
 import dev.tidepool.driver.ProtocolMode;
 import dev.tidepool.env.Deadline;
 import dev.tidepool.env.Scheduler;
@@ -162,7 +163,9 @@ public final class Inventory {
     /** None of the nodes that missed a change, if each is sure to fetch it before its vote could matter. Otherwise all. */
     private Set<Integer> unexcused(Set<Integer> unreached) {
         boolean fetch = roster().protocol() >= Protocol.V4 && unreached.stream().noneMatch(roster()::outdated);
-        return fetch && Spread.of(unreached, roster()) <= Spread.MOST_MISSED ? Set.of() : unreached;
+        // A new cell that lay on them alone would be out of the search's sight.
+        boolean few = unreached.size() < Seat.PER_CELL && Spread.of(unreached, roster()) <= Spread.MOST_MISSED;
+        return fetch && few ? Set.of() : unreached;
     }
 
     /** Has the members veto the server, and then takes it out of every record. */

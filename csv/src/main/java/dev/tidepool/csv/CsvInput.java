@@ -8,6 +8,7 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -101,6 +102,8 @@ public final class CsvInput {
             }
             if (headerWidth == 0) {
                 readHeader();
+            } else if (repeatsHeader()) {
+                throw new BadInputException("this row repeats the header; if files were joined, keep only the first");
             } else if (isBlankFrom(headerWidth)) {
                 handler.accept(this);
             } else {
@@ -118,10 +121,21 @@ public final class CsvInput {
         return true;
     }
 
+    /** In any order. One field alone may be a name that happens to be its column's. */
+    private boolean repeatsHeader() {
+        return fields.length > 1
+                && positions.containsKey(fields[1].strip().toLowerCase(Locale.ROOT))
+                && required.size() > 1
+                && Arrays.stream(fields).map(CsvInput::asColumn).toList().containsAll(required);
+    }
+
+    private static String asColumn(String field) {
+        return field.replaceAll("[" + INVISIBLE + "]", "").strip().toLowerCase(Locale.ROOT);
+    }
+
     private void readHeader() {
         for (int i = 0; i < fields.length; i++) {
-            String name =
-                    fields[i].replaceAll("[" + INVISIBLE + "]", "").strip().toLowerCase(Locale.ROOT);
+            String name = asColumn(fields[i]);
             if (name.isEmpty()) {
                 continue;
             }

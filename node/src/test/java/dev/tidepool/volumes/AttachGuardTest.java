@@ -64,6 +64,19 @@ class AttachGuardTest {
         assertThat(run(client, new Action.Attach("s0", 2, "s2")).verdict()).isEqualTo(Verdict.BARRED);
     }
 
+    /** The client loses its network at each point in turn. */
+    @Test
+    void aBarredServerIsNeverCalledUnknown() {
+        run(client, Transaction.READ);
+        pool.change(new RosterChange().barServer("s2", true));
+        for (int step = 0; step < 40; step++) {
+            pool.clock.after(step * SECOND / 10_000, () -> pool.network.isolate(party -> party == CLIENT));
+            pool.clock.after(SECOND, pool.network::heal);
+            assertThat(run(client, attach("s2")).verdict()).as("step %d", step).isEqualTo(Verdict.BARRED);
+            pool.clock.runFor(2 * SECOND);
+        }
+    }
+
     @Test
     void aMistypedServerDoesNotSlipThroughWhileTheClientIsCutOff() {
         pool.network.isolate(party -> party == CLIENT);

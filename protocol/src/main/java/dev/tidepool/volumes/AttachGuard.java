@@ -70,7 +70,7 @@ final class AttachGuard {
                 unsent.accept(finding.retryAfterNs());
             } else {
                 askStanding(name, server, deadlineNs, standing -> {
-                    if (finding.absent() && standing != ServerStanding.ADMITTED) {
+                    if (finding.absent() && standing != null && standing != ServerStanding.ADMITTED) {
                         found.accept(standing == ServerStanding.BARRED ? Verdict.BARRED : Verdict.NO_SUCH_SERVER);
                     } else if (standing != null && standing != ServerStanding.UNKNOWN) {
                         found.accept(Verdict.OK); // It exists, and members veto it if it is barred.

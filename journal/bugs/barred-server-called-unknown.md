@@ -6,8 +6,9 @@
 
 **Cause.** The search cannot tell the two apart, so `AttachGuard` asks a member. It took silence for "not barred".
 
-**Fix.** Without an answer it searches again, or ends unsent.
+**Fix.** A denial now says whether the server is barred. If only nodes of 0.5.0 deny it and none gives its standing, the attach searches again, or ends unsent.
+Our first form had only the second half. Nodes that restarted apart give no standing, so such attaches got no answer there.
 
 **Cost.** None.
 
-**Test.** `AttachGuardTest.aBarredServerIsNeverCalledUnknown`.
+**Test.** `AttachGuardTest.aBarredServerIsNeverCalledUnknown`, and the test before it.

@@ -7,7 +7,6 @@ import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Rpc;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 
 /** A node's side of {@link ServerSearch}: it answers others, and asks them about servers that its own copy lacks. */
 public final class ServerLookUp {
@@ -24,13 +23,8 @@ public final class ServerLookUp {
         this.roster = roster;
         this.seeds = seeds;
         this.rpc = rpc;
-        dispatcher.serve(
-                RosterMethods.FIND_SERVER,
-                (server, responder) -> responder.answer(reply(server.name(), this::holders)));
-        dispatcher.serve(
-                RosterMethods.DENY_SERVER,
-                (server, responder) -> responder.answer(
-                        reply(server.name(), () -> Keepers.of(roster.view().nodes()))));
+        dispatcher.serve(RosterMethods.FIND_SERVER, (server, responder) -> responder.answer(reply(server.name())));
+        dispatcher.serve(RosterMethods.DENY_SERVER, (server, responder) -> responder.answer(denial(server.name())));
     }
 
     /**
@@ -52,11 +46,20 @@ public final class ServerLookUp {
                 .start(TIMEOUT_NS);
     }
 
-    private ServerReply reply(String server, Supplier<List<Integer>> holders) {
+    private ServerReply reply(String server) {
         RosterView view = roster.view();
         return view.takesCopies(server)
                 ? new ServerReply(view.ledger.get(Kind.SERVER.key(server)), List.of())
-                : new ServerReply(null, roster.ready() ? holders.get() : List.of());
+                : new ServerReply(null, roster.ready() ? holders() : List.of());
+    }
+
+    private ServerReply denial(String server) {
+        RosterView view = roster.view();
+        if (view.takesCopies(server) || !roster.ready()) {
+            return reply(server);
+        }
+        Entry barred = view.server(server) == null ? null : view.ledger.get(Kind.SERVER.key(server));
+        return new ServerReply(barred, Keepers.of(view.nodes()));
     }
 
     private List<Integer> holders() {

@@ -64,6 +64,18 @@ class AttachGuardTest {
         assertThat(run(client, new Action.Attach("s0", 2, "s2")).verdict()).isEqualTo(Verdict.BARRED);
     }
 
+    @Test
+    void nodesThatRestartApartStillTellABarredServerFromAMistypedOne() {
+        run(client, Transaction.READ);
+        pool.change(new RosterChange().barServer("s2", true));
+        List<Integer> all = roster.nodeIds();
+        all.forEach(pool::kill);
+        pool.network.cut(from -> from >= 0, to -> to >= 0);
+        all.forEach(pool::start);
+        assertThat(run(client, attach("s2")).verdict()).isEqualTo(Verdict.BARRED);
+        assertThat(run(client, attach("s22")).verdict()).isEqualTo(Verdict.NO_SUCH_SERVER);
+    }
+
     /** The client loses its network at each point in turn. */
     @Test
     void aBarredServerIsNeverCalledUnknown() {

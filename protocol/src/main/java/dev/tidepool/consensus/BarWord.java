@@ -26,7 +26,7 @@ public record BarWord(int node, long challenge, Bytes entries, Bytes signature) 
     private static final int MAX_SERVERS = 64;
     private static final int MAX_WORDS = Seat.PER_CELL;
 
-    /** @param words other members' answers to the same servers and challenges */
+    /** The words are other members' answers to the same servers and challenges. */
     public record Question(List<String> servers, List<Long> challenges, List<BarWord> words) implements Writable {
         static Question read(WireReader in) {
             var read = new Question(in.list(WireReader::text), in.list(WireReader::int64), in.list(BarWord::read));

@@ -25,7 +25,7 @@ final class RosterMethods {
                     95, "roster.find-server", in -> new ServerName(in.text()), ServerReply::read)
             .openTo(Role.SERVER);
 
-    /** The same, but a denial names all the {@link Keepers} that its node knows of. */
+    /** The same, but a denial names all the {@link Keepers} that its node knows of, and has the entry of a barred server. */
     static final Method<ServerName, ServerReply> DENY_SERVER =
             new Method<>(39, "roster.deny-server", FIND_SERVER.request(), ServerReply::read).openTo(Role.SERVER);
 

@@ -52,12 +52,14 @@ public final class ServerSearch implements Rpc.Listener<ServerReply> {
     private final Set<Integer> older = new HashSet<>();
 
     private Scheduler.Timer timer = () -> {};
+    private @Nullable ServerStanding why;
     private long deadlineNs;
     private long hintNs;
     private long pauseNs = FIRST_PAUSE_NS;
 
-    /** With no entry, and not {@code absent}, too few nodes could say. A hint above 0 says that they were busy. */
-    public record Finding(@Nullable Entry entry, boolean absent, long retryAfterNs) {}
+    /** With no entry, and not {@code absent}, too few nodes could say. A hint above 0 says that they were busy. {@code why} is what the denials say of the server, unless all came from nodes of 0.5.0. */
+    public record Finding(
+            @Nullable Entry entry, boolean absent, @Nullable ServerStanding why, long retryAfterNs) {}
 
     /**
      * {@code contacts} are any nodes, best first, and {@code known} all that the party knows of. {@code onMet} hears of
@@ -89,7 +91,7 @@ public final class ServerSearch implements Rpc.Listener<ServerReply> {
     @Override
     public void answered(int node, ServerReply reply) {
         if (reply.entry() != null) {
-            end(new Finding(reply.entry(), false, 0));
+            end(new Finding(reply.entry(), false, null, 0));
         } else if (reply.holders().isEmpty()) {
             cannotSay(node);
         } else if (holders.isEmpty()) {
@@ -177,7 +179,7 @@ public final class ServerSearch implements Rpc.Listener<ServerReply> {
 
     private void conclude() {
         boolean absent = lacking.size() >= Upload.COPIES && holders.size() - lacking.size() < Upload.COPIES;
-        end(new Finding(null, absent, absent ? 0 : hintNs));
+        end(new Finding(null, absent, why, absent ? 0 : hintNs));
     }
 
     private void end(Finding finding) {
@@ -193,6 +195,9 @@ public final class ServerSearch implements Rpc.Listener<ServerReply> {
             if (reply.holders().isEmpty()) {
                 ServerSearch.this.answered(node, reply);
             } else {
+                why = reply.entry() != null || why == ServerStanding.BARRED
+                        ? ServerStanding.BARRED
+                        : ServerStanding.UNKNOWN;
                 lackedBy(node, reply.holders());
             }
         }

@@ -22,7 +22,7 @@ public record TokenFacts(List<Entry> entries, @Nullable Location seatedAt) imple
             in -> new Query(in.text(), in.int64()),
             in -> new TokenFacts(RosterMethods.TOPIC.readEntries(in), in.optional(Location::read)));
 
-    /** @param cell 0 for none */
+    /** The cell is 0 if there is none. */
     public record Query(String server, long cell) implements Writable {
         @Override
         public void write(WireWriter out) {

@@ -69,7 +69,9 @@ final class AttachGuard {
             } else if (finding.retryAfterNs() > 0) {
                 unsent.accept(finding.retryAfterNs());
             } else {
-                askStanding(name, server, deadlineNs, standing -> {
+                askStanding(name, server, deadlineNs, told -> {
+                    // A node that has heard from no other since its start gives no standing.
+                    ServerStanding standing = told == null && finding.absent() ? finding.why() : told;
                     if (finding.absent() && standing != null && standing != ServerStanding.ADMITTED) {
                         found.accept(standing == ServerStanding.BARRED ? Verdict.BARRED : Verdict.NO_SUCH_SERVER);
                     } else if (standing != null && standing != ServerStanding.UNKNOWN) {

@@ -138,22 +138,20 @@ Each page says what was tried.
 | [slow-after-flood](bugs/slow-after-flood.md) | Some operations still wait for seconds after a flood |
 | [storm-repair-slows-clients](bugs/storm-repair-slows-clients.md) | The repair of two deaths in a storm slows clients too much |
 
-### Open, with no fix tried (10)
+### Open, with no fix tried (8)
 
 | page | bug |
 | --- | --- |
-| [handshakes-share-a-thread](bugs/handshakes-share-a-thread.md) | TLS handshakes share the gateway's one thread |
 | [key-marks-run-out](bugs/key-marks-run-out.md) | The marks of a volume's keys can run out |
 | [operator-token-not-revocable](bugs/operator-token-not-revocable.md) | An operator's or monitor's token cannot be revoked |
 | [reader-needs-members-to-meet](bugs/reader-needs-members-to-meet.md) | A reader can need the members to reach each other |
-| [rebooted-members-defer-attaches](bugs/rebooted-members-defer-attaches.md) | Rebooted members defer attaches until they reach three nodes (open) |
 | [refusal-turns-into-404](bugs/refusal-turns-into-404.md) | A refusal of a server with no copy turns into a 404 |
 | [rogue-holder-grants-twice](bugs/rogue-holder-grants-twice.md) | A server that breaks the protocol can have its own volume's epoch granted twice |
 | [rollout-passes-wrong-answers](bugs/rollout-passes-wrong-answers.md) | A rollout can pass a release that answers wrongly, and two can run at once |
 | [stolen-credential-lives-on](bugs/stolen-credential-lives-on.md) | Expiry does not always end a stolen credential |
 | [unexplained-on-the-fleet](bugs/unexplained-on-the-fleet.md) | Three results on the fleet were never explained |
 
-### Fixed in part (24)
+### Fixed in part (21)
 
 Each page says what is left.
 
@@ -166,17 +164,14 @@ Each page says what is left.
 | [late-create-revives-volume](bugs/late-create-revives-volume.md) | A late `create` with no key brings a deleted volume back |
 | [leftover-cells-hide-volumes](bugs/leftover-cells-hide-volumes.md) | Cells of an interrupted creation hid volumes from `remove --lost` and `what-if` |
 | [live-housekeeping-makes-copies](bugs/live-housekeeping-makes-copies.md) | A backup of running nodes, and a power cut, made good disks copies |
-| [old-command-revocation-loses](bugs/old-command-revocation-loses.md) | A revocation by a command of 0.5.0 lost to an earlier one |
 | [overloaded-without-overload](bugs/overloaded-without-overload.md) | Callers were told of an overload that was not there |
 | [plain-link-with-token](bugs/plain-link-with-token.md) | `up` printed a link that sent a token in the clear |
 | [promote-unknown-on-healthy-cluster](bugs/promote-unknown-on-healthy-cluster.md) | A promote can end as unknown on a healthy cluster |
 | [recover-prefers-unclaimed-cell](bugs/recover-prefers-unclaimed-cell.md) | `recover catalog` gave live names to the cells of a killed `restore` |
 | [recover-tie-goes-to-killed-restore](bugs/recover-tie-goes-to-killed-restore.md) | `recover catalog` gave written volumes to the cells of a killed `restore` |
 | [recovery-with-wrong-clocks](bugs/recovery-with-wrong-clocks.md) | A recovery trusts the clocks, and the operator's word on the copies |
-| [restart-believes-clock-jump](bugs/restart-believes-clock-jump.md) | A restarted node believed a jump of the clocks at once |
 | [resume-skips-slack](bugs/resume-skips-slack.md) | `rollout --resume` restarted a cell's fourth member |
-| [revoked-watch-goes-on](bugs/revoked-watch-goes-on.md) | A watch outlived the revocation of its credential or token |
-| [silent-node-blocks-bar](bugs/silent-node-blocks-bar.md) | One silent node keeps `bar` from succeeding (partly open) |
+| [silent-node-blocks-bar](bugs/silent-node-blocks-bar.md) | One silent node kept `bar` from succeeding |
 | [slow-machine-stalls-renewal](bugs/slow-machine-stalls-renewal.md) | A zone's renewal did not end beside one slow machine |
 | [slow-node-stays-swamped](bugs/slow-node-stays-swamped.md) | A slow node that quorums need stayed swamped |
 | [small-faults](bugs/small-faults.md) | Six small mismatches between the API and its manual |
@@ -184,7 +179,7 @@ Each page says what is left.
 | [up-starts-removed-nodes](bugs/up-starts-removed-nodes.md) | Removed nodes that started first granted promotes |
 | [watch-misses-deletion](bugs/watch-misses-deletion.md) | A watch followed the next volume of its name |
 
-### Fixed (155)
+### Fixed (162)
 
 | page | bug |
 | --- | --- |
@@ -206,6 +201,7 @@ Each page says what is left.
 | [bar-lists-only-some-sole-copies](bugs/bar-lists-only-some-sole-copies.md) | `bar` listed only the first 1,000 sole copies |
 | [bar-outlasts-unbar](bugs/bar-outlasts-unbar.md) | A `bar` and an `unbar` that overlapped both reported success |
 | [bar-undone-by-older-unbar](bugs/bar-undone-by-older-unbar.md) | An earlier `unbar` undid a bar that had reached every node |
+| [barred-server-called-unknown](bugs/barred-server-called-unknown.md) | A barred server was refused as unknown |
 | [bulk-create-exits-3](bugs/bulk-create-exits-3.md) | `create --csv` exited 3 after it had created volumes |
 | [census-trails-repair](bugs/census-trails-repair.md) | In a storm, the census was late to show that repair was done |
 | [chaos-neglects-cells](bugs/chaos-neglects-cells.md) | Repair left a few cells alone until they were lost |
@@ -238,6 +234,7 @@ Each page says what is left.
 | [frozen-gateway-applies-twice](bugs/frozen-gateway-applies-twice.md) | A node whose clocks stood still applied a keyed write twice |
 | [full-shard-blocks-bar](bugs/full-shard-blocks-bar.md) | A full shard kept a server from being barred |
 | [half-deleted-blocks-safe](bugs/half-deleted-blocks-safe.md) | Deletions that stopped halfway blocked every rollout |
+| [handshakes-share-a-thread](bugs/handshakes-share-a-thread.md) | TLS handshakes shared the gateway's one thread |
 | [hint-hides-moved-cell](bugs/hint-hides-moved-cell.md) | A former member with a failed disk hid a moved cell |
 | [init-again-adds-removed-server](bugs/init-again-adds-removed-server.md) | A repeated `init` brought a removed server back |
 | [keyed-attach-404-not-binding](bugs/keyed-attach-404-not-binding.md) | A keyed attach's 404 did not bind its other tries |
@@ -264,6 +261,7 @@ Each page says what is left.
 | [new-location-is-dead-end](bugs/new-location-is-dead-end.md) | A moving cell's new location was a dead end |
 | [new-watch-told-live-volume-deleted](bugs/new-watch-told-live-volume-deleted.md) | A new watch was told that a live volume was deleted |
 | [null-argument-stops-client](bugs/null-argument-stops-client.md) | One null argument stopped the whole client |
+| [old-command-revocation-loses](bugs/old-command-revocation-loses.md) | A revocation by a command of 0.5.0 lost to an earlier one |
 | [old-copy-voids-real-folder](bugs/old-copy-voids-real-folder.md) | One start on an old copy voided the real folder |
 | [old-remove-fails-on-new-nodes](bugs/old-remove-fails-on-new-nodes.md) | `remove` of 0.5.0 reported a failure against nodes of 0.6.0 |
 | [once-a-copy-refuses-vouch](bugs/once-a-copy-refuses-vouch.md) | A node that was once a copy refused a plain vouch for ever |
@@ -273,6 +271,7 @@ Each page says what is left.
 | [promote-overtakes-own-write](bugs/promote-overtakes-own-write.md) | A promote overtook the write that its thread had just made |
 | [promote-stuck-on-unprovable-vote](bugs/promote-stuck-on-unprovable-vote.md) | A promote stuck in its second phase |
 | [reboot-loop-voids-good-disks](bugs/reboot-loop-voids-good-disks.md) | Members that rebooted 64 times voided their own seats |
+| [rebooted-members-defer-attaches](bugs/rebooted-members-defer-attaches.md) | Rebooted members deferred attaches until they reached three nodes |
 | [reboots-silence-vouch-alert](bugs/reboots-silence-vouch-alert.md) | After four reboots, waiting cells left the metric |
 | [recover-ignores-newer-backup](bugs/recover-ignores-newer-backup.md) | `recover` brought back a deleted volume in place of the backup's newer one |
 | [recover-outgrows-shard](bugs/recover-outgrows-shard.md) | `recover` sealed the volumes of a full shard, and could not bring them back |
@@ -288,7 +287,9 @@ Each page says what is left.
 | [remove-takes-full-node](bugs/remove-takes-full-node.md) | `remove` took a node that held all its seats |
 | [removed-server-token](bugs/removed-server-token.md) | A revoked token worked at a node that had missed the revocation |
 | [repair-waits-out-storm](bugs/repair-waits-out-storm.md) | A dead node's seats took 13 s in a storm |
+| [repeated-header-adds-server](bugs/repeated-header-adds-server.md) | A repeated header row was added as a server |
 | [replaced-segment-unnoticed](bugs/replaced-segment-unnoticed.md) | A backup unpacked over running nodes went unnoticed |
+| [restart-believes-clock-jump](bugs/restart-believes-clock-jump.md) | A restarted node believed a jump of the clocks at once |
 | [restart-forgets-reboot](bugs/restart-forgets-reboot.md) | A witness that restarted denied that it had rebooted |
 | [restarted-node-forgets-its-cells](bugs/restarted-node-forgets-its-cells.md) | A node that restarted behind a cut could not find its own cells |
 | [restore-brings-back-removed-server](bugs/restore-brings-back-removed-server.md) | `restore` brought a removed server back |
@@ -304,6 +305,7 @@ Each page says what is left.
 | [reused-name-old-pair-acknowledges](bugs/reused-name-old-pair-acknowledges.md) | A deleted volume's pair served the next volume of that name |
 | [revocation-undone-by-older-one](bugs/revocation-undone-by-older-one.md) | An earlier revocation undid a later one |
 | [revoked-token-blocks-retire](bugs/revoked-token-blocks-retire.md) | A revoked token held up `keys retire` |
+| [revoked-watch-goes-on](bugs/revoked-watch-goes-on.md) | A watch outlived the revocation of its credential or token |
 | [running-client-needs-first-seeds](bugs/running-client-needs-first-seeds.md) | A running client could not create or bar once its first seeds were gone |
 | [seeds-locks-nodes-out-of-file](bugs/seeds-locks-nodes-out-of-file.md) | `seeds` took the group's access from the cluster file |
 | [server-404-turns-into-409](bugs/server-404-turns-into-409.md) | A server's 404 turns into a refusal once the name is used again |

@@ -8,6 +8,6 @@
 
 **Fix.** A refused change that the receipt's own record allows can only have been refused for a server's sake. The refusal for an unknown server also reads one key, so its receipt has a value, which tells the two reasons apart. No stored form changes.
 
-**Cost.** A `no_such_server` that 0.5.0 stored reads as `barred`.
+**Cost.** A `no_such_server` that 0.5.0 stored [read as `barred`](upgrade-turns-no-such-server-into-barred.md) at first.
 
 **Test.** `KeyedRequestsTest.aRefusalKeepsItsReasonOnceTheServerIsAddedOrUnbarred` and `aVetoedSwitchoverIsBarredInEveryTry`.

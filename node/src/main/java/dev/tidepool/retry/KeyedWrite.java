@@ -175,8 +175,8 @@ public final class KeyedWrite {
                 // What a deletion leads to is for the catalog to say.
                 boolean whole = result.verdict() != Verdict.DELETED && !(request.action() instanceof Action.Delete);
                 if (whole) {
-                    done.accept(new Outcome.Answered(
-                            ServerRefusal.read(request.action(), result, state), state, forgotten.effort()));
+                    Result first = ServerRefusal.read(request.action(), result, state, null);
+                    done.accept(first == null ? forgotten : new Outcome.Answered(first, state, forgotten.effort()));
                 }
                 return whole;
             }

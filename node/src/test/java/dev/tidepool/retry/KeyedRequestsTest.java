@@ -64,6 +64,15 @@ class KeyedRequestsTest {
     }
 
     @Test
+    void aRefusalThatAnEarlierReleaseStoredIsGivenNoOtherReason() {
+        Request attach = withKey(new Action.Attach("s0", 1, "new"));
+        write("v0", withKey(Transaction.REFUSAL).withKey(attach.key()));
+        assertThat(result(write("v0", attach)).verdict()).isEqualTo(Verdict.NO_SUCH_SERVER);
+        pool.change(new RosterChange().addServer("new", new Site("z0", "r3")));
+        assertThat(write("v0", attach).reason()).isEqualTo(Outcome.Reason.FORGOTTEN);
+    }
+
+    @Test
     void aVetoedSwitchoverIsBarredInEveryTry() {
         pool.change(new RosterChange().barServer("s1", true));
         Request switchover = withKey(new Action.Switchover("s0", 1));

@@ -187,9 +187,14 @@ final class Backlog {
     }
 
     private boolean settleByReceipt(Operation operation, CellState state) {
-        Result result = operation.receiptIn(state);
-        if (result != null) {
-            answer(operation, result, state);
+        Result receipt = operation.receiptIn(state);
+        if (receipt != null) {
+            Result result = ServerRefusal.read(operation.action, receipt, state, operation.refusal);
+            if (result != null) {
+                answer(operation, result, state);
+            } else {
+                giveUp(operation, Outcome.Reason.FORGOTTEN);
+            }
             return true;
         }
         if (operation.forgottenBy(state)) {

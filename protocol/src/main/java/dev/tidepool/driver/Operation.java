@@ -144,7 +144,9 @@ final class Operation {
         return new Command(
                 id,
                 overtaken ? before.receipts().nextStamp() : stamp,
-                refusal == null ? Oversized.trim(action, before.maxKeyBytes()) : ServerRefusal.spell(refusal));
+                refusal == null
+                        ? Oversized.trim(action, before.maxKeyBytes())
+                        : ServerRefusal.spell(action, refusal, shared));
     }
 
     @Nullable
@@ -152,8 +154,7 @@ final class Operation {
         if (action instanceof Action.Reseat reseat) {
             return reseat.shownBy(state);
         }
-        Result result = inPlay() ? state.receipts().find(id) : null;
-        return result == null ? null : ServerRefusal.read(action, result, state);
+        return inPlay() ? state.receipts().find(id) : null;
     }
 
     boolean forgottenBy(CellState state) {

@@ -7,31 +7,53 @@ import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.Verdict;
 import dev.tidepool.wire.Bytes;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How a receipt says that a change of the record was refused for the sake of a server. No stored verdict says so, but a
- * change that the receipt's own record allows can have been refused for nothing else.
+ * change that the receipt's own record allows can have been refused for nothing else. The number of keys that an
+ * attach's refusal read tells the reason. With none, as from 0.5.0, it may be either.
  */
 public final class ServerRefusal {
-    /** It reads a key, so that its receipt has a value and the one for a bar has none. */
-    private static final Transaction NO_SUCH_SERVER = new Transaction(
-            Transaction.REFUSAL.conditions(), List.of(Bytes.utf8("\0no such server")), Transaction.REFUSAL.writes());
+    private static final Bytes NO_SUCH_SERVER_KEY = Bytes.utf8("\0no such server");
+    private static final Transaction NO_SUCH_SERVER = reading(NO_SUCH_SERVER_KEY);
+    private static final Transaction BARRED = reading(NO_SUCH_SERVER_KEY, Bytes.utf8("\0barred"));
 
     private ServerRefusal() {}
 
-    /** What to propose in the place of the change. */
-    static Action spell(Verdict why) {
-        return why == Verdict.NO_SUCH_SERVER ? NO_SUCH_SERVER : Transaction.REFUSAL;
+    private static Transaction reading(Bytes... keys) {
+        return new Transaction(Transaction.REFUSAL.conditions(), List.of(keys), Transaction.REFUSAL.writes());
     }
 
-    /** The answer that this receipt of the action stands for. The state is any of its cell. */
-    public static Result read(Action action, Result receipt, CellState state) {
+    /** What to propose in the place of the change. One with no key reads its own receipt, and may have only an outline. */
+    static Action spell(Action change, Verdict why, boolean keyed) {
+        if (why == Verdict.NO_SUCH_SERVER) {
+            return NO_SUCH_SERVER;
+        }
+        return keyed && change instanceof Action.Attach ? BARRED : Transaction.REFUSAL;
+    }
+
+    /**
+     * The answer that this receipt of the action stands for, or null if its reason is lost.
+     *
+     * @param state any of its cell
+     * @param found the reason that this try has found for itself, if any
+     */
+    public static @Nullable Result read(Action action, Result receipt, CellState state, @Nullable Verdict found) {
         if (receipt.verdict() != Verdict.REFUSED || !Operation.changesRecord(action)) {
             return receipt;
         }
         CellState then = CellState.first(state.cell(), state.membership().seats(), state.name(), receipt.record());
-        Verdict forServer = receipt.values().isEmpty() ? Verdict.BARRED : Verdict.NO_SUCH_SERVER;
         boolean allowed = action.applyTo(then).result().verdict() == Verdict.OK;
-        return new Result(allowed ? forServer : Verdict.REFUSED, receipt.record(), List.of());
+        Verdict why = allowed ? reasonIn(action, receipt, found) : Verdict.REFUSED;
+        return why == null ? null : new Result(why, receipt.record(), List.of());
+    }
+
+    private static @Nullable Verdict reasonIn(Action action, Result receipt, @Nullable Verdict found) {
+        int reads = receipt.values().size();
+        if (reads == 0 && action instanceof Action.Attach) {
+            return found;
+        }
+        return reads == NO_SUCH_SERVER.reads().size() ? Verdict.NO_SUCH_SERVER : Verdict.BARRED;
     }
 }

@@ -2,12 +2,15 @@
 
 **Found by** a model that read the manual against the brief.
 
-**This is open.**
+**How it showed.** A writer dies with its value on some members, and no quorum has it under one ballot. While the members cannot reach each other, a reader's credential got `no_majority`.
 
-**How it shows.** A writer dies with its value on some members, and no quorum has it under one ballot. While the members cannot reach each other, a reader's credential gets `no_majority`. Any call of one of the volume's servers, or with the cluster key, ends that.
+**Cause.** The slot must be finished before a read can be answered, and that takes a new ballot. A reader may not have one, as it could hold off every failover, so it only asked the members to finish the slot.
 
-**Cause.** The slot must be finished before a read can be answered, and that takes a new ballot. A reader may not have one, so it asks the members to finish the slot.
+**Fix.** A member now leads the round, and the reader carries its messages. The leader signs a ballot, the others sign their promises, and the leader checks them and casts the first vote. The reader then asks the others for that vote, as it could already.
+A member leads only in a slot that has a vote, and whose promise has stood for half a second, or 2 s if it is a promote's or an attach's.
 
-**Why it stays.** With a ballot, a reader could hold off every failover. A member could lead the round with the reader as its relay, but each promise and vote would then need a proof that the reader cannot forge. That is a new protocol, and was not tried. No failover depends on it.
+**A mistake on the way.** The leader first acknowledged any proven choice. Two readers can share a ballot and bring different promises, so the second would have taken the votes for the first one's value for its own. This was found by reading, before any run.
 
-**Test.** `SoundCallersTest.readerThatWouldNeedABallotIsAnsweredWithNoWordBetweenNodes`, an expected failure.
+**Cost.** Three new methods, which every credential may call. Such a read takes over half a second. It still fails while a sync takes about a second, while nodes sign with different keys in a rotation, or if the leader vetoes the value for a bar.
+
+**Test.** `SoundCallersTest.readerThatWouldNeedABallotIsAnsweredWithNoWordBetweenNodes`, and `LedRoundTest` for readers that race or lie.

@@ -26,6 +26,7 @@ import dev.tidepool.inspect.TimeOfDay;
 import dev.tidepool.inspect.TokenUse;
 import dev.tidepool.inventory.SearchService;
 import dev.tidepool.member.Acceptor;
+import dev.tidepool.member.LedRounds;
 import dev.tidepool.member.Limits;
 import dev.tidepool.member.Permissions;
 import dev.tidepool.member.Replicas;
@@ -132,10 +133,10 @@ public final class Node {
                 rpc, new ShardMap(roster.view(), config.self().site()), shortcuts, Volumes.DEFAULT_CACHED_ROUTES);
         access = new Access(scheduler, roster);
         dispatcher.checkCredentialsWith(access);
-        acceptor.serve(
-                dispatcher,
-                new Permissions(
-                        replicas, access, access::nowSeconds, SlotFinisher.forReaders(replicas, driver(), rpc)));
+        var permissions =
+                new Permissions(replicas, access, access::nowSeconds, SlotFinisher.forReaders(replicas, driver(), rpc));
+        acceptor.serve(dispatcher, permissions);
+        new LedRounds(acceptor, replicas, permissions, access, scheduler, random).serve(dispatcher);
         catalog = new Catalog(roster, replicas, volumes.driver(), rpc, dispatcher);
 
         repair = new Repair(store, replicas, rpc, dispatcher, driver(), roster, health, catalog, config.repair());

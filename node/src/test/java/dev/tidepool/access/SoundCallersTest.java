@@ -30,7 +30,6 @@ import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Denial;
 import dev.tidepool.rpc.Priority;
-import dev.tidepool.testing.KnownBug;
 import dev.tidepool.volumes.Volumes;
 import dev.tidepool.wire.Bytes;
 import java.util.List;
@@ -167,11 +166,8 @@ class SoundCallersTest {
     void readerThatWouldNeedABallotIsAnsweredWithNoWordBetweenNodes() {
         cluster.cutNodesFromEachOther();
         leaveASlotThatNeedsABallot();
-        Outcome read = cluster.reader().run(Transaction.READ);
-        KnownBug.expect(
-                "reader-needs-members-to-meet",
-                "NO_MAJORITY",
-                () -> assertThat(read).isInstanceOf(Outcome.Answered.class));
+        assertThat(cluster.reader().answer(Transaction.READ).record().secondary())
+                .isEqualTo("s3");
     }
 
     private void leaveASlotThatNeedsABallot() {

@@ -242,9 +242,13 @@ final class Backlog {
 
     private boolean mayChange(Operation operation, VolumeRecord record) {
         Claims own = rpc.claims();
-        return own == null
-                ? !operation.isOutsiderTo(record)
-                : own.isServer(record.primary()) || own.isServer(record.secondary());
+        return own == null ? !operation.isOutsiderTo(record) : !isDeniedBallots(record);
+    }
+
+    /** Whether the party has a credential, and no copy. */
+    boolean isDeniedBallots(VolumeRecord record) {
+        Claims own = rpc.claims();
+        return own != null && !own.isServer(record.primary()) && !own.isServer(record.secondary());
     }
 
     /** Of an action that this state refuses: whether that binds the other tries of its key, as an epoch has one record. */

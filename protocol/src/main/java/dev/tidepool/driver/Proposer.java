@@ -4,6 +4,7 @@ import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Batch;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Location;
+import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Accept;
 import dev.tidepool.consensus.AcceptorState;
 import dev.tidepool.consensus.Ballot;
@@ -19,6 +20,7 @@ import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,6 +68,7 @@ final class Proposer {
     /** No member has vetoed the running phase's value outright. */
     private boolean onlyDeferred;
 
+    private boolean onErrand;
     private int failedHelps;
     private int stuckAccepts;
     private long nextLocateNs;
@@ -222,6 +225,9 @@ final class Proposer {
         } else if (catchUpMembers(call)) {
             if (wantsSlot) {
                 standBackIfOutbid(call, tally, ballot);
+                if (open != null && backlog.isDeniedBallots(state.record())) {
+                    runErrand(state, tally.highestPromiser());
+                }
             } else if (tally.answered() && open != null) {
                 helpOpenSlot(call, state, open);
             }
@@ -375,6 +381,21 @@ final class Proposer {
             failedHelps++;
             accept(state, open, priorityToFinish(), false);
         });
+    }
+
+    /** The members finish the slot by themselves if they can reach each other, and otherwise through this party. */
+    private void runErrand(CellState state, @Nullable Seat leader) {
+        if (onErrand || leader == null || state.isOutline()) {
+            return;
+        }
+        onErrand = true;
+        Consumer<@Nullable Vote> spread = vote -> guard(() -> {
+            onErrand = false;
+            if (vote != null && phase != null && route.slot() == state.slot()) {
+                accept(state, vote, priorityToFinish(), false);
+            }
+        });
+        new Errand(rpc, state, leader.node(), spread).start();
     }
 
     private void standBackIfOutbid(QuorumCall<?> call, Tally tally, Ballot own) {

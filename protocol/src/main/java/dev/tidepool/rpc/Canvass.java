@@ -17,13 +17,13 @@ public final class Canvass<Q extends Writable, R extends Writable> {
     private final Method<Q, R> method;
     private final Priority priority;
     private final Q question;
-    private final R ofOlderRelease;
+    private final @Nullable R ofOlderRelease;
     private final List<R> replies = new ArrayList<>();
     private int awaited;
     private boolean ended;
 
-    /** {@code ofOlderRelease} stands for the reply of a node that lacks the method. */
-    public Canvass(Rpc rpc, Method<Q, R> method, Priority priority, Q question, R ofOlderRelease) {
+    /** {@code ofOlderRelease} stands for the reply of a node that lacks the method. With null it counts as silent. */
+    public Canvass(Rpc rpc, Method<Q, R> method, Priority priority, Q question, @Nullable R ofOlderRelease) {
         this.rpc = rpc;
         this.method = method;
         this.priority = priority;

@@ -1,0 +1,165 @@
+package dev.tidepool.access;
+
+import static dev.tidepool.access.Guarded.batchOf;
+import static dev.tidepool.env.Scheduler.SECOND;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidepool.cell.Action;
+import dev.tidepool.cell.Batch;
+import dev.tidepool.cell.Transaction;
+import dev.tidepool.cell.VolumeRecord;
+import dev.tidepool.consensus.Accept;
+import dev.tidepool.consensus.Attestation;
+import dev.tidepool.consensus.Ballot;
+import dev.tidepool.consensus.Consensus;
+import dev.tidepool.consensus.LedRound;
+import dev.tidepool.consensus.LedRound.Choice;
+import dev.tidepool.consensus.LedRound.Promise;
+import dev.tidepool.consensus.LedRound.Ticket;
+import dev.tidepool.consensus.LedRound.Word;
+import dev.tidepool.consensus.Prepare;
+import dev.tidepool.consensus.Vote;
+import dev.tidepool.driver.Outcome;
+import dev.tidepool.driver.Request;
+import dev.tidepool.rpc.Method;
+import dev.tidepool.rpc.Priority;
+import dev.tidepool.wire.Writable;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Rounds that a member leads through a reader, while no node reaches another. */
+class LedRoundTest {
+    private static final Batch OLDER = batchOf(new Action.Attach("s0", 1, "s2"));
+    private static final Batch NEWER = batchOf(new Action.Attach("s0", 1, "s3"));
+
+    private final Guarded cluster = new Guarded(1);
+    private final List<Integer> members = cluster.members;
+    private final int leader = members.get(0);
+    private final Guarded.Party reader = cluster.reader();
+
+    LedRoundTest() {
+        cluster.cutNodesFromEachOther();
+    }
+
+    @Test
+    void anIdleCellGetsNoBallot() {
+        List<String> before = cluster.stored(cluster.cell);
+        assertThat(ticketWithin(5 * SECOND)).isNull();
+        assertThat(cluster.stored(cluster.cell)).isEqualTo(before);
+    }
+
+    @Test
+    void aPromoteIsGivenAsLongAsWritersGiveIt() {
+        vote(members.subList(0, 1), new Ballot(5, 1), OLDER);
+        assertThat(ticketWithin(19 * SECOND / 10)).isNull();
+        assertThat(ticketWithin(SECOND)).isNotNull();
+    }
+
+    @Test
+    void aCarrierCanNeitherForgeNorHideWhatMembersSaid() {
+        vote(members.subList(0, 1), new Ballot(5, 2), OLDER);
+        vote(members.subList(3, 7), new Ballot(6, 2), NEWER);
+        Ticket ticket = requireNonNull(ticketWithin(SECOND));
+        var raised = new Ticket(ticket.cell(), ticket.slot(), new Ballot(1L << 40, 2), ticket.seal());
+        assertThat(ask(leader, LedRound.PROMISE, raised, SECOND / 50)).isNull();
+
+        List<Word> words = wordsFor(ticket);
+        Word ofFourth = words.get(3);
+        var forged = new Word(ofFourth.shown(), words.get(0).valueHash(), ofFourth.seal());
+        List<String> before = cluster.stored(cluster.cell);
+        for (Choice choice : List.of(
+                new Choice(ticket, words, OLDER),
+                new Choice(ticket, words, Batch.EMPTY),
+                new Choice(ticket, List.of(), Batch.EMPTY),
+                new Choice(ticket, words.subList(0, 3), OLDER),
+                new Choice(ticket, Collections.nCopies(4, words.get(0)), OLDER),
+                new Choice(ticket, List.of(words.get(0), words.get(1), words.get(2), forged), OLDER))) {
+            assertThat(isCast(leader, choice)).isFalse();
+        }
+        var right = new Choice(ticket, words, NEWER);
+        assertThat(isCast(members.get(1), right))
+                .as("by another than the leader")
+                .isFalse();
+        cluster.pool.clock.runFor(SECOND);
+        assertThat(isCast(leader, right)).as("once the promises are old").isFalse();
+        assertThat(cluster.stored(cluster.cell)).isEqualTo(before);
+    }
+
+    @Test
+    void aTicketCarriesOneValue() {
+        vote(members.subList(0, 1), new Ballot(5, 2), OLDER);
+        vote(members.subList(6, 7), new Ballot(6, 2), NEWER);
+        Ticket ticket = requireNonNull(ticketWithin(SECOND));
+        List<Word> words = wordsFor(ticket);
+        assertThat(isCast(leader, new Choice(ticket, words.subList(0, 4), OLDER)))
+                .isTrue();
+        assertThat(isCast(leader, new Choice(ticket, words.subList(3, 7), NEWER)))
+                .isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+    void readersThatReachOtherMajoritiesAllReadOneRecord(int seed) {
+        var random = new Random(seed);
+        vote(members.subList(0, 3), new Ballot(5, 2), OLDER);
+        vote(members.subList(4, 7), new Ballot(6, 2), NEWER);
+        cluster.plant(members, Consensus.PREPARE, new Prepare(cluster.cell, 0, new Ballot(9, 2), 1, null, null));
+        var outcomes = new ArrayList<Outcome>();
+        for (int i = 0; i < 4; i++) {
+            var reached = new ArrayList<>(members);
+            Collections.shuffle(reached, random);
+            Guarded.Party host = cluster.reader();
+            host.reachOnly(reached.subList(0, 4 + random.nextInt(4)));
+            host.volumes.submit("v0", Request.of(Transaction.READ, 10 * SECOND), outcomes::add);
+        }
+        cluster.pool.clock.runFor(11 * SECOND);
+        assertThat(outcomes).hasSize(4).allMatch(Outcome.Answered.class::isInstance);
+        var records = new HashSet<VolumeRecord>();
+        outcomes.forEach(
+                outcome -> records.add(((Outcome.Answered) outcome).result().record()));
+        assertThat(records)
+                .containsExactly(cluster.server("s0").answer(Transaction.READ).record());
+    }
+
+    private void vote(List<Integer> voters, Ballot ballot, Batch value) {
+        cluster.plant(voters, Consensus.ACCEPT, new Accept(cluster.cell, 1, new Vote(ballot, value), null));
+    }
+
+    private @Nullable Ticket ticketWithin(long timeoutNs) {
+        return ask(leader, LedRound.LEAD, new Attestation.Request(cluster.cell), timeoutNs);
+    }
+
+    private List<Word> wordsFor(Ticket ticket) {
+        return members.stream()
+                .map(member -> requireNonNull(ask(member, LedRound.PROMISE, ticket, SECOND)))
+                .map(Promise::word)
+                .toList();
+    }
+
+    private boolean isCast(int member, Choice choice) {
+        return ask(member, LedRound.VOTE, choice, SECOND / 25) != null;
+    }
+
+    private <Q extends Writable, R extends Writable> @Nullable R ask(
+            int node, Method<Q, R> method, Q request, long timeoutNs) {
+        return cluster.pool
+                .await((Consumer<Optional<R>> done) -> reader.rpc.ask(
+                        List.of(node),
+                        method,
+                        Priority.CLIENT,
+                        request,
+                        timeoutNs,
+                        reply -> done.accept(Optional.ofNullable(reply))))
+                .orElse(null);
+    }
+}

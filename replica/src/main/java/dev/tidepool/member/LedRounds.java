@@ -1,0 +1,218 @@
+package dev.tidepool.member;
+
+import dev.tidepool.cell.Action;
+import dev.tidepool.cell.Batch;
+import dev.tidepool.cell.CellState;
+import dev.tidepool.consensus.Accept;
+import dev.tidepool.consensus.AcceptorState;
+import dev.tidepool.consensus.Attestation;
+import dev.tidepool.consensus.Ballot;
+import dev.tidepool.consensus.LedRound;
+import dev.tidepool.consensus.LedRound.Choice;
+import dev.tidepool.consensus.LedRound.Promise;
+import dev.tidepool.consensus.LedRound.Ticket;
+import dev.tidepool.consensus.LedRound.Word;
+import dev.tidepool.consensus.Prepare;
+import dev.tidepool.consensus.Vote;
+import dev.tidepool.driver.Tally;
+import dev.tidepool.env.Scheduler;
+import dev.tidepool.env.Signer;
+import dev.tidepool.rpc.Dispatcher;
+import dev.tidepool.rpc.Nothing;
+import dev.tidepool.rpc.Responder;
+import dev.tidepool.wire.Bytes;
+import dev.tidepool.wire.WireWriter;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A member's part in a {@link LedRound}, whose carrier may break the protocol. It leads only in a slot that has a vote
+ * and has stood still, so the carrier can change no idle cell, and hold off no proposer that is alive.
+ */
+public final class LedRounds {
+    private static final long STILL_NS = Scheduler.SECOND / 2;
+
+    /** As long as other writers give way to a promote or an attach. */
+    private static final long STILL_IF_URGENT_NS = 2 * Scheduler.SECOND;
+
+    /** No proposer counts an older promise, since a disk may have been restored. */
+    private static final long TICKET_LIFE_NS = Scheduler.SECOND;
+
+    private static final int AGAIN_MS = 100;
+    private static final int MAX_CELLS = 1_024;
+
+    private final Acceptor acceptor;
+    private final Replicas replicas;
+    private final Permissions permissions;
+    private final Signer signer;
+    private final Scheduler scheduler;
+    private final RandomGenerator random;
+
+    /** By cell, the oldest first. */
+    private final Map<Long, Sighting> sightings = new LinkedHashMap<>();
+
+    private final Map<Long, Issued> tickets = new LinkedHashMap<>();
+
+    private record Sighting(long slot, Ballot promised, long sinceNs) {}
+
+    private record Issued(Ticket ticket, long atNs) {}
+
+    public LedRounds(
+            Acceptor acceptor,
+            Replicas replicas,
+            Permissions permissions,
+            Signer signer,
+            Scheduler scheduler,
+            RandomGenerator random) {
+        this.acceptor = acceptor;
+        this.replicas = replicas;
+        this.permissions = permissions;
+        this.signer = signer;
+        this.scheduler = scheduler;
+        this.random = random;
+    }
+
+    public void serve(Dispatcher dispatcher) {
+        dispatcher.serveBySubject(LedRound.LEAD, replicas.unlessFaulty(this::lead));
+        dispatcher.serveBySubject(LedRound.PROMISE, replicas.unlessFaulty(this::promise));
+        dispatcher.serveBySubject(LedRound.VOTE, replicas.unlessFaulty(this::vote));
+    }
+
+    private void lead(Attestation.Request request, Responder<Ticket> responder) {
+        long cell = request.cell();
+        Ticket ticket = liveTicket(cell);
+        if (ticket == null) {
+            Pledge pledge = replicas.quarantine().callOrNull(cell, () -> permissions.pledgeIfVoted(cell));
+            if (pledge == null || !hasStoodStill(cell, pledge)) {
+                responder.unable(AGAIN_MS);
+                return;
+            }
+            long round = Math.max(pledge.promised().round(), Ballot.FIRST_DURABLE_ROUND) + 1;
+            Ballot ballot = Ballot.draw(round, false, random);
+            ticket = new Ticket(cell, pledge.slot(), ballot, seal(head(cell, pledge.slot(), ballot)));
+            keep(tickets, cell, new Issued(ticket, scheduler.nowNs()));
+        }
+        responder.answer(ticket);
+    }
+
+    private boolean hasStoodStill(long cell, Pledge pledge) {
+        Sighting seen = sightings.get(cell);
+        if (seen == null || seen.slot() != pledge.slot() || !seen.promised().equals(pledge.promised())) {
+            keep(sightings, cell, new Sighting(pledge.slot(), pledge.promised(), scheduler.nowNs()));
+            return false;
+        }
+        return scheduler.nowNs() - seen.sinceNs() >= (pledge.promised().isUrgent() ? STILL_IF_URGENT_NS : STILL_NS);
+    }
+
+    private void promise(Ticket ticket, Responder<Promise> responder) {
+        CellState state = stateBefore(ticket);
+        if (state == null || !isSealed(head(ticket), ticket.seal())) {
+            return;
+        }
+        var prepare = new Prepare(ticket.cell(), state.slot(), ticket.ballot(), Action.ANY_EPOCH, null, null);
+        Answer answer = acceptor.prepare(prepare, false);
+        AcceptorState all = answer.fields();
+        if (all.seat() == null || !all.promised().equals(ticket.ballot())) {
+            return;
+        }
+        Vote highest = all.highestKnown();
+        Batch value = highest == null ? Batch.EMPTY : highest.value();
+        var shown = new AcceptorState(
+                all.slot(),
+                null,
+                all.seat(),
+                all.suspect(),
+                all.promised(),
+                withoutValue(all.vote()),
+                all.unwitnessed(),
+                withoutValue(all.hearsay()),
+                false);
+        Bytes hash = hashOf(value);
+        var word = new Word(shown, hash, seal(body(ticket, shown, hash)));
+        whenShowable(answer, () -> responder.answer(new Promise(word, value)));
+    }
+
+    /** The acceptor casts one vote in a ballot, so the carrier cannot give it a second value with other promises. */
+    private void vote(Choice choice, Responder<Nothing> responder) {
+        Ticket ticket = choice.ticket();
+        CellState state = stateBefore(ticket);
+        boolean proven = state != null
+                && ticket.equals(liveTicket(ticket.cell()))
+                && choice.words().size() <= state.membership().seats().size()
+                && choice.words().stream()
+                        .allMatch(word -> isSealed(body(ticket, word.shown(), word.valueHash()), word.seal()))
+                && Tally.of(state, choice.words()).promised(ticket.ballot())
+                && Word.highest(choice.words()).valueHash().equals(hashOf(choice.value()));
+        if (state != null && proven) {
+            var vote = new Vote(ticket.ballot(), choice.value());
+            Answer answer = acceptor.accept(new Accept(ticket.cell(), ticket.slot(), vote, null), false);
+            // Two carriers may share a ticket, and the second must not go on with a value that lost.
+            if (vote.equals(replicas.pledge(state).vote())) {
+                whenShowable(answer, () -> responder.answer(Nothing.NOTHING));
+            }
+        }
+    }
+
+    private void whenShowable(Answer answer, Runnable reply) {
+        if (answer.when() == Answer.When.NOW) {
+            reply.run();
+        } else if (answer.when() == Answer.When.AFTER_SYNC) {
+            acceptor.afterSync(reply);
+        }
+    }
+
+    private @Nullable CellState stateBefore(Ticket ticket) {
+        CellState state = replicas.state(ticket.cell());
+        return state != null && state.slot() + 1 == ticket.slot() ? state : null;
+    }
+
+    private @Nullable Ticket liveTicket(long cell) {
+        Issued issued = tickets.get(cell);
+        return issued != null && scheduler.nowNs() - issued.atNs() < TICKET_LIFE_NS ? issued.ticket() : null;
+    }
+
+    private static <V> void keep(Map<Long, V> byCell, long cell, V value) {
+        byCell.remove(cell);
+        byCell.put(cell, value);
+        if (byCell.size() > MAX_CELLS) {
+            byCell.remove(byCell.keySet().iterator().next());
+        }
+    }
+
+    private static @Nullable Vote withoutValue(@Nullable Vote vote) {
+        return vote == null ? null : new Vote(vote.ballot(), Batch.EMPTY);
+    }
+
+    private static WireWriter head(Ticket ticket) {
+        return head(ticket.cell(), ticket.slot(), ticket.ballot());
+    }
+
+    private static WireWriter head(long cell, long slot, Ballot ballot) {
+        return new WireWriter().int64(cell).varint(slot).value(ballot);
+    }
+
+    private static WireWriter body(Ticket ticket, AcceptorState shown, Bytes valueHash) {
+        return head(ticket).bytes(valueHash).value(shown);
+    }
+
+    /** Signed twice, so that it cannot pass for an {@link Attestation}. */
+    private Bytes seal(WireWriter content) {
+        return signer.sign(signer.sign(content.toArray()).toArray());
+    }
+
+    private boolean isSealed(WireWriter content, Bytes seal) {
+        return signer.verifies(signer.sign(content.toArray()).toArray(), seal);
+    }
+
+    private static Bytes hashOf(Batch value) {
+        try {
+            return Bytes.wrap(MessageDigest.getInstance("SHA-256").digest(value.encode()));
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException("every JDK has SHA-256", e);
+        }
+    }
+}

@@ -138,13 +138,12 @@ Each page says what was tried.
 | [slow-after-flood](bugs/slow-after-flood.md) | Some operations still wait for seconds after a flood |
 | [storm-repair-slows-clients](bugs/storm-repair-slows-clients.md) | The repair of two deaths in a storm slows clients too much |
 
-### Open, with no fix tried (8)
+### Open, with no fix tried (7)
 
 | page | bug |
 | --- | --- |
 | [key-marks-run-out](bugs/key-marks-run-out.md) | The marks of a volume's keys can run out |
 | [operator-token-not-revocable](bugs/operator-token-not-revocable.md) | An operator's or monitor's token cannot be revoked |
-| [reader-needs-members-to-meet](bugs/reader-needs-members-to-meet.md) | A reader can need the members to reach each other |
 | [refusal-turns-into-404](bugs/refusal-turns-into-404.md) | A refusal of a server with no copy turns into a 404 |
 | [rogue-holder-grants-twice](bugs/rogue-holder-grants-twice.md) | A server that breaks the protocol can have its own volume's epoch granted twice |
 | [rollout-passes-wrong-answers](bugs/rollout-passes-wrong-answers.md) | A rollout can pass a release that answers wrongly, and two can run at once |
@@ -179,7 +178,7 @@ Each page says what is left.
 | [up-starts-removed-nodes](bugs/up-starts-removed-nodes.md) | Removed nodes that started first granted promotes |
 | [watch-misses-deletion](bugs/watch-misses-deletion.md) | A watch followed the next volume of its name |
 
-### Fixed (162)
+### Fixed (164)
 
 | page | bug |
 | --- | --- |
@@ -270,6 +269,7 @@ Each page says what is left.
 | [paused-gateway-applies-twice](bugs/paused-gateway-applies-twice.md) | A paused node applied a keyed write twice |
 | [promote-overtakes-own-write](bugs/promote-overtakes-own-write.md) | A promote overtook the write that its thread had just made |
 | [promote-stuck-on-unprovable-vote](bugs/promote-stuck-on-unprovable-vote.md) | A promote stuck in its second phase |
+| [reader-needs-members-to-meet](bugs/reader-needs-members-to-meet.md) | A reader can need the members to reach each other |
 | [reboot-loop-voids-good-disks](bugs/reboot-loop-voids-good-disks.md) | Members that rebooted 64 times voided their own seats |
 | [rebooted-members-defer-attaches](bugs/rebooted-members-defer-attaches.md) | Rebooted members deferred attaches until they reached three nodes |
 | [reboots-silence-vouch-alert](bugs/reboots-silence-vouch-alert.md) | After four reboots, waiting cells left the metric |
@@ -332,6 +332,7 @@ Each page says what is left.
 | [upgrade-hold-misses-risen-level](bugs/upgrade-hold-misses-risen-level.md) | `upgrade hold` said that nodes could go back after the level had risen |
 | [upgrade-refuses-log-without-store-id](bugs/upgrade-refuses-log-without-store-id.md) | A whole log of 0.5.0 that lacked `store.id` could not be opened after a reboot |
 | [upgrade-rollout-blocks-itself](bugs/upgrade-rollout-blocks-itself.md) | An upgrade's own restarts blocked its rollout, and the way back |
+| [upgrade-turns-no-such-server-into-barred](bugs/upgrade-turns-no-such-server-into-barred.md) | During an upgrade, a keyed `no_such_server` was retried as `barred` |
 | [veto-hits-wrong-promote](bugs/veto-hits-wrong-promote.md) | A sound promote was refused for another caller's veto |
 | [waiting-zone-counts-as-healthy](bugs/waiting-zone-counts-as-healthy.md) | The metrics counted the cells of a zone that cast no vote as healthy |
 | [watch-listener-deadlocks-in-a-wave](bugs/watch-listener-deadlocks-in-a-wave.md) | A listener that waited for a read hung every future in the JVM |

@@ -80,9 +80,7 @@ public final class DiskStore implements AutoCloseable {
                     end -> looksCopied || new SyncedPosition(dataDir).isAheadOf(end));
             disk.keepIdentity();
             mark.noteHome(new SharedMemoryMark.Home(dataDir.toRealPath(), mounts.holding(dataDir)));
-            if (!isInMemory(dataDir)) {
-                note.save(mounts.holding(dataDir));
-            }
+            note.save(mounts.holding(dataDir));
             return new DiskStore(store, disk, mark);
         } catch (IOException failure) {
             throw closing(opened, FileDisk.explain("open the store in " + dataDir, failure));

@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.tidepool.store.Disk;
 import dev.tidepool.store.DiskException;
+import dev.tidepool.store.LostFileException;
 import dev.tidepool.store.UnreadableException;
 import dev.tidepool.transport.Daemons;
 import java.io.IOException;
@@ -41,6 +42,7 @@ final class FileDisk implements Disk, AutoCloseable {
     private final ExecutorService choreThread = thread("tidepool-disk-chores");
     private final WriteQueue writes;
     private final IdentityFile identity;
+    private long notedPosition;
     private volatile boolean closed;
     private volatile Runnable beforeTimesAreSynced = () -> {};
 
@@ -123,10 +125,19 @@ final class FileDisk implements Disk, AutoCloseable {
     @Override
     public void sync(long position, Done done) {
         Work work = () -> {
-            syncLog();
+            try {
+                syncLog();
+            } catch (LostFileException lost) {
+                // The tool may have put back an old position with the old log.
+                if (notedPosition > 0) {
+                    attempt("note the log's position", () -> identity.notePosition(notedPosition));
+                }
+                throw lost;
+            }
             beforeTimesAreSynced.run();
             // After the log, or a power cut could leave it ahead. Before the replies, or a restore could hide them.
             identity.notePosition(position);
+            notedPosition = position;
         };
         syncThread.execute(() -> attemptAndTell("sync the log in " + folder, work, done));
     }

@@ -72,6 +72,8 @@ public final class FolderOrigin implements AutoCloseable {
     private int noteLength = ThreadLocalRandom.current().nextInt(LONGEST_NOTE);
     private volatile boolean started;
     private volatile boolean mayGoBackTo04;
+    private volatile boolean syncsMend;
+    private volatile boolean mendingWanted;
 
     /** Where a test can stall the renewal, and see its syncs. */
     interface Steps {
@@ -116,15 +118,23 @@ public final class FolderOrigin implements AutoCloseable {
     @SuppressWarnings("FutureReturnValueIgnored") // The task logs its own failures.
     public void start() {
         started = true;
-        renewer.execute(() -> renew(true));
-        renewer.scheduleWithFixedDelay(() -> renew(false), RENEW_EVERY_MS, RENEW_EVERY_MS, TimeUnit.MILLISECONDS);
+        renewer.execute(() -> renew(true, true));
+        renewer.scheduleWithFixedDelay(
+                () -> renew(false, !syncsMend), RENEW_EVERY_MS, RENEW_EVERY_MS, TimeUnit.MILLISECONDS);
     }
 
-    /** Undoes what a tool has done to the files' times, before a sync can save that. It may wait for the disk. */
+    /**
+     * Undoes what a tool has done to the files' times, before a sync can save that. Call it in each sync that has found the
+     * log intact. Nothing else then mends, as the touch may be the only sign of a restore. It may wait for the disk.
+     */
     public void mendIfTouched() {
+        syncsMend = true;
         try {
-            if (started && (anyNoteWasTouched() || !touchedSegments().isEmpty())) {
-                renew(false);
+            if (started
+                    && (mendingWanted
+                            || anyNoteWasTouched()
+                            || !touchedSegments().isEmpty())) {
+                renew(false, true);
             }
         } catch (IOException fileHasGone) {
             // The next round looks again.
@@ -157,7 +167,7 @@ public final class FolderOrigin implements AutoCloseable {
     public void close() {
         if (started) {
             started = false;
-            renewer.execute(() -> renew(true));
+            renewer.execute(() -> renew(true, !syncsMend));
         }
         renewer.shutdown();
         try {
@@ -167,11 +177,15 @@ public final class FolderOrigin implements AutoCloseable {
         }
     }
 
-    private synchronized void renew(boolean sync) {
+    private synchronized void renew(boolean sync, boolean mayMend) {
         Path next = folder.resolve(FILE_NOTE + ".new");
         try {
-            // While the node runs its files are its own, whatever touched them.
             List<Path> touched = touchedSegments();
+            mendingWanted = !mayMend
+                    && (!touched.isEmpty() || anyNoteWasTouched() || position.isErased() || segments.anyWasReplaced());
+            if (mendingWanted) {
+                return;
+            }
             touched.removeIf(segment -> !segment.toFile().setLastModified(System.currentTimeMillis()));
             if (position.isErased()) {
                 position.save(0);

@@ -52,9 +52,9 @@ record MountNote(List<Path> files) {
         }
     }
 
-    /** The root is never missing, and gets no note. */
+    /** The root is never missing, and a tmpfs holds nothing after a reboot. Neither gets a note. */
     void save(Path point) {
-        if (point.getParent() != null && files.stream().noneMatch(file -> saveIn(file, point))) {
+        if (point.getParent() != null && !isInMemory(point) && files.stream().noneMatch(file -> saveIn(file, point))) {
             LoggerFactory.getLogger(MountNote.class)
                     .info("Cannot note the disk of {} in any of {}, so list it in /etc/fstab", point, files);
         }
@@ -63,7 +63,7 @@ record MountNote(List<Path> files) {
     private static boolean saveIn(Path file, Path point) {
         Path folder = folderOf(file);
         try {
-            if (Mounts.resolved(folder).startsWith(point) || DiskStore.isInMemory(folder)) {
+            if (Mounts.resolved(folder).startsWith(point) || isInMemory(folder)) {
                 return false;
             }
             if (!pointIn(file).equals(Optional.of(point))) {
@@ -76,6 +76,14 @@ record MountNote(List<Path> files) {
             }
             return true;
         } catch (IOException | DiskException unusable) {
+            return false;
+        }
+    }
+
+    private static boolean isInMemory(Path folder) {
+        try {
+            return DiskStore.isInMemory(folder);
+        } catch (IOException mountIsOutsideAChroot) {
             return false;
         }
     }

@@ -110,6 +110,31 @@ class FolderOriginTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"tar -C backup -c . | tar -C data -x", "cp -a backup/. data/"})
+    void aRestoreUnderARunningNodeKeepsItsSigns(String restore) throws Exception {
+        try (var origin = new FolderOrigin(data);
+                var disk = new FileDisk(data, Runnable::run, () -> 0)) {
+            disk.keepIdentity();
+            disk.beforeTimesAreSynced(origin::mendIfTouched);
+            origin.start();
+            later(
+                    "until [ -e data/store.inodes ]; do sleep 0.1; done; mkdir backup; cp -a data/{store.id,segment-1} backup");
+            disk.write("segment-1", 0, "header: epoch 2".getBytes(StandardCharsets.UTF_8));
+            assertThat(synced(disk, 2_000)).isTrue();
+            later(restore);
+            assertThat(synced(disk, 3_000)).isFalse();
+        }
+        assertCopy(true);
+        assertThat(new SyncedPosition(data).isAheadOf(1_000)).isTrue();
+    }
+
+    private static boolean synced(FileDisk disk, long position) throws Exception {
+        var ended = new CompletableFuture<Boolean>();
+        disk.sync(position, failure -> ended.complete(failure == null));
+        return ended.get(30, TimeUnit.SECONDS);
+    }
+
     /** An expected failure. The folder is then just as in {@link #aChownDoesNotHideARestore}. */
     @Test
     void aBackupByHardLinksOfAStoppedNodeMakesNoCopy() throws Exception {

@@ -9,14 +9,10 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.TreeMap;
 
 /** Works out a lost catalog shard's entries from its last surviving state and from the volumes' own cells. */
 public final class ShardRebuild {
-    /** More epochs than any survivor has missed, and fewer than lie between two eras, which count microseconds. */
-    private static final long ERA_GAP = 1 << 14;
-
     /** Leaves room for the entries' generations to grow. */
     private static final int MAX_BYTES = CellState.MAX_SYSTEM_KEY_BYTES - 4 * 1024;
 
@@ -59,7 +55,7 @@ public final class ShardRebuild {
         return living;
     }
 
-    /** The names that stay with their cell, although another was made for them that shows no sign of use. */
+    /** The names whose cell had to be guessed. */
     public List<String> contested() {
         return contested;
     }
@@ -79,20 +75,11 @@ public final class ShardRebuild {
         Bytes key = Bytes.utf8(name);
         Bytes before = entries.getOrDefault(key, Bytes.EMPTY);
         CatalogEntry old = CatalogEntry.decode(before);
-        // A name passes on only when its cell ends, so a named cell that still has its majority has no rival.
-        List<Wreck> candidates = cells.stream()
-                .filter(cell -> old.names(cell.cell()) && !cell.isLost() && !cell.deleted())
-                .toList();
-        if (candidates.isEmpty()) {
-            candidates = cells.stream()
-                    .filter(cell -> !looksUnclaimed(cell, old, cells))
-                    .toList();
-            if (candidates.size() < cells.size() || areUnwrittenRivals(old, candidates)) {
-                contested.add(name);
-            }
+        var rivals = new Rivals(old, cells);
+        if (rivals.isContested()) {
+            contested.add(name);
         }
-        CatalogEntry entry =
-                choose(old, candidates.stream().map(ShardRebuild::decided).toList());
+        CatalogEntry entry = choose(old, rivals.candidates());
         Bytes after = Bytes.wrap(entry.encode());
         int growth = sizeOf(key, after) - (before.isEmpty() ? 0 : sizeOf(key, before));
         if (before.isEmpty() && sizeBytes + growth > MAX_BYTES) {
@@ -106,53 +93,6 @@ public final class ShardRebuild {
         cells.stream()
                 .filter(cell -> entry.names(cell.cell()) && !cell.isLost())
                 .forEach(living::add);
-    }
-
-    /**
-     * A higher epoch marks a later volume only if it came from the catalog. One from the clock is also what a restore
-     * gives a cell that then loses its claim. So a cell with that alone does not displace one that had the name, and
-     * shows no sign of having ended.
-     */
-    private static boolean looksUnclaimed(Wreck rival, CatalogEntry old, List<Wreck> cells) {
-        if (old.names(rival.cell()) || rival.wasUsed()) {
-            return false;
-        }
-        // A later volume of a name starts two epochs above the one before it, and a creation may share a restore's era.
-        if (cells.stream().anyMatch(cell -> cell.wasUsed() && epochOf(cell) == epochOf(rival))) {
-            return true;
-        }
-        long earlierEra = decided(rival).record().epoch() - ERA_GAP;
-        if (old.location() != null && cells.stream().noneMatch(cell -> old.names(cell.cell()))) {
-            return old.epoch() < earlierEra;
-        }
-        return cells.stream()
-                .filter(cell -> old.names(cell.cell()) || (cell.wasUsed() && epochOf(cell) > old.epoch()))
-                .filter(cell -> !cell.deleted() && (!isSealed(cell) || isSealed(rival)))
-                .anyMatch(cell -> epochOf(cell) < earlierEra);
-    }
-
-    /** Only the lost shard knew which of two such cells won the name. */
-    private static boolean areUnwrittenRivals(CatalogEntry old, List<Wreck> cells) {
-        return cells.stream().noneMatch(cell -> cell.wasUsed() || old.names(cell.cell()))
-                && cells.stream()
-                                .map(ShardRebuild::decided)
-                                .map(cell -> List.of(cell.record(), cell.keys()))
-                                .distinct()
-                                .count()
-                        > 1;
-    }
-
-    private static long epochOf(Wreck cell) {
-        return decided(cell).record().epoch();
-    }
-
-    private static boolean isSealed(Wreck cell) {
-        return decided(cell).membership().isSealed();
-    }
-
-    /** A deletion that was only voted for may have lost, and must not cost a volume its name. */
-    private static CellState decided(Wreck cell) {
-        return Objects.requireNonNull(cell.newest());
     }
 
     private static int sizeOf(Bytes key, Bytes value) {

@@ -29,6 +29,7 @@ public final class Wreck {
     private final List<List<Replica.Grant>> grants = new ArrayList<>();
     private @Nullable CellState newest;
     private @Nullable Vote vote;
+    private long replacedAtUs;
 
     Wreck(String name, Location listed) {
         this.name = name;
@@ -98,7 +99,10 @@ public final class Wreck {
         return state != null && state.deleted();
     }
 
-    /** Whether a client has written to it, which shows that it had its name. Repair's slots each raise the generation. */
+    /**
+     * Whether a client has written to it, or it was sealed to be replaced. Either shows that it had its name. Repair's
+     * slots each raise the generation.
+     */
     boolean wasUsed() {
         CellState state = likeliest();
         return state != null && state.slot() > state.generation();
@@ -121,6 +125,11 @@ public final class Wreck {
     /** What the cell that takes over its name starts with. {@code nowUs} is a time after it was lost. */
     public Heritage heritage(Keys keys, long nowUs) {
         return new Heritage(keys, Math.max(nowUs, horizon()), cell());
+    }
+
+    /** Has its seal say that the catalog named it at this time, for a rebuild that finds the catalog lost. */
+    public void markReplaced(long nowUs) {
+        replacedAtUs = nowUs;
     }
 
     Page.Volume asListed() {
@@ -148,7 +157,10 @@ public final class Wreck {
         List<Seat> seats = last.nodes().stream()
                 .map(node -> new Seat(node, Membership.NO_INCARNATION, 0))
                 .toList();
-        var nobody = new Membership(last.generation() + SEAL_LEAD, seats);
+        // As far ahead as the slot, so that only the mark changes what wasUsed says.
+        CellState voted = likeliest();
+        long generation = (voted == null ? last.generation() : voted.generation()) + SEAL_LEAD;
+        var nobody = new Membership(replacedAtUs == 0 ? generation : generation - 1, seats);
         Image image = image();
         return new CellState(
                 cell(),
@@ -159,7 +171,7 @@ public final class Wreck {
                 ANY_TAKEOVERS,
                 newest != null && newest.deleted(),
                 image.keys(),
-                new Receipts(horizon(), List.of()));
+                new Receipts(Math.max(horizon(), replacedAtUs), List.of()));
     }
 
     /**

@@ -10,6 +10,8 @@ import dev.tidepool.cell.Batch;
 import dev.tidepool.cell.CatalogEntry;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Command;
+import dev.tidepool.cell.Membership;
+import dev.tidepool.cell.Receipts;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.VolumeRecord;
@@ -18,6 +20,7 @@ import dev.tidepool.consensus.Vote;
 import dev.tidepool.member.Replica;
 import dev.tidepool.testing.KnownBug;
 import dev.tidepool.wire.Bytes;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +29,7 @@ import org.junit.jupiter.api.Test;
 /** Which cell gets a name, when each cell and the shard have one survivor. */
 class ShardRebuildTest {
     private static final long ERA = 1_800_000_000_000_000L;
+    private static final long SEALED_AT = ERA + 60_000_000;
     private static final Bytes KEY = Bytes.utf8("k");
     private static final List<Seat> SEATS =
             IntStream.rangeClosed(1, 7).mapToObj(node -> new Seat(node, 1, 0)).toList();
@@ -88,6 +92,53 @@ class ShardRebuildTest {
     }
 
     @Test
+    void aSealedCellKeepsItsNameFromAnOlderOneThatNeverHadIt() {
+        CellState restored = cell(1, "v", ERA + 3_000_000);
+        CellState used = batch(Transaction.put("s0", ERA + 3_000_000, KEY, KEY)).applyTo(restored);
+        for (CellState last : List.of(shard, emptyShard)) {
+            for (CellState sealed : List.of(wreck(used).sealed(), replaced(used), replaced(restored))) {
+                assertThat(named(new ShardRebuild(wreck(last), List.of(wreck(sealed), wreck(unclaimed)))))
+                        .isEqualTo(restored.cell());
+            }
+        }
+    }
+
+    @Test
+    void andFromAnOlderOneWhoseSurvivorsMissedItsDeletion() {
+        Wreck sealed = wreck(replaced(unclaimed));
+        assertThat(named(new ShardRebuild(wreck(shard), List.of(wreck(written), sealed))))
+                .isEqualTo(unclaimed.cell());
+    }
+
+    @Test
+    void itYieldsOnlyToACellThatWasMadeAfterTheSeal() {
+        Wreck sealed = wreck(replaced(written));
+        assertThat(named(new ShardRebuild(wreck(shard), List.of(sealed, wreck(revived(2, ERA))))))
+                .isEqualTo(written.cell());
+        assertThat(named(new ShardRebuild(wreck(shard), List.of(sealed, wreck(revived(2, SEALED_AT))))))
+                .isEqualTo(2);
+    }
+
+    @Test
+    void aWrittenCellWithItsMajorityHasNoRivalEvenIfNoEntryNamesIt() {
+        var whole = new Wreck("v", written.location());
+        var grants = List.of(new Replica.Grant(1, 0, 0));
+        SEATS.forEach(seat -> whole.add(new Remnant(seat.node(), written.cell(), new Replica(grants, written), null)));
+        assertThat(named(new ShardRebuild(wreck(emptyShard), List.of(whole, wreck(cell(2, "v", 100))))))
+                .isEqualTo(written.cell());
+    }
+
+    @Test
+    void aSealDoesNotMakeARepairLookLikeAWrite() {
+        var seats = new ArrayList<>(SEATS);
+        seats.set(6, new Seat(8, 1, 0));
+        CellState loser = wreck(unclaimed, batch(new Action.Reseat(new Membership(1, seats))))
+                .sealed();
+        assertThat(named(new ShardRebuild(wreck(shard), List.of(wreck(replaced(written)), wreck(loser)))))
+                .isEqualTo(written.cell());
+    }
+
+    @Test
     void aDeletionThatWasOnlyVotedForCostsNeitherTheNameNorTheKeys() {
         Wreck doomed = wreck(written, batch(new Action.Delete()));
         Wreck burying = wreck(shard, batch(new Amend(List.of(new Amendment.Bury("v", live.cell(), 1, 0)))));
@@ -116,6 +167,18 @@ class ShardRebuildTest {
 
     private static CellState cell(long id, String name, long epoch) {
         return CellState.first(id, SEATS, name, new VolumeRecord(epoch, "s0", "s1"));
+    }
+
+    private static CellState replaced(CellState state) {
+        Wreck wreck = wreck(state);
+        wreck.markReplaced(SEALED_AT);
+        return wreck.sealed();
+    }
+
+    private static CellState revived(long id, long atUs) {
+        CellState first = cell(id, "v", atUs);
+        return new CellState(
+                id, 0, first.membership(), "v", first.record(), 0, false, first.keys(), new Receipts(atUs, List.of()));
     }
 
     private static Batch batch(Action action) {

@@ -183,7 +183,7 @@ public final class Rescue implements AutoCloseable {
                     .forEach(
                             name -> doubts.add(
                                     "kept: " + name
-                                            + ", in place of another cell that was never written to, such as a stopped restore or creation leaves; check its record"));
+                                            + ", one of several cells of that name, such as a stopped restore or creation leaves; check its record"));
             rebuild.crowdedOut()
                     .forEach(name -> doubts.add(
                             "forgotten: " + name + ", as its shard is full; its creation was probably refused"));

@@ -147,6 +147,11 @@ public final class Reviver {
         }
     }
 
+    /** By the nodes' clocks, when this run began. */
+    public long nowUs() {
+        return era.nowUs();
+    }
+
     public Tally finish() {
         flush();
         return new Tally(revived, existed, era.firstEpoch(), problems, notes);

@@ -192,6 +192,7 @@ public final class RecoverCommand extends ClusterCommand {
         List<Loss> admitted = chosen.stream()
                 .filter(loss -> reviver.admits(loss.image(), holders.apply(loss), /* lost= */ true))
                 .toList();
+        admitted.forEach(loss -> loss.wreck().markReplaced(reviver.nowUs()));
         rescue.seal(admitted.stream().map(Loss::wreck).toList());
         try (Progress progress = console.progress("volumes recovered", admitted.size())) {
             for (int i = 0; i < admitted.size(); i++) {

@@ -10,8 +10,10 @@
 
 **Not chosen.** A digest of the ids counted and listed would differ until the scrub had removed the unclaimed cells, and so would block every rollout for hours. Reading the whole catalog from the command is too slow for each step of a rollout.
 
-**Still open.** The member that counts a cell may have no row of it, until repair gives it one. That too shows only in the totals. Below protocol level 4 there is only the total.
+**A second case.** The member that counts a cell may have no row of it, which also showed only in the totals. Now the first member that sees the stop take the volume's last copy or its quorum counts it, if the catalog lists the cell.
+
+**Still open.** Below protocol level 4, a volume of which no member answers shows only in the total.
 
 **Cost.** One more pass over each node's shards for `what-if`, `remove --lost` and each check of a rollout.
 
-**Test.** `UnclaimedCellsTest`, with what is left as an expected failure.
+**Test.** `UnclaimedCellsTest`.

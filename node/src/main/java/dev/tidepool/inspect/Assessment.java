@@ -10,6 +10,7 @@ import dev.tidepool.health.Prognosis;
 import dev.tidepool.inspect.Impact.Count;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterView;
+import dev.tidepool.topology.Names;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.topology.Site;
 import java.util.ArrayList;
@@ -31,7 +32,7 @@ final class Assessment {
     /** The deleted cells that this member counts if the catalog still lists them, with their names. */
     final Map<Long, String> deleted = new TreeMap<>();
 
-    /** The volumes that would lose every copy by this member's row, and that another member counts. */
+    /** The volumes that the stop would harm by this member's row, and that it may not have counted so. */
     final List<Long> endangered = new ArrayList<>();
 
     private final int self;
@@ -58,13 +59,18 @@ final class Assessment {
                 && standings.values().stream().allMatch(Standing.VOID::equals);
     }
 
-    void judge(CellState state) {
+    /** {@code state} is the decided one with this member's vote applied. */
+    void judge(CellState decided, CellState state) {
         List<Seat> seats = state.membership().seats();
         CellHealth now = healthOf(seats, List.of());
-        if (now.counter() < 0 || seats.get(now.counter()).node() != self) {
-            if (now.counter() >= 0 && losesAllCopies(state)) {
-                endangered.add(state.cell());
-            }
+        if (now.counter() < 0) {
+            return;
+        }
+        boolean counts = seats.get(now.counter()).node() == self;
+        if (harms(state) ? !counts : losesAllCopies(decided)) {
+            endangered.add(state.cell());
+        }
+        if (!counts) {
             return;
         }
         // This member may be behind, or the cell may be one that a creator gave up.
@@ -77,23 +83,46 @@ final class Assessment {
     }
 
     void judgeDeleted(CellState state) {
-        if (needsProof && isCountedBy(state, self)) {
+        if (needsProof && counterOf(state) == self) {
             deleted.put(state.cell(), state.name());
         }
     }
 
-    boolean isCountedBy(CellState state, int node) {
+    /** The node that counts the cell, or -1. */
+    int counterOf(CellState state) {
         List<Seat> seats = state.membership().seats();
         int counter = healthOf(seats, List.of()).counter();
-        return counter >= 0 && seats.get(counter).node() == node;
+        return counter < 0 ? -1 : seats.get(counter).node();
+    }
+
+    /** Whether the stop would take a volume's last copy, or its cell's quorum. */
+    boolean harms(CellState state) {
+        if (!isAtStake(state)) {
+            return false;
+        }
+        List<Seat> seats = state.membership().seats();
+        CellHealth now = healthOf(seats, List.of());
+        return losesAllCopies(state) || (now.commits() && !afterStop(seats, now).commits());
     }
 
     boolean losesAllCopies(CellState state) {
-        if (stopping.isEmpty() || state.isSystem() || state.deleted()) {
+        if (!isAtStake(state)) {
             return false;
         }
+        String primary = state.record().primary();
         String secondary = state.record().secondary();
-        return stops(state.record().primary()) && (secondary == null || stops(secondary));
+        return stops(primary)
+                ? secondary == null || isGone(secondary)
+                : secondary != null && stops(secondary) && isGone(primary);
+    }
+
+    private boolean isAtStake(CellState state) {
+        return !stopping.isEmpty() && !state.isSystem() && !state.deleted();
+    }
+
+    /** A record names a barred server until the bar has handed it over. */
+    private boolean isGone(String server) {
+        return stops(server) || roster.shutOut(server) || Names.isStandIn(server);
     }
 
     boolean answers(int node) {
@@ -112,13 +141,7 @@ final class Assessment {
     void count(CellState state, List<Integer> seated) {
         List<Seat> seats = state.membership().seats();
         CellHealth now = healthOf(seats, seated);
-        var members = new ArrayList<>(now.members());
-        for (int i = 0; i < seats.size(); i++) {
-            if (members.get(i) != Presence.LOST && stops(seats.get(i).node())) {
-                members.set(i, Presence.ABSENT);
-            }
-        }
-        var then = new CellHealth(members);
+        CellHealth then = afterStop(seats, now);
         Prognosis prognosis = then.prognosis();
         impact.count(
                 switch (prognosis) {
@@ -136,6 +159,16 @@ final class Assessment {
         } else if (prognosis != Prognosis.COMMITS) {
             impact.count(Count.SHARDS_LOSE_QUORUM);
         }
+    }
+
+    private CellHealth afterStop(List<Seat> seats, CellHealth now) {
+        var members = new ArrayList<>(now.members());
+        for (int i = 0; i < seats.size(); i++) {
+            if (members.get(i) != Presence.LOST && stops(seats.get(i).node())) {
+                members.set(i, Presence.ABSENT);
+            }
+        }
+        return new CellHealth(members);
     }
 
     private void judgeVolume(CellState state, boolean commits) {

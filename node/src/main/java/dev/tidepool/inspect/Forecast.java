@@ -52,6 +52,7 @@ public record Forecast(
         boolean seenEnough = sighting.uncounted().isEmpty()
                 && sighting.listedVolumes() != null
                 && sighting.missedVolumes() == 0
+                && !impact.hasUncountedHarm()
                 && 2 * (sighting.vitals().size() - unproven.size())
                         > roll.nodes().size();
         var cannotSee = new ArrayList<>(roll.blindSpots(sighting));
@@ -62,6 +63,9 @@ public record Forecast(
         }
         if (sighting.missedVolumes() > 0) {
             cannotSee.add("No member counted " + Words.count(sighting.missedVolumes(), "volume") + " of the catalog.");
+        }
+        if (impact.hasUncountedHarm()) {
+            cannotSee.add("The counts lack the volumes in trouble, as their members disagreed.");
         }
         if (!seenEnough) {
             cannotSee.add("Too little can be seen to call any stop safe.");

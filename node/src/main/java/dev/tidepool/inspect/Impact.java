@@ -61,6 +61,12 @@ public final class Impact implements Writable {
         return List.copyOf(examples);
     }
 
+    /** Whether a member named a volume in trouble, while the counts show none. */
+    boolean hasUncountedHarm() {
+        return !examples.isEmpty()
+                && get(Count.CANNOT_FAIL_OVER) + get(Count.LOSE_ALL_COPIES) + get(Count.LOSE_QUORUM) == 0;
+    }
+
     void example(String volume) {
         examples.add(volume);
         if (examples.size() > MAX_EXAMPLES) {

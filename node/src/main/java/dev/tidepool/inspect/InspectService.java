@@ -10,6 +10,7 @@ import dev.tidepool.member.Replica;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.recovery.SeatSearch;
 import dev.tidepool.repair.Repair;
+import dev.tidepool.repair.reconfigure.CellDriver;
 import dev.tidepool.roster.NodeVersion;
 import dev.tidepool.roster.Roster;
 import dev.tidepool.rpc.Dispatcher;
@@ -52,6 +53,7 @@ public final class InspectService {
     private final Health health;
     private final CatalogClient catalog;
     private final Repair repair;
+    private final CellDriver driver;
     private final DiskCheck diskCheck;
     private final Scheduler scheduler;
     private final Scanner scanner;
@@ -85,6 +87,7 @@ public final class InspectService {
         this.catalog = catalog;
         this.repair = repair;
         scheduler = rpc.scheduler();
+        driver = new CellDriver(volumes.driver(), replicas, roster.view(), rpc);
         scanner = new Scanner(replicas, repair, roster.view(), this::recheck, scheduler);
         watch = new CatalogWatch(replicas, rpc, volumes.driver(), roster.view(), health, repair);
         waits = new WaitLog(scheduler);
@@ -222,7 +225,7 @@ public final class InspectService {
 
     private Recheck recheck(Assessment assessment) {
         var seats = new SeatSearch(rpc, roster.view(), health);
-        return new Recheck(replicas, catalog, roster.view(), seats, assessment);
+        return new Recheck(replicas, catalog, roster.view(), seats, driver, assessment);
     }
 
     private Holding holding(long cell) {

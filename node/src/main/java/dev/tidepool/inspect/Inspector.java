@@ -93,7 +93,8 @@ public final class Inspector {
         long beganNs = rpc.scheduler().nowNs();
         var pauses = new PauseDetector(rpc.scheduler());
         surveyOnce(question, sighting -> {
-            boolean missedSome = question.needsProof() && sighting.missedVolumes() > 0;
+            boolean missedSome = question.needsProof()
+                    && (sighting.missedVolumes() > 0 || sighting.impact().hasUncountedHarm());
             if ((pauses.stop() || missedSome) && triesLeft > 1) {
                 survey(question, triesLeft - 1, done);
             } else {

@@ -12,6 +12,7 @@ import dev.tidepool.health.Prognosis;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.recovery.SeatSearch;
 import dev.tidepool.recovery.Wreck;
+import dev.tidepool.repair.reconfigure.CellDriver;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.BoundedWork;
 import dev.tidepool.rpc.Priority;
@@ -40,10 +41,18 @@ final class Recheck {
     private final CatalogClient catalog;
     private final RosterView roster;
     private final SeatSearch seats;
+    private final CellDriver driver;
     private final Assessment assessment;
     private final Map<Prognosis, Integer> confirmed = new EnumMap<>(Prognosis.class);
 
-    Recheck(Replicas replicas, CatalogClient catalog, RosterView roster, SeatSearch seats, Assessment assessment) {
+    Recheck(
+            Replicas replicas,
+            CatalogClient catalog,
+            RosterView roster,
+            SeatSearch seats,
+            CellDriver driver,
+            Assessment assessment) {
+        this.driver = driver;
         this.roster = roster;
         this.replicas = replicas;
         this.catalog = catalog;
@@ -53,12 +62,12 @@ final class Recheck {
 
     /** Counts each of the assessment's doubtful cells as what it turns out to be. */
     void run(Runnable done) {
-        var copies = new MissedPromotes(replicas, seats, assessment);
+        var missed = new MissedHarm(replicas, seats, catalog, driver, assessment);
         BoundedWork.over(
                 List.copyOf(assessment.doubtful.keySet()),
                 1,
                 (seeming, next) -> check(seeming, 0, next),
-                () -> countHalfDeleted(() -> copies.count(done)));
+                () -> countHalfDeleted(() -> missed.count(done)));
     }
 
     /** A deletion that stopped halfway leaves its name in the catalog's total, where it would pass for a missed volume. */
@@ -138,14 +147,16 @@ final class Recheck {
             done.run();
         } else if (own.isSystem()) {
             Location listed = roster.shard(Shards.numberOf(own));
-            if (listed == null || listed.generation() <= own.generation() || !isLeftOver(own, listed)) {
+            if (listed == null
+                    || listed.generation() <= own.generation()
+                    || !isLeftOver(own, listed, replicas.node())) {
                 confirm(seeming, own);
             }
             done.run();
         } else {
             catalog.lookUp(List.of(own.name()), true, Priority.BACKGROUND, Scheduler.SECOND, reply -> {
                 Entries entries = reply.answer();
-                if (entries == null || !isLeftOver(own, entries.first().location())) {
+                if (entries == null || !isLeftOver(own, entries.first().location(), replicas.node())) {
                     confirm(seeming, own);
                 }
                 done.run();
@@ -162,9 +173,9 @@ final class Recheck {
         return confirmed.getOrDefault(seeming, 0) >= MOST_CONFIRMED;
     }
 
-    private boolean isLeftOver(CellState state, @Nullable Location listed) {
+    static boolean isLeftOver(CellState state, @Nullable Location listed, int holder) {
         return listed == null
                 || listed.cell() != state.cell()
-                || (listed.generation() > state.generation() && !listed.nodes().contains(replicas.node()));
+                || (listed.generation() > state.generation() && !listed.nodes().contains(holder));
     }
 }

@@ -99,7 +99,7 @@ final class Scanner implements Replicas.Listener {
             scans.put(scenario, waiters);
             var assessment = new Assessment(self, roster, scenario);
             pass(
-                    (state, seat) -> assessment.judge(asVotedFor(replicas, state)),
+                    (state, seat) -> assessment.judge(state, asVotedFor(replicas, state)),
                     assessment::judgeDeleted,
                     () -> rechecks.apply(assessment).run(() -> {
                         scans.remove(scenario);

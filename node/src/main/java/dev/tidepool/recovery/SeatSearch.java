@@ -17,6 +17,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Looks for one seat of each of some cells, on the nodes that should have one. It asks a single member first, then all
@@ -44,8 +45,10 @@ public final class SeatSearch {
      * What each node has of one cell.
      *
      * @param held by node, with its pending vote applied
+     * @param newest of the decided states
      */
-    public record Rows(Map<Integer, CellState> held, List<Integer> answered) {}
+    public record Rows(
+            Map<Integer, CellState> held, @Nullable CellState newest, List<Integer> answered) {}
 
     public SeatSearch(Rpc rpc, RosterView roster, Health health) {
         this.nodes = new RollCall(rpc, roster, PATIENCE_NS);
@@ -65,7 +68,7 @@ public final class SeatSearch {
 
     /** The same, but it keeps the nodes' answers apart. */
     public void compare(List<Page.Volume> cells, IntPredicate worthAsking, Consumer<Map<Long, Rows>> done) {
-        exhaust(cells, worthAsking, trail -> new Rows(trail.held, trail.answered), done);
+        exhaust(cells, worthAsking, trail -> new Rows(trail.held, trail.wreck.newest(), trail.answered), done);
     }
 
     private <T> void exhaust(

@@ -4,12 +4,21 @@ import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.cell.Action;
+import dev.tidepool.cell.Batch;
+import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Command;
+import dev.tidepool.cell.Transaction;
+import dev.tidepool.consensus.Accept;
+import dev.tidepool.consensus.Ballot;
+import dev.tidepool.consensus.Consensus;
+import dev.tidepool.consensus.Vote;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.node.Node;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.store.Table;
+import dev.tidepool.wire.Bytes;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -133,6 +142,45 @@ class ProofTest {
         assertThat(stopOf(List.of(Scope.parse("server:s1"))).loseAllCopies()).isEqualTo(1);
         writeWithout(pool.members(0).subList(1, 4), new Action.Attach("s1", 2, "s3"));
         assertThat(stopOf(List.of(Scope.parse("server:s1"))).safe()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aBarredServerHasNoCopyToFailOverTo(int barred) {
+        List<Scope> other = List.of(Scope.parse("server:s" + (1 - barred)));
+        assertThat(stopOf(other).examples()).doesNotContain("v0");
+        pool.change(new RosterChange().barServer("s" + barred, true));
+        assertThat(stopOf(other).safe()).isFalse();
+        assertThat(stopOf(other).examples()).contains("v0");
+    }
+
+    /** The attach has the votes of some members, the counting one among them, and may never be granted. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void aVoteAddsNoCopy(int voters) {
+        pool.answer(0, new Action.Promote("s1", 1));
+        CellState sole = pool.answer(0, Transaction.READ).state();
+        var attach = new Batch(List.of(new Command(Command.ANONYMOUS, 0, new Action.Attach("s1", 2, "s3"))));
+        var accept = new Accept(sole.cell(), sole.slot() + 1, new Vote(new Ballot(99, 1), attach), sole);
+        pool.members(0).subList(0, voters).forEach(node -> pool.ask(node, Consensus.ACCEPT, accept));
+
+        boolean safe = stopOf(List.of(Scope.parse("server:s1"))).safe();
+        pool.members(0).subList(0, voters).forEach(pool::kill);
+        assertThat(safe)
+                .isEqualTo(pool.answer(0, Transaction.READ).result().record().secondary() != null);
+    }
+
+    @Test
+    void aPromoteThatTheCountingMemberLearnsAfterItsCountIsNotMissed() {
+        int counter = pool.members(0).get(0);
+        writeWithout(List.of(counter), new Action.Promote("s1", 1));
+        var scenario = new Scenario(List.of(), List.of(), List.of(Scope.parse("server:s1")));
+        List<Integer> others = pool.members(0).subList(1, 7);
+        Impact total = pool.ask(counter, InspectMethods.SCAN, scenario);
+        pool.answer(0, Transaction.put("s1", 2, Bytes.utf8("k"), Bytes.utf8("v")));
+        others.forEach(node -> total.add(pool.ask(node, InspectMethods.SCAN, scenario)));
+        assertThat(total.examples()).containsExactly("v0");
+        assertThat(total.hasUncountedHarm()).isTrue();
     }
 
     private void writeWithout(List<Integer> members, Action action) {

@@ -11,7 +11,6 @@ import dev.tidepool.consensus.Offer;
 import dev.tidepool.node.Node;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.roster.RosterChange;
-import dev.tidepool.testing.KnownBug;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -51,13 +50,25 @@ class UnclaimedCellsTest {
         pool.change(new RosterChange().stopRepair(true));
         leaveAnUnclaimedCell();
         pool.at(hidden.get(0)).node().replicas().drop(pool.routes.get(0).cell());
-        List<Scope> stopping = List.of(Scope.parse("server:s0"), Scope.parse("server:s1"));
+        List<Scope> stopping = List.of(Scope.parse("server:s0"), Scope.parse("server:s3"));
         Sighting seen = pool.await(done -> operator.survey(stopping, done));
-        KnownBug.expect(
-                "leftover-cells-hide-volumes",
-                "safe=true",
-                () -> assertThat(Forecast.of(stopping, Roll.of(seed.roster().view()), seen))
-                        .matches(forecast -> !forecast.safe()));
+        Forecast forecast = Forecast.of(stopping, Roll.of(seed.roster().view()), seen);
+        assertThat(forecast.safe()).isFalse();
+        assertThat(forecast.loseAllCopies()).isEqualTo(1);
+    }
+
+    @Test
+    void norTheLossOfItsQuorum() {
+        pool.change(new RosterChange().stopRepair(true));
+        leaveAnUnclaimedCell();
+        pool.at(hidden.get(0)).node().replicas().drop(pool.routes.get(0).cell());
+        List<Scope> stopping = hidden.subList(3, 7).stream()
+                .map(node ->
+                        Scope.parse("node:" + seed.roster().view().node(node).name()))
+                .toList();
+        Sighting seen = pool.await(done -> operator.survey(stopping, done));
+        assertThat(Forecast.of(stopping, Roll.of(seed.roster().view()), seen).loseQuorum())
+                .isEqualTo(1);
     }
 
     private void hideTheVolume() {

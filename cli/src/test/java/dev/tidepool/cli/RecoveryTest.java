@@ -16,6 +16,7 @@ import dev.tidepool.client.TidepoolClient;
 import dev.tidepool.recovery.Image;
 import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.RosterChange;
+import dev.tidepool.roster.ShutOuts;
 import dev.tidepool.topology.Site;
 import dev.tidepool.transport.ClusterFile;
 import dev.tidepool.wire.Bytes;
@@ -25,6 +26,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
@@ -178,6 +180,10 @@ class RecoveryTest {
             yard.ok("backup", later);
             yard.ok("delete alone");
             assertThat(yard.ok("restore --trust-records", later)).contains("no copy: alone");
+            assertThat(yard.ok("restore --trust-records", later))
+                    .as("a run after one that was killed before it could tell")
+                    .contains("no copy: alone");
+            assertThat(yard.ok("recover volumes --trust-records")).contains("no copy: alone");
         }
     }
 
@@ -205,6 +211,46 @@ class RecoveryTest {
             assertThat(clash.err()).contains("rack r1");
             yard.ok("create later s1");
             assertThat(recordOf(yard, "later").epoch()).isEqualTo(1);
+        }
+    }
+
+    @Test
+    void aServerThatWasRemovedDuringTheBackupIsNotAddedToANewCluster() throws IOException {
+        try (var yard = new Yard(folder)) {
+            var heading = new BackupFile.Heading(
+                    0,
+                    Instant.EPOCH,
+                    Map.of("s9", new Site("z", "r1")),
+                    new ShutOuts(Map.of(), Map.of(), Map.of("s9", 2L)),
+                    0);
+            for (int level : List.of(Protocol.V3, Protocol.V4)) {
+                Path backup = folder.resolve("backup" + level);
+                BackupFile.write(backup, level, images -> {
+                    images.accept(new Image("early", 7, 0, new VolumeRecord(1, "s9", "s2"), Keys.NONE));
+                    return new BackupFile.Cover(heading, new BackupFile.Summary(1, List.of(), List.of()));
+                });
+                yard.run("restore --trust-records", backup)
+                        .exitsWith(level == Protocol.V3 ? Exit.BAD_INPUT : Exit.UNKNOWN);
+                assertThat(yard.ok("servers")).doesNotContain("s9");
+                yard.run("read early").exitsWith(Exit.NOT_APPLIED);
+            }
+        }
+    }
+
+    @Test
+    void anOldBackupDoesNotUndoAnUnbarInAClusterThatNeverWentBack() throws IOException {
+        try (var yard = new Yard(folder)) {
+            yard.ok("bar s1");
+            yard.ok("backup", folder.resolve("real"));
+            BackupFile.Cover cover = BackupFile.read(folder.resolve("real"), image -> {});
+            Path backup = folder.resolve("backup");
+            BackupFile.write(backup, Protocol.V3, images -> cover);
+            yard.ok("unbar s1");
+            yard.ok("create sole s1");
+
+            assertThat(yard.ok("recover volumes --trust-records --backup", backup))
+                    .contains("not barred, though the backup has a bar: s1");
+            assertThat(recordOf(yard, "sole").primary()).isEqualTo("s1");
         }
     }
 

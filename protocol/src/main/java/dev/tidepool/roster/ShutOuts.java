@@ -57,7 +57,7 @@ public record ShutOuts(Map<String, String> settings, Map<String, Long> barVersio
     /**
      * What that roster has missed of these. It lifts nothing.
      *
-     * @param sameCluster another cluster's server of the same name is not removed
+     * @param sameCluster another cluster takes a removal only if it has never heard of the name
      * @param rosterMayBeOlder decides for a bar that has no version, where the roster has lifted one
      */
     public RosterChange missedBy(RosterView view, boolean sameCluster, boolean rosterMayBeOlder) {
@@ -81,7 +81,8 @@ public record ShutOuts(Map<String, String> settings, Map<String, Long> barVersio
         });
         removals.forEach((name, version) -> {
             long key = Kind.SERVER.key(name);
-            if (sameCluster && version > view.ledger.version(key)) {
+            long own = view.ledger.version(key);
+            if (version > own && (sameCluster || own == 0)) {
                 change.adopt(new Entry(key, version, Kind.encode(new Server(name, null))));
             }
         });

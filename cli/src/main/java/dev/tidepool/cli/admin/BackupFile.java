@@ -109,7 +109,12 @@ public final class BackupFile {
 
     private static void writeHeading(WireWriter out, int version, Heading heading) {
         out.int64(heading.clusterId()).int64(heading.begun().toEpochMilli());
-        writeMap(out, heading.servers(), WireWriter::value);
+        var servers = new TreeMap<>(heading.servers());
+        if (version <= 2) {
+            // It cannot say that one was removed meanwhile. A restore asks about a server that it does not know.
+            servers.keySet().removeAll(heading.shutOuts().removals().keySet());
+        }
+        writeMap(out, servers, WireWriter::value);
         writeMap(out, heading.shutOuts().settings(), WireWriter::text);
         if (version > 2) {
             writeMap(out, heading.shutOuts().barVersions(), WireWriter::varint);

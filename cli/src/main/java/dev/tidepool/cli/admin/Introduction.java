@@ -61,6 +61,10 @@ final class Introduction {
                             + "; `tidepool bar` hands over any volumes that it had before this run");
                 } else if (saved.bars(server)) {
                     notes.add("not barred, though the backup has a bar: " + server + ", which was unbarred here");
+                } else if (backup.servers().containsKey(server)
+                        && saved.removals().containsKey(server)) {
+                    notes.add("not removed, though it was during the backup: " + server
+                            + ", which was added here; a record of the backup that names it is out of date");
                 }
             }
             backup.servers().keySet().stream()

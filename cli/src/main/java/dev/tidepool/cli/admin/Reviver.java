@@ -18,6 +18,7 @@ import dev.tidepool.roster.RosterView;
 import dev.tidepool.topology.Names;
 import dev.tidepool.volumes.Volumes;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -38,6 +39,7 @@ public final class Reviver {
     private final Creator creator;
     private final Volumes volumes;
     private final List<NewVolume> batch = new ArrayList<>();
+    private final BitSet existing = new BitSet();
     private final Map<String, String> problems = new TreeMap<>();
     private final List<String> notes = new ArrayList<>();
     private long revived;
@@ -84,7 +86,7 @@ public final class Reviver {
      * Changes nothing unless the servers are known and the clocks are good. Then it begins the era, and takes over what
      * the backup says of servers.
      *
-     * @param rosterMayBeOlder than the backup, as in a recovery
+     * @param rosterMayBeOlder than the backup, as when nodes run on copied folders
      */
     public static Reviver begin(
             Operator operator,
@@ -130,10 +132,27 @@ public final class Reviver {
 
     /** Counts it as existing if it is. */
     private boolean isAlive(String name) {
+        boolean alive = read(name);
+        existed += alive ? 1 : 0;
+        return alive;
+    }
+
+    /** Whether it answered. A run that was killed may have left it with a stand-in, and told nobody. */
+    private boolean read(String name) {
         Outcome read = operator.connection.await(
                 done -> volumes.submit(name, Request.of(Transaction.READ, READ_TIMEOUT_NS), done));
-        existed += read instanceof Outcome.Answered ? 1 : 0;
+        if (read instanceof Outcome.Answered answered) {
+            noteStandIn(name, answered.result().record().primary(), notes);
+        }
         return read instanceof Outcome.Answered;
+    }
+
+    /** Adds the warning for a volume that has no copy. */
+    public static void noteStandIn(String name, String primary, List<String> notes) {
+        if (Names.isStandIn(primary)) {
+            notes.add("no copy: " + name + " has the stand-in " + primary
+                    + "; delete it before an `unbar`, unless its blocks are back");
+        }
     }
 
     /** {@code replaces} is the sealed cell that has the name, or null to revive the volume only if the name is free. */
@@ -172,6 +191,13 @@ public final class Reviver {
                 batch.stream().map(volume -> withoutBarred(volume, roster)).toList());
         operator.connection.<Boolean>await(
                 done -> creator.createAll(allowed, Creator.Share.ALL, this::ended, () -> done.accept(true)));
+        for (int position : existing.stream().toArray()) {
+            NewVolume volume = allowed.get(position);
+            if (Names.isStandIn(volume.primary()) && !read(volume.name())) {
+                problems.put(volume.name(), "it exists, but did not say whether it has a copy");
+            }
+        }
+        existing.clear();
         batch.clear();
     }
 
@@ -184,15 +210,12 @@ public final class Reviver {
             problems.put(volume.name(), "the catalog still names its old cell");
         } else if (creation.status() == Creation.Status.CREATED) {
             revived++;
-            String primary = Objects.requireNonNull(route.record()).primary();
-            if (Names.isStandIn(primary)) {
-                notes.add("no copy: " + volume.name() + " has the stand-in " + primary
-                        + "; delete it before an `unbar`, unless its blocks are back");
-            }
+            noteStandIn(volume.name(), Objects.requireNonNull(route.record()).primary(), notes);
         } else if (!creation.problem().isEmpty()) {
             problems.put(volume.name(), creation.problem());
         } else {
             existed++;
+            existing.set(position);
         }
     }
 }

@@ -96,7 +96,7 @@ public final class RecoverCommand extends ClusterCommand {
                         Exit.NOT_APPLIED,
                         lostShards.size() + " catalog shards are lost; `tidepool recover catalog` comes first");
             }
-            return recoverVolumes(operator, rescue, named, saved);
+            return recoverVolumes(operator, rescue, named, saved, /* rosterMayBeOlder= */ !onCopies.isEmpty());
         }
     }
 
@@ -121,13 +121,21 @@ public final class RecoverCommand extends ClusterCommand {
         return (acts || lost.isEmpty()) && rescue.clearance().isComplete() ? Exit.OK : Exit.UNHEALTHY;
     }
 
-    private int recoverVolumes(Operator operator, Rescue rescue, boolean acts, BackupFile.@Nullable Heading saved)
+    private int recoverVolumes(
+            Operator operator,
+            Rescue rescue,
+            boolean acts,
+            BackupFile.@Nullable Heading saved,
+            boolean rosterMayBeOlder)
             throws InterruptedException {
         var harvester = new Harvester(operator, console);
         ShutOuts shutOuts = harvester.shutOuts();
         var toClear = new ArrayList<String>();
+        // A run that was killed may have made some of these, and told nobody.
+        var withoutCopy = new ArrayList<String>();
         Harvester.Gaps gaps = harvester.findSilent(READ_TIMEOUT, image -> {
             copies.excuse(image.name());
+            Reviver.noteStandIn(image.name(), image.record().primary(), withoutCopy);
             if (shutOuts.touch(image.record())
                     || (saved != null && saved.shutOuts().touch(image.record()))) {
                 toClear.add(image.name());
@@ -161,12 +169,14 @@ public final class RecoverCommand extends ClusterCommand {
         boolean whole = waiting.isEmpty() && gaps.unlistedShards().isEmpty();
         // A backup's bars and revocations count even if no volume is lost.
         if (!chosen.isEmpty() || (acts && saved != null)) {
-            Reviver.Tally tally = replace(operator, rescue, chosen, saved);
+            Reviver.Tally tally = replace(operator, rescue, chosen, saved, rosterMayBeOlder);
             text.append(CopiesOptions.describe(tally, "recovered"));
             result.put("recovery", tally);
             whole &= tally.problems().isEmpty();
         }
         if (acts) {
+            withoutCopy.forEach(note -> text.append(note + "\n"));
+            result.put("without_copy", withoutCopy);
             rescue.clearance().clear(toClear);
             rescue.clearance().notes().forEach(note -> text.append(note + "\n"));
             result.put("hand_overs", rescue.clearance().notes());
@@ -182,13 +192,17 @@ public final class RecoverCommand extends ClusterCommand {
     }
 
     private Reviver.Tally replace(
-            Operator operator, Rescue rescue, List<Loss> chosen, BackupFile.@Nullable Heading saved)
+            Operator operator,
+            Rescue rescue,
+            List<Loss> chosen,
+            BackupFile.@Nullable Heading saved,
+            boolean rosterMayBeOlder)
             throws InterruptedException {
         Function<Loss, Reviver.Copies> holders = loss -> Objects.requireNonNull(copies.of(loss.image()));
         var needs = new Reviver.Needs();
         chosen.forEach(loss -> needs.add(loss.image(), holders.apply(loss)));
         rescue.requireRoomFor(chosen.stream().map(Loss::wreck).toList());
-        var reviver = Reviver.begin(operator, saved, needs, copies.past(saved), /* rosterMayBeOlder= */ true);
+        var reviver = Reviver.begin(operator, saved, needs, copies.past(saved), rosterMayBeOlder);
         List<Loss> admitted = chosen.stream()
                 .filter(loss -> reviver.admits(loss.image(), holders.apply(loss), /* lost= */ true))
                 .toList();

@@ -178,7 +178,7 @@ Each page says what is left.
 | [up-starts-removed-nodes](bugs/up-starts-removed-nodes.md) | Removed nodes that started first granted promotes |
 | [watch-misses-deletion](bugs/watch-misses-deletion.md) | A watch followed the next volume of its name |
 
-### Fixed (166)
+### Fixed (172)
 
 | page | bug |
 | --- | --- |
@@ -274,6 +274,7 @@ Each page says what is left.
 | [reboot-loop-voids-good-disks](bugs/reboot-loop-voids-good-disks.md) | Members that rebooted 64 times voided their own seats |
 | [rebooted-members-defer-attaches](bugs/rebooted-members-defer-attaches.md) | Rebooted members deferred attaches until they reached three nodes |
 | [reboots-silence-vouch-alert](bugs/reboots-silence-vouch-alert.md) | After four reboots, waiting cells left the metric |
+| [recover-bars-unbarred-server-again](bugs/recover-bars-unbarred-server-again.md) | `recover` with a backup of 0.5.0 barred a healthy server again |
 | [recover-ignores-newer-backup](bugs/recover-ignores-newer-backup.md) | `recover` brought back a deleted volume in place of the backup's newer one |
 | [recover-outgrows-shard](bugs/recover-outgrows-shard.md) | `recover` sealed the volumes of a full shard, and could not bring them back |
 | [recover-prefers-losing-vote-to-backup](bugs/recover-prefers-losing-vote-to-backup.md) | `recover` preferred a vote that lost to the backup's granted record |
@@ -293,12 +294,14 @@ Each page says what is left.
 | [restart-believes-clock-jump](bugs/restart-believes-clock-jump.md) | A restarted node believed a jump of the clocks at once |
 | [restart-forgets-reboot](bugs/restart-forgets-reboot.md) | A witness that restarted denied that it had rebooted |
 | [restarted-node-forgets-its-cells](bugs/restarted-node-forgets-its-cells.md) | A node that restarted behind a cut could not find its own cells |
+| [restore-adds-server-removed-during-backup](bugs/restore-adds-server-removed-during-backup.md) | `restore` added a server that was removed during the backup |
 | [restore-brings-back-removed-server](bugs/restore-brings-back-removed-server.md) | `restore` brought a removed server back |
 | [restore-doubles-epochs](bugs/restore-doubles-epochs.md) | Overlapping restores doubled the epoch, and a later one took it down |
 | [restore-exits-2-after-barring](bugs/restore-exits-2-after-barring.md) | `restore` exited 2 after it had changed the cluster |
 | [restore-hides-stand-in](bugs/restore-hides-stand-in.md) | `restore` gave a volume a stand-in, and did not say so |
 | [restore-keeps-older-unbar](bugs/restore-keeps-older-unbar.md) | `restore` and `recover` dropped a backup's bars and revocations |
 | [restore-keeps-stand-in-unsaid](bugs/restore-keeps-stand-in-unsaid.md) | `restore` brought back a stand-in and did not say so |
+| [restore-rerun-omits-no-copy](bugs/restore-rerun-omits-no-copy.md) | A second `restore` did not say which volumes have no copy |
 | [restore-skips-half-deleted](bugs/restore-skips-half-deleted.md) | `restore` and `create` said that a deleted volume exists |
 | [restore-skips-plan-rows](bugs/restore-skips-plan-rows.md) | `restore` skipped rows of its plan, and exited 0 |
 | [restore-under-running-node-is-trusted](bugs/restore-under-running-node-is-trusted.md) | A restore under a running node, and a crash just after it, left an old folder that was trusted |
@@ -309,6 +312,7 @@ Each page says what is left.
 | [revoked-token-blocks-retire](bugs/revoked-token-blocks-retire.md) | A revoked token held up `keys retire` |
 | [revoked-watch-goes-on](bugs/revoked-watch-goes-on.md) | A watch outlived the revocation of its credential or token |
 | [running-client-needs-first-seeds](bugs/running-client-needs-first-seeds.md) | A running client could not create or bar once its first seeds were gone |
+| [sealed-cell-loses-to-older-unclaimed](bugs/sealed-cell-loses-to-older-unclaimed.md) | After a second loss, `recover catalog` gave names to older cells of a killed `restore` |
 | [seeds-locks-nodes-out-of-file](bugs/seeds-locks-nodes-out-of-file.md) | `seeds` took the group's access from the cluster file |
 | [server-404-turns-into-409](bugs/server-404-turns-into-409.md) | A server's 404 turns into a refusal once the name is used again |
 | [server-token-fences-catalog](bugs/server-token-fences-catalog.md) | A server's token could keep a name from being created |
@@ -339,6 +343,8 @@ Each page says what is left.
 | [waiting-zone-counts-as-healthy](bugs/waiting-zone-counts-as-healthy.md) | The metrics counted the cells of a zone that cast no vote as healthy |
 | [watch-listener-deadlocks-in-a-wave](bugs/watch-listener-deadlocks-in-a-wave.md) | A listener that waited for a read hung every future in the JVM |
 | [way-back-takes-new-folder-for-copy](bugs/way-back-takes-new-folder-for-copy.md) | Release 0.4.0 took a folder that a later one had made for a copy |
+| [what-if-believes-lone-vote](bugs/what-if-believes-lone-vote.md) | `what-if` believed one member's vote for an attach |
+| [what-if-counts-barred-copy](bugs/what-if-counts-barred-copy.md) | `what-if` counted a barred server's copy as one to fail over to |
 | [what-if-counts-wiped-node](bugs/what-if-counts-wiped-node.md) | `what-if` counted a wiped node as a voter |
 | [what-if-misses-sole-copy](bugs/what-if-misses-sole-copy.md) | `what-if` called it safe to stop a volume's only copy |
 | [whole-outlives-blocks](bugs/whole-outlives-blocks.md) | A copy's mark of being whole outlived its blocks |

@@ -95,7 +95,8 @@ final class Upload {
     String shortfall() {
         return savedOn.size() >= needed
                 ? null
-                : "only " + savedOn.size() + " nodes saved the change, and " + needed
+                : "only " + savedOn.size() + (onlyKnown ? " of the nodes that keep new servers" : " nodes")
+                        + " saved the change, and " + needed
                         + " must; it may still take effect, and it is safe to repeat";
     }
 

@@ -120,6 +120,18 @@ class DiscoveryTest {
     }
 
     @Test
+    void aClientBehindASlowLinkFindsACellWhoseOldMembersAreGone() {
+        Route route = world.created("v");
+        World.Client far = world.client();
+        Volumes volumes = world.volumes(far);
+        world.answer(volumes, "v", Transaction.READ);
+        publish("v", world.moveAway("v", route.location()));
+        world.network.cut(party -> party == far.id(), route.location().nodes()::contains);
+        world.network.distance(far.id(), 300 * Scheduler.MS);
+        assertEquals(Verdict.OK, world.answer(volumes, "v", TAKE_OVER).result().verdict());
+    }
+
+    @Test
     void frozenDiscoveryDelaysAClientAndNeverMisleadsIt() {
         Location before = world.created("v").location();
         world.frozen = true;

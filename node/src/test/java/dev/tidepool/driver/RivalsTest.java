@@ -63,6 +63,15 @@ class RivalsTest {
         }
     }
 
+    /** Under a credential a ballot takes several round trips, so a link of 800 ms is as slow as this. */
+    @Test
+    void writersWaitForABallotThatTakesOverTwoSeconds() {
+        keepWriting(cell.client(), 1, PUT);
+        cell.clock.runFor(50 * MS);
+        OneCell.Client far = farClient(2_200);
+        assertGrantedWithin(OneCell.TIMEOUT_NS, far, done -> far.submit(new Action.Attach("east", 1, "north"), done));
+    }
+
     @Test
     void aDroppedServerThatKeepsPromotingDoesNotHoldOffAFailover() {
         OneCell.Client dropped = cell.client();

@@ -25,7 +25,7 @@ final class DuelBackoff {
     private static final int GIVE_WAY_ROUND_TRIPS = 3;
 
     /** The longest that writers wait for a promote that has died. */
-    static final long MAX_GIVE_WAY_NS = 2 * Scheduler.SECOND;
+    static final long MAX_GIVE_WAY_NS = 5 * Scheduler.SECOND;
 
     /** Bounds an urgent proposer's pause at 32 phases. */
     private static final int MAX_DOUBLINGS = 5;

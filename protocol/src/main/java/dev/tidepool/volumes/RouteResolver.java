@@ -13,7 +13,9 @@ import dev.tidepool.driver.Route;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** Asks the catalog for routes, and keeps the cache in step with what it says. */
@@ -25,6 +27,9 @@ final class RouteResolver implements Driver.Locator {
 
     /** The driver asks again twice a second, for as long as a cell stays lost. */
     private static final long LOCATE_TIMEOUT_NS = 450 * Scheduler.MS;
+
+    /** One look-up for each cell lasts this long, or none would end on a slow link. */
+    private static final long PATIENT_TIMEOUT_NS = 10 * Scheduler.SECOND;
 
     /** One for a redirect and one for the answer, and the waits for a few nodes that are gone. */
     private static final int QUEUES_IN_A_LOOK_UP = 8;
@@ -38,6 +43,7 @@ final class RouteResolver implements Driver.Locator {
     private final Scheduler scheduler;
     private final Contacts contacts;
     private final Rpc rpc;
+    private final Set<Long> soughtPatiently = new HashSet<>();
     private int lookUps;
 
     RouteResolver(Rpc rpc, Contacts contacts, RouteCache routes, ProtocolMode mode) {
@@ -91,9 +97,13 @@ final class RouteResolver implements Driver.Locator {
 
     /** Any member's word will do for a later location. If it has none, or names another cell, it may be behind. */
     private void locate(Route route, Priority priority, boolean fresh) {
-        long timeoutNs =
-                LOCATE_TIMEOUT_NS + QUEUES_IN_A_LOOK_UP * rpc.congestion().latestNs();
+        boolean patient = soughtPatiently.add(route.cell());
+        long timeoutNs = (patient ? PATIENT_TIMEOUT_NS : LOCATE_TIMEOUT_NS)
+                + QUEUES_IN_A_LOOK_UP * rpc.congestion().latestNs();
         catalog.relocate(route.name(), fresh, priority, timeoutNs, reply -> {
+            if (patient) {
+                soughtPatiently.remove(route.cell());
+            }
             Entries entries = reply.answer();
             if (entries == null) {
                 return;

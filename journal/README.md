@@ -178,7 +178,7 @@ Each page says what is left.
 | [up-starts-removed-nodes](bugs/up-starts-removed-nodes.md) | Removed nodes that started first granted promotes |
 | [watch-misses-deletion](bugs/watch-misses-deletion.md) | A watch followed the next volume of its name |
 
-### Fixed (172)
+### Fixed (174)
 
 | page | bug |
 | --- | --- |
@@ -202,6 +202,7 @@ Each page says what is left.
 | [bar-undone-by-older-unbar](bugs/bar-undone-by-older-unbar.md) | An earlier `unbar` undid a bar that had reached every node |
 | [barred-server-called-unknown](bugs/barred-server-called-unknown.md) | A barred server was refused as unknown |
 | [bulk-create-exits-3](bugs/bulk-create-exits-3.md) | `create --csv` exited 3 after it had created volumes |
+| [busy-writers-starve-far-attach](bugs/busy-writers-starve-far-attach.md) | Busy writers starved an attach from 800 ms away |
 | [census-trails-repair](bugs/census-trails-repair.md) | In a storm, the census was late to show that repair was done |
 | [chaos-neglects-cells](bugs/chaos-neglects-cells.md) | Repair left a few cells alone until they were lost |
 | [chroot-refuses-good-folder](bugs/chroot-refuses-good-folder.md) | In a chroot, a node refused its good folder |
@@ -318,6 +319,7 @@ Each page says what is left.
 | [server-token-fences-catalog](bugs/server-token-fences-catalog.md) | A server's token could keep a name from being created |
 | [shorter-credential-ignored](bugs/shorter-credential-ignored.md) | An agent ignored a credential that expires sooner |
 | [simulator-vouches-for-restored-disk](bugs/simulator-vouches-for-restored-disk.md) | The simulator's operator vouched for a restored disk |
+| [slow-link-never-finds-moved-cell](bugs/slow-link-never-finds-moved-cell.md) | Behind a slow link, a client never found a moved cell |
 | [slow-names-hold-up-good-ones](bugs/slow-names-hold-up-good-ones.md) | Slow host names held up the good ones after a restart |
 | [stale-drain-undoes-removal](bugs/stale-drain-undoes-removal.md) | `drain` or `undrain` brought a removed node back |
 | [stale-mark-voids-good-disks](bugs/stale-mark-voids-good-disks.md) | A stale mark voided a good log |

@@ -9,12 +9,12 @@
 **Fix.** The driver offers the refusal to the members before it answers. Each keeps the first that it hears of for that key, in memory, and the answer is the one that four of them have.
 A server that has a copy again does the same, if it may have had none in an epoch since the one that it names. Each server has its own shelf and horizon, so a flood pushes out only its own notes.
 
-A member takes no note of a key that is older than its process or its seat, since one may have been lost. The answer is then `forgotten`. For that to hold, a key that is ahead gets its refusal only once its time has come.
+A member takes no note of a key that is older than its seat, or than [the last note before its restart](loser-hangs-with-four-members.md), since one may have been lost. The answer is then `forgotten`. For that to hold, a key that is ahead gets its refusal only once its time has come.
 This reads the cluster's clock. If most clocks are set back and the members are also restarted or replaced, a retry can show a later record, as before. No write is applied because of it.
 
 **Wrong guesses.** The first model held that no fix was possible. The second proposed a second list of receipts in the cell's state, but Java clients of 0.5.0 compute states themselves and could not read it.
 
-**Cost.** One more round trip for such a refusal, and up to 2 s more if its key is ahead. Up to 2 MiB of each node's heap. A first try is `forgotten` too if its key is older than four members' processes or seats, as from a slow clock. Members of 0.5.0 keep no notes.
+**Cost.** One more round trip for such a refusal, and up to 2 s more if its key is ahead. Up to 2 MiB of each node's heap. A first try is `forgotten` too if its key is that old to four members, as from a slow clock. Members of 0.5.0 keep no notes.
 
 **What is left.** A write with no epoch is [still `forbidden`](small-faults.md). A refused write's retry can get a 404 after a [deletion with no key](refusal-turns-into-404.md).
 

@@ -9,8 +9,10 @@
 **Fix.** Before a promote, attach or switchover is refused for a reason that can pass, a majority of the members marks its key on disk. A promote under the horizon asks a majority first, and a marked one is `forgotten`.
 That question marks the key as well, so of two tries that race, the refusal becomes `forgotten`. Old members hand their marks to newcomers. A server with no copy can add none.
 
-**Not built.** Never refusing such a promote needs no marks, but a mistyped epoch would then look like an outage. Stopping every promote that the members cannot rule out would let a slow clock stop a failover.
+**What did not work.** Marks were not enough for an epoch that is still to come, so [that promote is no longer refused](lost-mark-grants-refused-promote.md).
+
+**Not built.** Stopping every promote that the members cannot rule out would let a slow clock stop a failover.
 
 **Cost.** A new table at level 4. Such a refusal takes one more round trip and sync, and so does a keyed promote from a slow clock. If its key is over 2 s ahead, such a promote is `forgotten` and not refused.
 
-**Test.** `KeyedRequestsTest.aPromoteThatWasRefusedAsEarlyIsNotGrantedOnceItIsForgotten` and `norOneThatWasBarred`.
+**Test.** `KeyedRequestsTest.aPromoteThatWasBarredIsNotGrantedOnceItIsForgotten`.

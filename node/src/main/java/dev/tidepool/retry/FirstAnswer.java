@@ -73,7 +73,13 @@ final class FirstAnswer {
         if (!(outcome instanceof Outcome.Answered own)) {
             done.accept(outcome);
         } else if (mayYetBeGranted(request.action(), own)) {
-            mark(KeyMark.REFUSED, own);
+            if (request.action() instanceof Action.Promote
+                    && !own.result().verdict().refusesServer()) {
+                // Its epoch may come in any later volume of the name, where no mark stops it and no horizon may.
+                giveUp(Outcome.Reason.FORGOTTEN, own);
+            } else {
+                mark(KeyMark.REFUSED, own);
+            }
         } else if (request.action() instanceof Action.Promote promote && KeyedPromote.mayMissGrant(promote, own)) {
             mark(KeyMark.NONE, own);
         } else {

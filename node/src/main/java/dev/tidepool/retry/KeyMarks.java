@@ -24,20 +24,19 @@ import org.jspecify.annotations.Nullable;
 /** A member's {@link KeyMark}s, on disk. Only a volume's own servers and operators add any, and most cells have none. */
 public final class KeyMarks implements Replicas.Listener {
     private static final int MAX_PER_CELL = 64;
-    private static final int MAX_AWAITING_SYNC = 16_384;
-    private static final int SLOW_DISK_HINT_MS = 200;
     private static final long HANDOVER_NS = 60 * Scheduler.SECOND;
 
     private final Store store;
     private final Replicas replicas;
     private final Rpc rpc;
     private final BooleanSupplier levelAllows;
-    private int awaitingSync;
+    private final SyncedReplies synced;
 
     public KeyMarks(Store store, Replicas replicas, Rpc rpc, BooleanSupplier levelAllows) {
         this.store = store;
         this.replicas = replicas;
         this.rpc = rpc;
+        this.synced = new SyncedReplies(store);
         this.levelAllows = levelAllows;
     }
 
@@ -77,19 +76,13 @@ public final class KeyMarks implements Replicas.Listener {
         KeyMark merged = known.and(offer.mark());
         if (offer.mark().equals(KeyMark.NONE) || !levelAllows.getAsBoolean() || !mayAdd(offer, responder.claims())) {
             responder.answer(known);
-        } else if (awaitingSync >= MAX_AWAITING_SYNC) {
-            responder.busy(SLOW_DISK_HINT_MS);
-        } else {
-            if (!merged.equals(known)) {
-                marks.put(offer.id(), merged);
-                save(offer.cell(), marks);
-            }
-            awaitingSync++;
-            store.whenDurable(() -> {
-                awaitingSync--;
-                responder.answer(merged);
-            });
+            return;
         }
+        if (!merged.equals(known)) {
+            marks.put(offer.id(), merged);
+            save(offer.cell(), marks);
+        }
+        synced.answer(responder, merged);
     }
 
     private void save(long cell, Map<Long, KeyMark> marks) {

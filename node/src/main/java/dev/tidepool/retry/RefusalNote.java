@@ -5,6 +5,7 @@ import dev.tidepool.cell.Seat;
 import dev.tidepool.cell.Verdict;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.env.Role;
+import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.Canvass;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.Priority;
@@ -15,6 +16,7 @@ import dev.tidepool.wire.Writable;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +29,8 @@ record RefusalNote(@Nullable Result refusal) implements Writable {
     static final Method<Offer, RefusalNote> METHOD = new Method<>(
                     116, "key.refusal", Offer::read, in -> new RefusalNote(in.optional(RefusalNote::readRefusal)))
             .openTo(Role.SERVER);
+
+    private static final long GRACE_NS = Scheduler.SECOND / 2;
 
     static final RefusalNote LOST = new RefusalNote(null);
 
@@ -42,7 +46,7 @@ record RefusalNote(@Nullable Result refusal) implements Writable {
         }
 
         /**
-         * {@code done} hears the note of a majority, {@link #LOST} if there can be none, or null if too few answered.
+         * {@code done} hears the note of a majority, {@link #LOST} if none has one, or null if too few answered.
          * Members of 0.5.0 keep no notes, and must not cost a deposed server its answer, so they agree to any.
          */
         void putTo(
@@ -52,11 +56,13 @@ record RefusalNote(@Nullable Result refusal) implements Writable {
                 long timeoutNs,
                 Consumer<@Nullable RefusalNote> done) {
             new Canvass<>(rpc, METHOD, priority, this, new RefusalNote(refusal))
+                    .withGrace(GRACE_NS)
                     .start(
                             members,
                             timeoutNs,
                             notes -> winner(notes) != null,
-                            notes -> done.accept(notes == null ? null : winner(notes)));
+                            notes -> done.accept(
+                                    notes == null ? null : Objects.requireNonNullElse(winner(notes), LOST)));
         }
     }
 

@@ -3,11 +3,11 @@ package dev.tidepool.retry;
 import dev.tidepool.cell.Result;
 import dev.tidepool.env.Claims;
 import dev.tidepool.env.Scheduler;
-import dev.tidepool.member.Replica;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.rpc.Denial;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Responder;
+import dev.tidepool.store.Store;
 import dev.tidepool.topology.Names;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -29,7 +29,8 @@ public final class RefusalNotes {
 
     private final Replicas replicas;
     private final LongSupplier nowUs;
-    private final SeatAges seats;
+    private final NoteMemory memory;
+    private final SyncedReplies synced;
 
     /** By the hash of the server's name, in the order of their last use. */
     private final Map<Long, Shelf> shelves = new LinkedHashMap<>();
@@ -39,15 +40,16 @@ public final class RefusalNotes {
 
     private int bytes;
 
-    public RefusalNotes(Replicas replicas, Scheduler scheduler, LongSupplier nowUs) {
+    public RefusalNotes(Store store, Replicas replicas, Scheduler scheduler, LongSupplier nowUs) {
         this.replicas = replicas;
         this.nowUs = nowUs;
-        this.seats = new SeatAges(replicas.node(), scheduler);
+        this.memory = new NoteMemory(store, replicas, scheduler, nowUs);
+        this.synced = new SyncedReplies(store);
     }
 
     public void serve(Dispatcher dispatcher) {
-        replicas.listen(seats);
-        dispatcher.serveSequels(RefusalNote.METHOD, this::onOffer);
+        replicas.listen(memory);
+        dispatcher.serveSequels(RefusalNote.METHOD, replicas.unlessFaulty(this::onOffer));
     }
 
     private void onOffer(RefusalNote.Offer offer, Responder<RefusalNote> responder) {
@@ -60,25 +62,30 @@ public final class RefusalNotes {
         Shelf shelf = shelves.remove(server);
         bytes -= shelf == null ? 0 : shelf.bytes;
         shelf = shelf != null ? shelf : new Shelf(horizon);
-        RefusalNote note = shelf.first(offer, wouldRemember(offer));
+        // A promote's key may be from any time, and the clocks may have been set back. Neither may shut right keys out.
+        long latest = nowUs.getAsLong() + KeyedWrite.MAX_AHEAD_US;
+        long stamp = Math.min(offer.stamp(), latest);
+        shelf.horizon = shelf.horizon > latest ? nowUs.getAsLong() : shelf.horizon;
+        RefusalNote note =
+                shelf.first(offer.id(), new Kept(stamp, offer.refusal()), memory.isCompleteFor(offer.cell(), stamp));
         shelves.put(server, shelf);
         bytes += shelf.bytes;
         makeRoom();
-        responder.answer(note);
-    }
-
-    private boolean wouldRemember(RefusalNote.Offer offer) {
-        Replica replica = replicas.get(offer.cell());
-        return replica != null
-                && replica.seat(replicas.node()) != null
-                && seats.exceeds(offer.cell(), nowUs.getAsLong() - offer.stamp());
+        if (note.refusal() != null) {
+            memory.cover(stamp);
+        }
+        if (memory.isSaved()) {
+            responder.answer(note);
+        } else {
+            synced.answer(responder, note);
+        }
     }
 
     private void makeRoom() {
         for (var oldestFirst = shelves.values().iterator(); bytes > MAX_BYTES; oldestFirst.remove()) {
             Shelf oldest = oldestFirst.next();
             bytes -= oldest.bytes;
-            // One server's key from the future must not shut out those of all others.
+            // One server's key that is ahead must not shut out those of all others.
             horizon = Math.max(horizon, Math.min(oldest.newestStamp, nowUs.getAsLong()));
         }
     }
@@ -107,13 +114,13 @@ public final class RefusalNotes {
             this.horizon = horizon;
         }
 
-        RefusalNote first(RefusalNote.Offer offer, boolean wouldRemember) {
-            Kept kept = notes.get(offer.id());
-            if (kept == null && wouldRemember && offer.stamp() > horizon) {
-                kept = new Kept(offer.stamp(), offer.refusal());
-                notes.put(offer.id(), kept);
+        RefusalNote first(long id, Kept offered, boolean wouldRemember) {
+            Kept kept = notes.get(id);
+            if (kept == null && wouldRemember && offered.stamp() > horizon) {
+                kept = offered;
+                notes.put(id, kept);
                 bytes += kept.bytes();
-                newestStamp = Math.max(newestStamp, offer.stamp());
+                newestStamp = Math.max(newestStamp, kept.stamp());
                 makeRoom();
             }
             return kept == null ? RefusalNote.LOST : new RefusalNote(kept.refusal());

@@ -205,28 +205,61 @@ class KeyedRequestsTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aPromoteThatWasRefusedAsEarlyIsNotGrantedOnceItIsForgotten(boolean asServer) {
+    void aPromoteIsRefusedAsEarlyOnlyOnceThatEpochHasPassed(boolean asServer) {
         Request plain = withKey(new Action.Promote("s0", 2));
         Request early = asServer ? plain.forServer("s0") : plain;
-        assertThat(result(promote(early)).verdict()).isEqualTo(Verdict.REFUSED);
+        assertThat(promote(early)).isInstanceOf(Outcome.Unknown.class);
         pool.answer(0, new Action.Attach("s0", 1, "s2"));
-        assertThat(result(promote(early)).record()).isEqualTo(FIRST);
-        putMany(70, "s0", 2);
-        restart(otherMembers());
-        assertThat(promote(early).reason()).isEqualTo(Outcome.Reason.FORGOTTEN);
-        Request fromSlowClock = early.withKey(new Request.Key(++lastId, 1));
-        assertThat(result(promote(fromSlowClock)).record()).isEqualTo(new VolumeRecord(3, "s0", null));
+        assertThat(promote(early)).isInstanceOf(Outcome.Unknown.class);
+        pool.answer(0, new Action.Attach("s0", 2, "s1"));
+        assertThat(result(promote(early))).isEqualTo(new Result(Verdict.REFUSED, FIRST, List.of()));
     }
 
     @Test
-    void norOneThatWasBarred() {
+    void aPromoteThatWasBarredIsNotGrantedOnceItIsForgotten() {
+        Request barred = barredAndUnbarred(0);
+        putMany(70, "s0", 1);
+        restart(otherMembers());
+        assertThat(promote(barred).reason()).isEqualTo(Outcome.Reason.FORGOTTEN);
+        Request fromSlowClock = barred.withKey(new Request.Key(++lastId, 1));
+        assertThat(result(promote(fromSlowClock)).record()).isEqualTo(new VolumeRecord(2, "s1", null));
+    }
+
+    private Request barredAndUnbarred(int moreRefusals) {
         pool.change(new RosterChange().barServer("s1", true));
         Request barred = withKey(new Action.Promote("s1", 1)).forServer("s1");
         assertThat(result(promote(barred)).verdict()).isEqualTo(Verdict.BARRED);
+        for (int i = 0; i < moreRefusals; i++) {
+            result(promote(barred.withKey(newKey())));
+        }
         pool.change(new RosterChange().barServer("s1", false));
-        putMany(70, "s0", 1);
-        assertThat(promote(barred).reason()).isEqualTo(Outcome.Reason.FORGOTTEN);
-        assertThat(pool.answer(0, Transaction.READ).result().record()).isEqualTo(FIRST);
+        return barred;
+    }
+
+    @Test
+    void aGrantedPromoteFromAFastClockGetsNo404() {
+        Request promote = grantedEarlyAndDeleted();
+        assertThat(promote(promote)).isInstanceOf(Outcome.Unknown.class);
+        assertNoSuchVolume(promote(withKey(new Action.Promote("s1", 2))));
+    }
+
+    @Test
+    void norARefusalFromTheNamesNextVolume() {
+        Request promote = grantedEarlyAndDeleted();
+        create("v0", "s1", newKey());
+        pool.clock.runFor(30 * SECOND);
+        Outcome retry = promote(promote);
+        KnownBug.expect(
+                "key-marks-run-out", "verdict=REFUSED", () -> assertThat(retry).isInstanceOf(Outcome.Unknown.class));
+    }
+
+    private Request grantedEarlyAndDeleted() {
+        Request promote =
+                withKey(new Action.Promote("s1", 1)).withKey(newKey(6_000_000)).forServer("s1");
+        assertThat(result(promote(promote)).verdict()).isEqualTo(Verdict.OK);
+        write("v0", withKey(new Action.Delete()));
+        pool.clock.runFor(5 * SECOND);
+        return promote;
     }
 
     @Test
@@ -254,13 +287,7 @@ class KeyedRequestsTest {
 
     @Test
     void norAfterMoreRefusalsThanTheMembersMark() {
-        Request early = withKey(new Action.Promote("s0", 2));
-        result(promote(early));
-        for (int i = 0; i < 64; i++) {
-            result(promote(withKey(early.action())));
-        }
-        pool.answer(0, new Action.Attach("s0", 1, "s2"));
-        Outcome retry = promote(early);
+        Outcome retry = promote(barredAndUnbarred(64));
         KnownBug.expect(
                 "key-marks-run-out", "verdict=OK", () -> assertThat(retry).isInstanceOf(Outcome.Unknown.class));
     }
@@ -403,6 +430,47 @@ class KeyedRequestsTest {
         Outcome retry = write("v0", put);
         KnownBug.expect(
                 "refusal-turns-into-404", "NotApplied", () -> assertThat(retry).isInstanceOf(Outcome.Unknown.class));
+    }
+
+    @Test
+    void aLoserIsRefusedByFourMembersOfWhichOneWasDownWhenItsKeyWasMade() {
+        List<Integer> down = lastFourMembers();
+        down.forEach(pool::kill);
+        pool.clock.runFor(SECOND);
+        Request loser = withKey(new Action.Promote("s0", 1)).forServer("s0");
+        pool.clock.runFor(SECOND);
+        pool.start(down.get(0));
+        pool.clock.runFor(5 * SECOND);
+        pool.answer(0, new Action.Promote("s1", 1));
+        assertThat(result(promote(loser)).record()).isEqualTo(new VolumeRecord(2, "s1", null));
+    }
+
+    @Test
+    void andIsNotKeptWaitingForTheDeadIfThatOneMayHaveLostItsNote() {
+        Request put = putOf("s3", 1, 0);
+        result(write("v0", put));
+        List<Integer> down = lastFourMembers();
+        down.forEach(pool::kill);
+        pool.start(down.get(0));
+        pool.clock.runFor(5 * SECOND);
+        assertThat(write("v0", put).reason()).isEqualTo(Outcome.Reason.FORGOTTEN);
+    }
+
+    @Test
+    void oneKeyFromAFastClockShutsOutNoLaterOnes() {
+        pool.answer(0, new Action.Promote("s1", 1));
+        result(promote(withKey(new Action.Promote("s0", 1))
+                .withKey(newKey(86_400_000_000L))
+                .forServer("s0")));
+        pool.clock.runFor(3 * SECOND);
+        for (int i = 0; i < 1_000; i++) {
+            assertThat(result(write("v0", putOf("s0", 1, 0))).verdict()).isEqualTo(Verdict.REFUSED);
+        }
+    }
+
+    private List<Integer> lastFourMembers() {
+        List<Integer> others = otherMembers();
+        return others.subList(others.size() - 4, others.size());
     }
 
     private List<Integer> otherMembers() {

@@ -254,8 +254,12 @@ final class VolumeRequest {
     /** Another try of a keyed write may have reached the name's last volume, or may yet reach its next. */
     private void noSuchVolume(CatalogEntry free) {
         Request.Key key = writeKey();
+        // A promote may have been granted under any stamp, unless its epoch never ended.
+        boolean mayHavePromoted = request.action() instanceof Action.Promote promote && promote.epoch() < free.epoch();
         boolean inDoubt = key != null
-                && (free.mayHaveApplied(key.stamp()) || request.action().lastEpoch() >= free.nextEpoch());
+                && (mayHavePromoted
+                        || free.mayHaveApplied(key.stamp())
+                        || request.action().lastEpoch() >= free.nextEpoch());
         done.accept(
                 inDoubt ? unknown(Outcome.Reason.GONE, 0) : new Outcome.NotApplied(Outcome.Reason.GONE, 0, total()));
     }

@@ -161,6 +161,13 @@ record Answer(Code code, Reply reply) {
         return new Answer(Code.UNKNOWN, because(Code.UNKNOWN, reason).build());
     }
 
+    static Answer epochToCome() {
+        return plain(
+                Code.UNKNOWN,
+                "forgotten",
+                "the volume has not reached this epoch, and another try with this key may be granted once it has");
+    }
+
     static Answer keyAhead(long byUs) {
         return plain(
                 Code.BAD_INPUT,

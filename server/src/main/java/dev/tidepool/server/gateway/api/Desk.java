@@ -61,10 +61,19 @@ final class Desk {
         if (key == null) {
             backend.submit(volume, request, answer);
         } else if (request.action() instanceof Action.Promote) {
-            keyed.promote(volume, request, answer);
+            keyed.promote(volume, request, outcome -> done.accept(promoteAnswerFor(volume, request, outcome)));
         } else {
             unlessAhead(key, done, () -> keyed.write(volume, request, answer));
         }
+    }
+
+    private Answer promoteAnswerFor(String volume, Request request, Outcome outcome) {
+        Route route =
+                outcome.reason() == Outcome.Reason.FORGOTTEN ? backend.volumes().route(volume) : null;
+        VolumeRecord record = route == null ? null : route.record();
+        return record != null && record.epoch() < request.action().lastEpoch()
+                ? Answer.epochToCome().showing(record)
+                : answerFor(volume, outcome);
     }
 
     /** A server that may not write is still shown who holds the volume, as far as this party knows. */

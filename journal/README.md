@@ -142,7 +142,7 @@ Each page says what was tried.
 
 | page | bug |
 | --- | --- |
-| [key-marks-run-out](bugs/key-marks-run-out.md) | The marks of a volume's keys can run out |
+| [key-marks-run-out](bugs/key-marks-run-out.md) | The marks of a volume's keys can be lost |
 | [operator-token-not-revocable](bugs/operator-token-not-revocable.md) | An operator's or monitor's token cannot be revoked |
 | [refusal-turns-into-404](bugs/refusal-turns-into-404.md) | A refusal of a server with no copy turns into a 404 |
 | [rogue-holder-grants-twice](bugs/rogue-holder-grants-twice.md) | A server that breaks the protocol can have its own volume's epoch granted twice |
@@ -150,7 +150,7 @@ Each page says what was tried.
 | [stolen-credential-lives-on](bugs/stolen-credential-lives-on.md) | Expiry does not always end a stolen credential |
 | [unexplained-on-the-fleet](bugs/unexplained-on-the-fleet.md) | Three results on the fleet were never explained |
 
-### Fixed in part (21)
+### Fixed in part (22)
 
 Each page says what is left.
 
@@ -159,6 +159,7 @@ Each page says what is left.
 | [attach-passes-in-doubt](bugs/attach-passes-in-doubt.md) | An attach of an unknown server passed when too few nodes could deny it |
 | [back-restarts-unheard-nodes-at-once](bugs/back-restarts-unheard-nodes-at-once.md) | `rollout --back` restarted at once all nodes that it could not hear |
 | [cell-counts-lag](bugs/cell-counts-lag.md) | The metrics' counts of cells can be late or wrong |
+| [fast-promote-denied-after-delete](bugs/fast-promote-denied-after-delete.md) | A granted promote from a fast clock got a 404 after a deletion |
 | [full-member-stops-growth](bugs/full-member-stops-growth.md) | One full member stopped the growth of all its volumes |
 | [late-create-revives-volume](bugs/late-create-revives-volume.md) | A late `create` with no key brings a deleted volume back |
 | [leftover-cells-hide-volumes](bugs/leftover-cells-hide-volumes.md) | Cells of an interrupted creation hid volumes from `remove --lost` and `what-if` |
@@ -178,7 +179,7 @@ Each page says what is left.
 | [up-starts-removed-nodes](bugs/up-starts-removed-nodes.md) | Removed nodes that started first granted promotes |
 | [watch-misses-deletion](bugs/watch-misses-deletion.md) | A watch followed the next volume of its name |
 
-### Fixed (174)
+### Fixed (177)
 
 | page | bug |
 | --- | --- |
@@ -252,6 +253,8 @@ Each page says what is left.
 | [locations-not-rewritten](bugs/locations-not-rewritten.md) | A deleted locations file was not written again |
 | [locations-not-saved](bugs/locations-not-saved.md) | The locations were not saved at close, after a failed save, or after a move |
 | [long-name-gets-no-credential](bugs/long-name-gets-no-credential.md) | A long name that is not ASCII got no credential |
+| [loser-hangs-with-four-members](bugs/loser-hangs-with-four-members.md) | The loser's keyed promote got no answer from four members, one of them restarted |
+| [lost-mark-grants-refused-promote](bugs/lost-mark-grants-refused-promote.md) | A promote that was refused as early was granted once its mark was gone |
 | [lost-output-exits-0](bugs/lost-output-exits-0.md) | Commands exited with 0 when their output was lost |
 | [mount-guard-misses-symlink](bugs/mount-guard-misses-symlink.md) | The guard against an unmounted disk missed a mount point with a link in it |
 | [mount-guard-refuses-subvolume](bugs/mount-guard-refuses-subvolume.md) | The guard against an unmounted disk refused a mounted subvolume |
@@ -266,6 +269,7 @@ Each page says what is left.
 | [old-copy-voids-real-folder](bugs/old-copy-voids-real-folder.md) | One start on an old copy voided the real folder |
 | [old-remove-fails-on-new-nodes](bugs/old-remove-fails-on-new-nodes.md) | `remove` of 0.5.0 reported a failure against nodes of 0.6.0 |
 | [once-a-copy-refuses-vouch](bugs/once-a-copy-refuses-vouch.md) | A node that was once a copy refused a plain vouch for ever |
+| [one-fast-key-ends-servers-refusals](bugs/one-fast-key-ends-servers-refusals.md) | One promote from a fast clock ended its server's keyed refusals |
 | [overwritten-segment-unnoticed](bugs/overwritten-segment-unnoticed.md) | A segment that was overwritten in place went unnoticed |
 | [own-stand-in-attached](bugs/own-stand-in-attached.md) | A primary could attach its own stand-in |
 | [paused-gateway-applies-twice](bugs/paused-gateway-applies-twice.md) | A paused node applied a keyed write twice |

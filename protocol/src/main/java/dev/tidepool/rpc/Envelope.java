@@ -12,9 +12,6 @@ final class Envelope {
     /** The exchange id of a request that wants no reply. */
     static final long ONE_WAY = 0;
 
-    /** An id that is answered, and that no exchange has, since theirs are odd. */
-    static final long UNAWAITED = 2;
-
     static final int ANSWER = 0;
     static final int BUSY = 1;
     static final int NOT_UNDERSTOOD = 2;
@@ -31,6 +28,16 @@ final class Envelope {
     static final int UNABLE = 6;
 
     private Envelope() {}
+
+    /** An id that is answered, and that no exchange has, since theirs are odd. Numbers start at 0. */
+    static long unawaited(long number) {
+        return 2 * (number + 1);
+    }
+
+    /** The reverse, or 0 for any other id. */
+    static long numberOfUnawaited(long id) {
+        return id > 0 && id % 2 == 0 ? id / 2 - 1 : 0;
+    }
 
     static byte[] request(Method<?, ?> method, Priority priority, long exchange, Writable body) {
         return new WireWriter()

@@ -18,6 +18,8 @@ public final class PathProbe {
     public static final Method<Echo, Echo> ECHO =
             new Method<>(94, "inspect.echo", Echo::read, Echo::read).openTo(Role.READER);
 
+    public static final long NO_TAG = 0;
+
     /** More than a datagram holds, so the first one is full. */
     private static final Echo LARGE = new Echo(Bytes.wrap(new byte[1_500]));
 
@@ -59,9 +61,14 @@ public final class PathProbe {
         return rpc.claims() == null ? Priority.HEARTBEAT : Priority.CLIENT;
     }
 
-    /** A small request whose reply no exchange waits for. It only shows that the node is there. */
-    public static byte[] echoAsUrgentAs(byte[] request) {
-        return Envelope.request(ECHO, Envelope.priorityOf(request), Envelope.UNAWAITED, Echo.EMPTY);
+    /** A small request whose reply no exchange waits for. Any reply to it, even a refusal, brings the tag back. */
+    public static byte[] echoAsUrgentAs(byte[] request, long tag) {
+        return Envelope.request(ECHO, Envelope.priorityOf(request), Envelope.unawaited(tag), Echo.EMPTY);
+    }
+
+    /** {@link #NO_TAG} unless the reply is to an echo that had one. */
+    public static long tagOf(byte[] reply) {
+        return reply.length < Long.BYTES ? NO_TAG : Envelope.numberOfUnawaited(new WireReader(reply).int64());
     }
 
     /** {@code done} hears true if the node answers nearly all small requests, and none of the large ones between them. */

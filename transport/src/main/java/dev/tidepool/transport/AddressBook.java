@@ -1,5 +1,6 @@
 package dev.tidepool.transport;
 
+import dev.tidepool.rpc.PathProbe;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.transport.system.Endpoint;
 import java.io.IOException;
@@ -19,6 +20,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.regex.Matcher;
@@ -28,8 +30,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Where each node listens. Any thread may use it, and none waits for a name server: host names are looked up in the
- * background, and again when their nodes stop answering, while the last address found stays in use. A node
- * whose name has several addresses is tried at all of them, until it answers from one.
+ * background, and again when their nodes stop answering, while the last address found stays in use. If a name has
+ * several, {@link AddressChoice} picks one.
  */
 public final class AddressBook implements AutoCloseable {
     private static final Pattern HOST_AND_PORT = Pattern.compile("(\\[[0-9a-fA-F:.]+]|[\\w.-]+):(\\d{1,5})");
@@ -37,7 +39,6 @@ public final class AddressBook implements AutoCloseable {
             Pattern.compile("\\[.*]|((25[0-5]|2[0-4]\\d|1\\d\\d|[1-9]?\\d)(\\.(?!$)|$)){4}");
     private static final int LOOK_AGAIN_SECONDS = 10;
     private static final long SILENCE_NS = TimeUnit.SECONDS.toNanos(1);
-    private static final long TRY_ALL_AFTER_NS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long NEVER = Long.MIN_VALUE;
     private static final int MAX_LOOKUPS_AT_ONCE = 4;
     private static final int MAX_WANTED_AT_ONCE = 64;
@@ -60,6 +61,7 @@ public final class AddressBook implements AutoCloseable {
             0, MAX_WANTED_AT_ONCE, 1, TimeUnit.SECONDS, new SynchronousQueue<>(), Daemons.named("tidepool-resolver"));
 
     private final Map<String, String> lastFound = new ConcurrentHashMap<>();
+    private final AtomicLong lastTag = new AtomicLong(PathProbe.NO_TAG);
     private final LongSupplier clockNs;
     private final Function<String, List<InetSocketAddress>> nameServer;
 
@@ -152,7 +154,9 @@ public final class AddressBook implements AutoCloseable {
         entries.put(node, entry);
         if (entry.named) {
             String earlier = lastFound.get(address);
-            entry.address = earlier == null ? null : Endpoint.of(resolve(earlier));
+            if (earlier != null) {
+                entry.choice.offer(List.of(Endpoint.of(resolve(earlier))));
+            }
             keepLookingUp(node, entry, this::inTurn);
         } else {
             entry.lookUp();
@@ -160,13 +164,26 @@ public final class AddressBook implements AutoCloseable {
         return true;
     }
 
-    /** Where to send a message for the node: to each of these. */
-    public List<Endpoint> get(int node) {
+    /** Where to send a message for the node. */
+    public @Nullable Endpoint get(int node) {
         Entry entry = entries.get(node);
         if (entry == null || banned.contains(node)) {
+            return null;
+        }
+        if (entry.named) {
+            entry.noteUse();
+        }
+        return entry.choice.inUse();
+    }
+
+    /** The echoes to send along with a message for the node. */
+    List<AddressChoice.Trial> takeTrials(int node) {
+        Entry entry = entries.get(node);
+        if (entry == null || !entry.named) {
             return List.of();
         }
-        return entry.named ? entry.use() : entry.all;
+        long nowNs = clockNs.getAsLong();
+        return entry.choice.takeTrials(nowNs, entry.silentNs(nowNs));
     }
 
     /** Whether the node has a {@code host:port}, found or not. */
@@ -178,7 +195,7 @@ public final class AddressBook implements AutoCloseable {
     public Map<String, String> found() {
         var all = new TreeMap<String, String>();
         for (Entry entry : entries.values()) {
-            Endpoint address = entry.address;
+            Endpoint address = entry.choice.inUse();
             if (entry.named && address != null) {
                 all.put(entry.text, textOf(address.toSocketAddress()));
             }
@@ -187,13 +204,12 @@ public final class AddressBook implements AutoCloseable {
     }
 
     /** A node that answers is at its address, so its name need not be looked up for now. */
-    void answered(int node, Endpoint source) {
+    void answered(int node, long tag) {
         Entry entry = entries.get(node);
         if (entry != null && entry.named) {
             entry.unansweredSinceNs = NEVER;
-            if (entry.all.contains(source)) {
-                entry.address = source;
-                entry.answersThere = true;
+            if (tag != PathProbe.NO_TAG) {
+                entry.choice.echoed(tag, clockNs.getAsLong());
             }
         }
     }
@@ -241,7 +257,7 @@ public final class AddressBook implements AutoCloseable {
                 if (entry.claimLookUp(lastNs)) {
                     entry.lookUp();
                 }
-                int seconds = entry.address == null ? 1 : Math.max(LOOK_AGAIN_SECONDS, entries.size());
+                int seconds = entry.choice.inUse() == null ? 1 : Math.max(LOOK_AGAIN_SECONDS, entries.size());
                 keepLookingUp(node, entry, CompletableFuture.delayedExecutor(seconds, TimeUnit.SECONDS, this::inTurn));
             }
         });
@@ -250,10 +266,8 @@ public final class AddressBook implements AutoCloseable {
     private final class Entry {
         final String text;
         final boolean named;
+        final AddressChoice choice = new AddressChoice(lastTag::incrementAndGet);
         private boolean awaited;
-        volatile List<Endpoint> all = List.of();
-        volatile @Nullable Endpoint address;
-        volatile boolean answersThere;
         volatile boolean notFound;
         volatile long unansweredSinceNs = NEVER;
         volatile long lookedUpNs = NEVER;
@@ -263,24 +277,21 @@ public final class AddressBook implements AutoCloseable {
             this.named = named;
         }
 
-        List<Endpoint> use() {
+        void noteUse() {
             long nowNs = clockNs.getAsLong();
-            long sinceNs = unansweredSinceNs;
-            if (sinceNs == NEVER) {
+            if (unansweredSinceNs == NEVER) {
                 unansweredSinceNs = nowNs;
             }
-            long silentNs = sinceNs == NEVER ? 0 : nowNs - sinceNs;
             long lastNs = lookedUpNs;
             boolean due = lastNs == NEVER || nowNs - lastNs >= TimeUnit.SECONDS.toNanos(LOOK_AGAIN_SECONDS);
-            if ((silentNs >= SILENCE_NS || address == null) && due && claimLookUp(lastNs)) {
+            if ((silentNs(nowNs) >= SILENCE_NS || choice.inUse() == null) && due && claimLookUp(lastNs)) {
                 lookUpNow();
             }
-            if (silentNs >= TRY_ALL_AFTER_NS) {
-                answersThere = false;
-            }
-            Endpoint inUse = address;
-            List<Endpoint> known = all;
-            return inUse != null && (answersThere || known.isEmpty()) ? List.of(inUse) : known;
+        }
+
+        long silentNs(long nowNs) {
+            long sinceNs = unansweredSinceNs;
+            return sinceNs == NEVER ? 0 : nowNs - sinceNs;
         }
 
         /** False if one is under way, or has ended since that of {@code lastNs}. */
@@ -307,14 +318,9 @@ public final class AddressBook implements AutoCloseable {
             List<Endpoint> found =
                     nameServer.apply(text).stream().map(Endpoint::of).distinct().toList();
             if (!found.isEmpty()) {
-                all = found;
-                Endpoint inUse = address;
-                if (inUse == null || !found.contains(inUse)) {
-                    answersThere = false;
-                    address = found.get(0);
-                }
+                choice.offer(found);
             }
-            notFound = address == null;
+            notFound = choice.inUse() == null;
             endLookUp(clockNs.getAsLong());
         }
     }

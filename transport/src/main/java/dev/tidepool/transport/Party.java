@@ -8,7 +8,6 @@ import dev.tidepool.rpc.PathProbe;
 import dev.tidepool.transport.Traffic.Count;
 import dev.tidepool.transport.system.Endpoint;
 import dev.tidepool.transport.system.Entropy;
-import java.util.List;
 import java.util.Objects;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -63,8 +62,8 @@ public final class Party implements Network {
     }
 
     private void transmit(int destination, byte[] request) {
-        List<Endpoint> addresses = transport.addresses().get(destination);
-        if (addresses.isEmpty()) {
+        Endpoint address = transport.addresses().get(destination);
+        if (address == null) {
             transport.traffic().add(Count.UNADDRESSED);
             return;
         }
@@ -76,8 +75,14 @@ public final class Party implements Network {
         int keyId = credential == null ? transport.sealer.activeKeyId() : credential.keyId();
         key = credential == null ? Objects.requireNonNull(keyFor(session, keyId)) : keyUnder(credential);
         var header = new Header(false, false, keyId, session, node, destination, claims());
-        for (int i = 0; i < addresses.size(); i++) {
-            transport.send(new Addressee(this, header, key, addresses.get(i)), request);
+        transport.send(new Addressee(this, header, key, address), request);
+        for (AddressChoice.Trial trial : transport.addresses().takeTrials(destination)) {
+            var there = new Addressee(this, header, key, trial.address());
+            transport.send(there, PathProbe.echoAsUrgentAs(request, trial.tag()));
+            // A copy that travels with the echo spares the request a repeat.
+            if (!trial.address().isSameAs(address) && request.length <= Outbox.MAX_WHOLE_BYTES) {
+                transport.send(there, request);
+            }
         }
     }
 
@@ -176,7 +181,7 @@ public final class Party implements Network {
 
     void deliver(Header header, SessionKey sealedWith, Endpoint source, byte[] message) {
         if (header.reply()) {
-            transport.addresses().answered(header.sender(), source);
+            transport.addresses().answered(header.sender(), PathProbe.tagOf(message));
             transport.silences.answered(header.sender());
             replies.heard(header.sender(), message);
         } else {
@@ -196,7 +201,7 @@ public final class Party implements Network {
 
         @Override
         public void probe(int destination, byte[] held) {
-            transmit(destination, PathProbe.echoAsUrgentAs(held));
+            transmit(destination, PathProbe.echoAsUrgentAs(held, PathProbe.NO_TAG));
         }
     }
 

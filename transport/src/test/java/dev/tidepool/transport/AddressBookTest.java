@@ -3,6 +3,7 @@ package dev.tidepool.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.rpc.PathProbe;
 import dev.tidepool.transport.system.Endpoint;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -15,6 +16,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(30)
 class AddressBookTest {
@@ -30,7 +33,7 @@ class AddressBookTest {
             awaitPortOfFirst(book, 1);
 
             for (int use = 0; use < 100; use++) {
-                book.answered(1, endpoint(1));
+                book.answered(1, PathProbe.NO_TAG);
                 nowNs.addAndGet(Scheduler.SECOND);
                 var unused = book.get(1);
                 Thread.sleep(1);
@@ -73,7 +76,7 @@ class AddressBookTest {
                         : List.of(endpoint(1).toSocketAddress()))) {
             for (int node = 2; node < 20; node++) {
                 book.put(node, "far" + node + ":7400");
-                assertThat(book.get(node)).isEmpty();
+                assertThat(book.get(node)).isNull();
             }
             book.put(1, "near:7400");
             awaitPortOfFirst(book, 1);
@@ -89,7 +92,7 @@ class AddressBookTest {
         try (var book = new AddressBook(nowNs::get, address -> List.of())) {
             book.remember(Map.of("n1:7400", earlier));
             book.put(1, "n1:7400");
-            assertThat(book.get(1)).containsExactly(endpoint(1));
+            assertThat(book.get(1)).isEqualTo(endpoint(1));
         }
     }
 
@@ -103,14 +106,16 @@ class AddressBookTest {
         })) {
             book.put(1, "n1:7400");
             awaitPortOfFirst(book, 1);
-            nowNs.addAndGet(2 * Scheduler.SECOND);
-            awaitPortOfFirst(book, 2);
-            book.answered(1, endpoint(2));
-            assertThat(book.get(1)).containsExactly(endpoint(2));
+            book.answered(1, book.takeTrials(1).get(1).tag());
+            assertThat(book.get(1)).isEqualTo(endpoint(2));
+            assertThat(book.takeTrials(1)).isEmpty();
 
             answer.set(List.of(3, 2));
             nowNs.addAndGet(60 * Scheduler.SECOND);
-            awaitPortOfFirst(book, 3);
+            while (!tried(book).contains(endpoint(3))) {
+                assertThat(book.get(1)).isEqualTo(endpoint(2));
+                Thread.sleep(1);
+            }
             assertThat(book.found())
                     .containsValue(AddressBook.textOf(endpoint(2).toSocketAddress()));
         }
@@ -118,22 +123,62 @@ class AddressBookTest {
 
     @Test
     void bothAreTriedAtOnceWhileNeitherHasAnswered() throws InterruptedException {
-        try (var book = new AddressBook(
-                nowNs::get,
-                address -> List.of(endpoint(1).toSocketAddress(), endpoint(2).toSocketAddress()))) {
-            book.put(1, "n1:7400");
-            awaitPortOfFirst(book, 1);
-            assertThat(book.get(1)).containsExactly(endpoint(1), endpoint(2));
+        try (var book = bookOfTwoAddresses()) {
+            assertThat(tried(book)).containsExactly(endpoint(1), endpoint(2));
 
-            book.answered(1, endpoint(3));
-            assertThat(book.get(1)).as("a third source tells nothing").containsExactly(endpoint(1), endpoint(2));
+            book.answered(1, PathProbe.NO_TAG);
+            nowNs.addAndGet(25 * Scheduler.MS);
+            var trials = book.takeTrials(1);
+            assertThat(trials).as("only an echo tells which address works").hasSize(2);
 
-            book.answered(1, endpoint(2));
-            assertThat(book.get(1)).containsExactly(endpoint(2));
+            book.answered(1, trials.get(1).tag());
+            assertThat(book.get(1)).isEqualTo(endpoint(2));
+            nowNs.addAndGet(99 * Scheduler.MS);
+            assertThat(tried(book)).isEmpty();
 
-            nowNs.addAndGet(100 * Scheduler.MS);
-            assertThat(book.get(1)).as("that one has fallen silent").containsExactly(endpoint(1), endpoint(2));
+            nowNs.addAndGet(Scheduler.MS);
+            assertThat(tried(book)).as("that one has fallen silent").containsExactly(endpoint(1), endpoint(2));
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"99, 1", "100, 2"})
+    void theAddressInUseIsLeftOnlyForOneThatIsMuchQuicker(int lagMs, int port) throws InterruptedException {
+        try (var book = bookOfTwoAddresses()) {
+            var trials = book.takeTrials(1);
+            book.answered(1, trials.get(1).tag());
+            nowNs.addAndGet(lagMs * Scheduler.MS);
+            book.answered(1, trials.get(0).tag());
+            assertThat(book.get(1)).isEqualTo(endpoint(port));
+        }
+    }
+
+    @Test
+    void aDeadAddressGetsFewEchoesThoughItsNodeOftenPauses() throws InterruptedException {
+        try (var book = bookOfTwoAddresses()) {
+            int toDead = 0;
+            for (int pause = 0; pause < 100; pause++) {
+                assertThat(book.get(1)).isEqualTo(endpoint(1));
+                nowNs.addAndGet(100 * Scheduler.MS);
+                var trials = book.takeTrials(1);
+                book.answered(1, trials.get(0).tag());
+                toDead += trials.size() - 1;
+            }
+            assertThat(toDead).isBetween(10, 20);
+        }
+    }
+
+    private AddressBook bookOfTwoAddresses() throws InterruptedException {
+        var book = new AddressBook(
+                nowNs::get,
+                address -> List.of(endpoint(1).toSocketAddress(), endpoint(2).toSocketAddress()));
+        book.put(1, "n1:7400");
+        awaitPortOfFirst(book, 1);
+        return book;
+    }
+
+    private static List<Endpoint> tried(AddressBook book) {
+        return book.takeTrials(1).stream().map(AddressChoice.Trial::address).toList();
     }
 
     private static Endpoint endpoint(int port) {
@@ -146,7 +191,7 @@ class AddressBookTest {
     }
 
     private static void awaitPortOfFirst(AddressBook book, int port) throws InterruptedException {
-        while (!book.get(1).contains(endpoint(port))) {
+        while (!endpoint(port).equals(book.get(1))) {
             Thread.sleep(1);
         }
     }

@@ -289,10 +289,10 @@ class TransportTest {
     void hostNameIsLookedUpInTheBackground() throws Exception {
         assertThat(book.put(9, "no port")).isFalse();
         assertThat(book.put(9, "localhost:7400")).isTrue();
-        while (book.get(9).isEmpty()) {
+        while (book.get(9) == null) {
             Thread.sleep(5);
         }
-        assertThat(book.get(9).get(0).toSocketAddress().getAddress().isLoopbackAddress())
+        assertThat(book.get(9).toSocketAddress().getAddress().isLoopbackAddress())
                 .isTrue();
     }
 

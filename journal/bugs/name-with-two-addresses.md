@@ -6,11 +6,12 @@
 
 **Cause.** Each look-up replaced the address in use with the first of its answer.
 
-**Fix.** Each message goes to all of a name's addresses until the node answers from one. That one stays in use while the name has it, and until it has been silent for 100 ms.
+**Fix.** An address stays in use while the name has it and its node answers. Echoes to each address find another: see [reply-source-pins-dead-address](reply-source-pins-dead-address.md).
 
 **Fixes that failed.** Taking turns each second was ruled out: one lost packet would have sent a whole second's requests to the wrong card.
 Picking an address by chance after 1 s of silence kept the cluster up, but `status` called 4 of 9 nodes silent. A new process spent its first second on one address, and then had too few tries.
+Sending to all addresses until a reply came from one of them caused that bug, and [dead-second-address-fills-send-buffer](dead-second-address-fills-send-buffer.md).
 
-**Cost.** None for a name with one address. A node that listens on several may get a message twice. If it answers from an address that its name lacks, it always does.
+**Cost.** None for a name with one address. A node that listens on several may get a message twice.
 
-**Test.** `AddressBookTest.ofTwoAddressesTheOneThatAnswersStaysInUse` and `bothAreTriedAtOnceWhileNeitherHasAnswered`. On real processes with busy cores, three runs of three passed.
+**Test.** `AddressBookTest.ofTwoAddressesTheOneThatAnswersStaysInUse` and `bothAreTriedAtOnceWhileNeitherHasAnswered`. It was also run on real processes with busy cores.

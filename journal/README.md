@@ -138,13 +138,15 @@ Each page says what was tried.
 | [slow-after-flood](bugs/slow-after-flood.md) | Some operations still wait for seconds after a flood |
 | [storm-repair-slows-clients](bugs/storm-repair-slows-clients.md) | The repair of two deaths in a storm slows clients too much |
 
-### Open, with no fix tried (7)
+### Open, with no fix tried (9)
 
 | page | bug |
 | --- | --- |
+| [dead-second-address-fills-send-buffer](bugs/dead-second-address-fills-send-buffer.md) | A living node's dead second address filled the send buffer |
 | [key-marks-run-out](bugs/key-marks-run-out.md) | The marks of a volume's keys can be lost |
 | [operator-token-not-revocable](bugs/operator-token-not-revocable.md) | An operator's or monitor's token cannot be revoked |
 | [refusal-turns-into-404](bugs/refusal-turns-into-404.md) | A refusal of a server with no copy turns into a 404 |
+| [reply-source-pins-dead-address](bugs/reply-source-pins-dead-address.md) | A reply's source pinned a node to an address that was cut |
 | [rogue-holder-grants-twice](bugs/rogue-holder-grants-twice.md) | A server that breaks the protocol can have its own volume's epoch granted twice |
 | [rollout-passes-wrong-answers](bugs/rollout-passes-wrong-answers.md) | A rollout can pass a release that answers wrongly, and two can run at once |
 | [stolen-credential-lives-on](bugs/stolen-credential-lives-on.md) | Expiry does not always end a stolen credential |

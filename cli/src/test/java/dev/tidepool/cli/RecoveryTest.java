@@ -249,7 +249,8 @@ class RecoveryTest {
             yard.ok("create sole s1");
 
             assertThat(yard.ok("recover volumes --trust-records --backup", backup))
-                    .contains("not barred, though the backup has a bar: s1");
+                    .contains("not barred, though the backup has a bar: s1")
+                    .doesNotContain("kept from barred");
             assertThat(recordOf(yard, "sole").primary()).isEqualTo("s1");
         }
     }

@@ -1,5 +1,6 @@
 package dev.tidepool.cli.command.recovery;
 
+import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.cli.admin.BackupFile;
 import dev.tidepool.cli.admin.Harvester;
 import dev.tidepool.cli.admin.Operator;
@@ -130,7 +131,7 @@ public final class RecoverCommand extends ClusterCommand {
             throws InterruptedException {
         var harvester = new Harvester(operator, console);
         ShutOuts shutOuts = harvester.shutOuts();
-        var toClear = new ArrayList<String>();
+        var toClear = new TreeMap<String, VolumeRecord>();
         // A run that was killed may have made some of these, and told nobody.
         var withoutCopy = new ArrayList<String>();
         Harvester.Gaps gaps = harvester.findSilent(READ_TIMEOUT, image -> {
@@ -138,7 +139,7 @@ public final class RecoverCommand extends ClusterCommand {
             Reviver.noteStandIn(image.name(), image.record().primary(), withoutCopy);
             if (shutOuts.touch(image.record())
                     || (saved != null && saved.shutOuts().touch(image.record()))) {
-                toClear.add(image.name());
+                toClear.put(image.name(), image.record());
             }
         });
         gaps.unread().forEach(volume -> copies.excuse(volume.name()));
@@ -177,7 +178,10 @@ public final class RecoverCommand extends ClusterCommand {
         if (acts) {
             withoutCopy.forEach(note -> text.append(note + "\n"));
             result.put("without_copy", withoutCopy);
-            rescue.clearance().clear(toClear);
+            // The cluster may not have taken each of the backup's bars.
+            ShutOuts taken = harvester.shutOuts();
+            toClear.values().removeIf(record -> !taken.touch(record));
+            rescue.clearance().clear(List.copyOf(toClear.keySet()));
             rescue.clearance().notes().forEach(note -> text.append(note + "\n"));
             result.put("hand_overs", rescue.clearance().notes());
             whole &= rescue.clearance().isComplete();

@@ -144,6 +144,34 @@ API and integration pages, every runbook, and `packaging/check --quick`. The lin
 The only sample of stored data turned out to be 32 commits older than the release, so one was written by 0.1.0 itself, and one by 0.2.0.
 No format differs between them. The recovery turn is kept only in memory.
 
+## A reading of changed tests, before 0.6.0
+
+A model that wrote none of the fixes read each change that they made to an existing test, planted bug or check script.
+
+| test | how it had become weaker | now |
+| --- | --- | --- |
+| `SilencesTest` | A living node could wait for an echo, and was warmed up before one case | Both old checks are back. The first is an expected failure: [the wait](bugs/dead-neighbours-fill-send-buffer.md) is real |
+| `KeyedRequestsTest` | It waited 1 s between a deletion and the first try | The case with no wait is back, and passes |
+| `AttachGuardTest` | The cut that showed the bug was gone | It is back. That addition is no longer confirmed, which is the fix |
+| `AddressBookTest` | It waited for any list with the right address | A later fix made it exact again |
+
+The others are as strict. `BarTest` required `unknown` with one silent node, which was the bug itself; `MissedBarTest` checks what that protected.
+`FolderOriginTest` now asks what a start asks. The rewritten planted bug is still caught. Each new expected failure fails for its own reason.
+
+**Methods newly open to credentials.** Their handlers were read, and only the first finding was run.
+
+| method | what a server can do beyond its own volumes |
+| --- | --- |
+| `bar.relay` | [Fill a node's memory](bugs/bar-relay-keeps-long-names.md). With 4,096 names it also clears what others relayed, which delays an attach across a cut |
+| `key.refusal` | Push others' notes out of a full table. Their retries are then `forgotten` |
+| `led.*` | Outbid a proposer whose ballot has stood still for 0.5 s, or 2 s if urgent. So can a reader. Neither chooses the value |
+| `catalog.carry` | Make a node read 8 shards in 2 s |
+| `key.mark` | Nothing. In its own it can [use up the marks](bugs/key-marks-run-out.md), an operator's too |
+| `claim`, `receipt.dated`, `roster.deny-server` | Read |
+
+**The simulator's [restored disks](bugs/simulator-vouches-for-restored-disk.md)** hide no bug. Without that change, seed 7938 of its commit vouches for a restored disk, which the promises rule out.
+The change also counts such a disk against the limit on rollbacks, so fewer others follow. With the old limit and no false vouch, 20,000 seeds of one cell passed.
+
 ## Left open
 
 - A single token cannot be revoked.

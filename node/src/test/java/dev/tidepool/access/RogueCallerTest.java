@@ -43,6 +43,7 @@ import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.RequestCount;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.testing.KnownBug;
+import dev.tidepool.topology.Names;
 import dev.tidepool.wire.Bytes;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
@@ -88,6 +89,27 @@ class RogueCallerTest {
                 cluster.members, Consensus.ACCEPT, new Accept(cell, 2, new Vote(HIGH, Guarded.batchOf(attach)), null));
         assertThat(cluster.stored(cell)).isEqualTo(before);
         assertThat(primary.answer(attach).record().secondary()).isEqualTo("s3");
+    }
+
+    /** A node keeps each name that the words of others have come back for. */
+    @Test
+    void aNameThatIsTooLongForAServerGetsNoWordOnBars() {
+        Rpc rpc = cluster.server("s3").rpc;
+        var answered = new ArrayList<Integer>();
+        for (int length : List.of(Names.MAX_BYTES, 400_000)) {
+            var question = new BarWord.Question(List.of("x".repeat(length)), List.of(), List.of());
+            rpc.ask(cluster.members.subList(0, 1), BarWord.METHOD, Priority.CLIENT, question, SECOND, word -> {
+                if (word != null) {
+                    answered.add(length);
+                }
+            });
+            cluster.pool.clock.runFor(2 * SECOND);
+        }
+        assertThat(answered).contains(Names.MAX_BYTES);
+        KnownBug.expect(
+                "bar-relay-keeps-long-names",
+                "400000",
+                () -> assertThat(answered).containsExactly(Names.MAX_BYTES));
     }
 
     @Test

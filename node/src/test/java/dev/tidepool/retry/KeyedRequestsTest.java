@@ -145,6 +145,15 @@ class KeyedRequestsTest {
     }
 
     @Test
+    void alsoIfTheFirstTryComesRightAfterTheDeletion() {
+        write("v0", withKey(new Action.Delete()));
+        Request old = putOf("s0", 1, 0);
+        assertThat(write("v0", old).reason()).isEqualTo(Outcome.Reason.GONE);
+        assertThat(create("v0", "s1", newKey())).isEqualTo(Creation.Status.CREATED);
+        assertThat(write("v0", old)).isNotInstanceOf(Outcome.Answered.class);
+    }
+
+    @Test
     void aNameWhoseDeleterDiedHalfwayIsCreatedUnderAKey() {
         var deleter = new Driver(pool.client, (lost, priority) -> {});
         Outcome deleted =

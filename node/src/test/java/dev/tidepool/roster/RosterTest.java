@@ -229,7 +229,7 @@ class RosterTest {
         cluster.clock.runFor(60 * SECOND);
         assertThat(problems).hasSize(1);
         KnownBug.expect(
-                "roster-changes-race",
+                "attach-passes-in-doubt",
                 "one is refused",
                 () -> assertThat(problems).as("one is refused").doesNotContainNull());
     }

@@ -201,6 +201,23 @@ class AttachGuardTest {
     }
 
     @Test
+    void fourLateNodesAloneConfirmNoServerThatIsThenRefused() {
+        var large = new Pool(1, 84, 7, 1, 1);
+        Node member = large.at(large.members(0).get(0)).node();
+        List<Integer> beyond = member.roster().view().nodeIds().stream()
+                .skip(72)
+                .filter(node -> !large.members(0).contains(node))
+                .limit(4)
+                .toList();
+        large.network.isolate(party -> beyond.contains(party) || party < 0);
+        boolean confirmed = add(large, beyond, "new");
+        Outcome outcome = large.await(done -> member.volumes().submit("v0", keyed(attach("new")), done));
+        assertThat(confirmed && outcome instanceof Outcome.Answered)
+                .as("confirmed, and then %s", outcome)
+                .isFalse();
+    }
+
+    @Test
     void aNodeThatJoinedBeyondACutDoesNotConfirmAServer() {
         List<Integer> beyond = new ArrayList<>(seeds);
         List<Integer> before = roster.nodeIds();

@@ -1,6 +1,7 @@
 package dev.tidepool.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import dev.tidepool.env.Scheduler;
 import java.util.ArrayDeque;
@@ -22,6 +23,7 @@ class SilencesTest implements Silences.Path {
     private long nowNs;
     private long deadTriedNs;
     private int probesOfLiving;
+    private boolean livingWasHeldBack;
     private int lost;
     private final Silences silences =
             new Silences(() -> nowNs, () -> 8 * parkedAtNs.size() / PACKETS_THAT_FIT, () -> lost++);
@@ -37,7 +39,15 @@ class SilencesTest implements Silences.Path {
             assertThat(parkedAtNs).hasSizeLessThan(PACKETS_THAT_FIT);
             assertThat(nowNs - deadTriedNs).isLessThan(2 * Scheduler.SECOND);
             sendToLivingWhichAnswersAtOnce();
+            livingWasHeldBack |= probesOfLiving > 0;
         }
+    }
+
+    /** An expected failure. */
+    @Test
+    void aLivingNodeThatAnswersEachMessageIsNeverHeldBack() {
+        deadNeighboursLeaveRoomForTheLivingAndAreStillTried(SMALL.length);
+        assumeFalse(livingWasHeldBack, "known bug dead-neighbours-fill-send-buffer: it waits for an echo");
     }
 
     @Test
@@ -46,6 +56,15 @@ class SilencesTest implements Silences.Path {
             silences.send(this, 1 + i % 3, new byte[4_000]);
         }
         assertThat(parkedAtNs).hasSizeLessThan(PACKETS_THAT_FIT / 2);
+    }
+
+    @Test
+    void aLivingNodeThatWasLastSentAMessageWithNoReplyIsNotHeldBack() {
+        parkedAtNs.addAll(Collections.nCopies(PACKETS_THAT_FIT * 2 / 3, 0L));
+        silences.send(this, LIVING, SMALL);
+        nowNs += 150 * Scheduler.MS;
+        silences.send(this, LIVING, SMALL);
+        assertThat(arrived).hasSize(2);
     }
 
     @Test

@@ -26,7 +26,7 @@ public final class BarCheck {
     private static final long GATHER_NS = Scheduler.SECOND;
 
     private static final long MAX_PAUSE_NS = Scheduler.SECOND;
-    private static final int ASKED_AT_ONCE = Spread.MOST_MISSED;
+    private static final int ASKED_AT_ONCE = RosterEditor.MOST_MISSED;
     private static final int ASKED_IN_A_TRY = 16;
 
     private final int self;
@@ -167,7 +167,7 @@ public final class BarCheck {
                 if (result == Pull.Result.LEVEL
                         && !ended
                         && level.add(node)
-                        && Spread.of(level, view) > Spread.MOST_MISSED) {
+                        && level.size() > RosterEditor.MOST_MISSED) {
                     end();
                 }
                 next.run();

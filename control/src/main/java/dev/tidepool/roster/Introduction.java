@@ -108,7 +108,7 @@ final class Introduction {
     /** After most disks are lost, fewer than four nodes may be known. It is then enough that all have the entry. */
     private void endIfKnown() {
         boolean allHold = view.nodeIds().stream().allMatch(node -> node == self || holders.contains(node));
-        if (!ended && (Spread.of(knownHolders, view) > Spread.MOST_MISSED || allHold)) {
+        if (!ended && (knownHolders.size() > RosterEditor.MOST_MISSED || allHold)) {
             ended = true;
             done.run();
         }

@@ -77,7 +77,7 @@ public final class RelayedBars {
                 nodes.add(word.node());
             }
         }
-        boolean spread = Spread.of(nodes, view) > Spread.MOST_MISSED;
+        boolean spread = nodes.size() > RosterEditor.MOST_MISSED;
         nodes.remove(self);
         if (spread && (roster.hasAllSaved() || roster.freshness().areEnough(nodes))) {
             if (known.size() >= MAX_SERVERS) {

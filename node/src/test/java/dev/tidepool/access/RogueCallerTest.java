@@ -105,11 +105,7 @@ class RogueCallerTest {
             });
             cluster.pool.clock.runFor(2 * SECOND);
         }
-        assertThat(answered).contains(Names.MAX_BYTES);
-        KnownBug.expect(
-                "bar-relay-keeps-long-names",
-                "400000",
-                () -> assertThat(answered).containsExactly(Names.MAX_BYTES));
+        assertThat(answered).containsExactly(Names.MAX_BYTES);
     }
 
     @Test

@@ -28,12 +28,15 @@ import dev.tidepool.driver.Route;
 import dev.tidepool.inventory.ServerChange.Status;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.roster.RosterChange;
+import dev.tidepool.roster.RosterEditor;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Denial;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
+import dev.tidepool.testing.SimHost;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -200,9 +203,41 @@ class MissedBarTest {
         assertThat(roster.nodeIds()).allMatch(this::shutsOut);
     }
 
+    /** The cut comes before the unbar, or as soon as four nodes know which version it will take. */
     @ParameterizedTest
-    @CsvSource({"2, 6, OK", "1, 4, UNKNOWN", "3, 7, UNKNOWN"})
-    void silentNodesAreCountedByTheirMachines(int perMachine, int dead, Status status) {
+    @ValueSource(booleans = {false, true})
+    void norDoesOneFromAFastClock(boolean announced) {
+        assertThat(change(inventory::bar)).isEqualTo(Status.OK);
+        SimHost host = pool.network.start(-9);
+        host.stepWallClock(3_600 * SECOND);
+        var fast = new Inventory(
+                new Rpc(host, host, new SplittableRandom(1)),
+                new ShardMap(roster, null),
+                roster::nodes,
+                away,
+                node -> {});
+        if (announced) {
+            long version = (host.nowNs() + host.wallOffsetNs()) / MS;
+            pool.change(new RosterChange().announceUnbar("s3", version));
+            pool.network.isolate(party -> party == -9 || away.contains(party));
+            var editor = new RosterEditor(new Rpc(host, host, new SplittableRandom(2)), away, node -> {});
+            editor.apply(new RosterChange().barServer("s3", false).madeAt(version), problem -> {});
+            pool.clock.runFor(5 * SECOND);
+            assertThat(away).noneMatch(this::shutsOut);
+            host.kill();
+        } else {
+            pool.network.isolate(party -> party == -9 || away.contains(party));
+            assertThat(change(fast::unbar)).isEqualTo(Status.UNKNOWN);
+        }
+        assertThat(change(inventory::bar)).isEqualTo(Status.OK);
+        pool.network.heal();
+        pool.clock.runFor(30 * SECOND);
+        assertThat(roster.nodeIds()).allMatch(this::shutsOut);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 3, OK", "2, 6, UNKNOWN", "1, 4, UNKNOWN", "3, 7, UNKNOWN"})
+    void silentNodesAreCountedSinglyWhateverTheirMachines(int perMachine, int dead, Status status) {
         Pool shared = Pool.sharingMachines(24, perMachine);
         for (int node = 24 - dead; node < 24; node++) {
             shared.kill(shared.id(node));

@@ -263,6 +263,19 @@ class FullNodesTest {
                 .containsExactly("n1 UP: low on disk space", "n2 FULL: short of disk space, and refuses growth");
     }
 
+    @Test
+    void fullNodesKeepTheSeatsThatStopAnotherRackFromHavingAMajority() {
+        var pool = new Pool(14, 12, 3, 1, 12);
+        fill(pool, pool.idsIn(0), 200);
+        pool.clock.runFor(200 * SECOND);
+        for (int volume = 0; volume < 12; volume++) {
+            for (int rack = 0; rack < 3; rack++) {
+                assertThat(pool.members(volume).stream().filter(pool.idsIn(rack)::contains))
+                        .hasSizeLessThan(4);
+            }
+        }
+    }
+
     private static long seats(Pool pool, int node) {
         return pool.at(node).node().repair().census().seats();
     }

@@ -214,6 +214,20 @@ class RosterTest {
     }
 
     @Test
+    void manyEditorsOfNewRacksAllGetTheirTurnBesideADeadNode() {
+        cluster.founded(0, 0);
+        int dead = cluster.node(20).id();
+        cluster.network.isolate(node -> node == dead);
+        var confirmed = new ArrayList<Boolean>();
+        for (int rack = 0; rack < 16; rack++) {
+            var change = new RosterChange().addServer("in-" + rack, new Site("z0", "new-" + rack));
+            cluster.editor().apply(change, problem -> confirmed.add(problem == null));
+        }
+        cluster.clock.runFor(30 * SECOND);
+        assertThat(confirmed).hasSize(16).containsOnly(true);
+    }
+
+    @Test
     void soIsOneOfTwoAcrossACut() {
         cluster.founded(0, 0);
         List<Integer> away =

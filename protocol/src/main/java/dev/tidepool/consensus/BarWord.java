@@ -6,6 +6,7 @@ import dev.tidepool.cell.Command;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.env.Role;
 import dev.tidepool.rpc.Method;
+import dev.tidepool.topology.Names;
 import dev.tidepool.wire.Bytes;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
@@ -34,6 +35,9 @@ public record BarWord(int node, long challenge, Bytes entries, Bytes signature) 
                     read.servers.size() <= MAX_SERVERS
                             && Math.max(read.challenges.size(), read.words.size()) <= MAX_WORDS,
                     "a question about bars is too long");
+            WireReader.require(
+                    read.servers.stream().allMatch(name -> Bytes.utf8(name).size() <= Names.MAX_BYTES),
+                    "a server's name is too long");
             return read;
         }
 

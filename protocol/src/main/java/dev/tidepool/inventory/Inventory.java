@@ -1,7 +1,6 @@
 package dev.tidepool.inventory;
 
 import dev.tidepool.catalog.Contacts;
-import dev.tidepool.cell.Seat;
 import dev.tidepool.driver.ProtocolMode;
 import dev.tidepool.env.Deadline;
 import dev.tidepool.env.Scheduler;
@@ -9,7 +8,6 @@ import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterEditor;
 import dev.tidepool.roster.RosterView;
-import dev.tidepool.roster.Spread;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.topology.Names;
 import dev.tidepool.topology.NodeInfo;
@@ -19,6 +17,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
 /** Lists volumes and storage servers, and bars and removes servers, for any party. Each callback runs once, later. */
@@ -90,7 +89,7 @@ public final class Inventory {
     public void bar(String server, Consumer<ServerChange> done) {
         Runnable bar = () -> shutOut(
                 server,
-                new RosterChange().barServer(server, true).madeAt(nowMs()),
+                new RosterChange().barServer(server, true).madeAt(nextVersion(server)),
                 done,
                 ended -> done.accept(ended.asBar()));
         ifKnown(server, done, bar, bar);
@@ -98,8 +97,8 @@ public final class Inventory {
 
     /** Also gives the server back the volumes that its stand-in has. */
     public void unbar(String server, Consumer<ServerChange> done) {
-        Runnable unbar = () -> change(
-                new RosterChange().barServer(server, false).madeAt(nowMs()),
+        LongConsumer unbar = version -> change(
+                new RosterChange().barServer(server, false).madeAt(version),
                 done,
                 unreached -> evict(
                         Names.standInFor(server),
@@ -107,7 +106,21 @@ public final class Inventory {
                         !unreached.isEmpty() && unexcused(unreached).isEmpty(),
                         unreached,
                         report -> done.accept(unbarred(server, unexcused(unreached), report))));
-        ifKnown(server, done, unbar, () -> done.accept(noSuchServer(server)));
+        ifKnown(server, done, () -> announceUnbar(server, done, unbar), () -> done.accept(noSuchServer(server)));
+    }
+
+    /** An unbar may end on nodes that a later bar cannot hear. That bar must know which version to beat, whatever the clocks. */
+    private void announceUnbar(String server, Consumer<ServerChange> failed, LongConsumer then) {
+        long version = nextVersion(server);
+        if (roster().protocol() < Protocol.V4) {
+            then.accept(version); // A bar then succeeds only if it reaches every node.
+        } else {
+            change(new RosterChange().announceUnbar(server, version), failed, unreached -> then.accept(version));
+        }
+    }
+
+    private long nextVersion(String server) {
+        return Math.max(nowMs(), Math.max(roster().barVersion(server), roster().announcedUnbar(server)) + 1);
     }
 
     private static ServerChange unbarred(String server, Set<Integer> unreached, Eviction.Report report) {
@@ -163,9 +176,7 @@ public final class Inventory {
     /** None of the nodes that missed a change, if each is sure to fetch it before its vote could matter. Otherwise all. */
     private Set<Integer> unexcused(Set<Integer> unreached) {
         boolean fetch = roster().protocol() >= Protocol.V4 && unreached.stream().noneMatch(roster()::outdated);
-        // A new cell that lay on them alone would be out of the search's sight.
-        boolean few = unreached.size() < Seat.PER_CELL && Spread.of(unreached, roster()) <= Spread.MOST_MISSED;
-        return fetch && few ? Set.of() : unreached;
+        return fetch && unreached.size() <= RosterEditor.MOST_MISSED ? Set.of() : unreached;
     }
 
     /** Has the members veto the server, and then takes it out of every record. */
@@ -199,8 +210,10 @@ public final class Inventory {
             then.run(); // The outcome is unknown already.
             return;
         }
-        editor.reader().fetchBars(TIMEOUT_NS, fresh -> {
-            if (fresh && roster().shutOut(server)) {
+        editor.reader().fetchFresh(TIMEOUT_NS, fresh -> {
+            boolean outlastsUnbars =
+                    roster().removed(server) || roster().barVersion(server) > roster().announcedUnbar(server);
+            if (fresh && roster().shutOut(server) && outlastsUnbars) {
                 then.run();
             } else {
                 String doubt = fresh ? " was let back in while this ran" : " may have been let back in while this ran";

@@ -111,6 +111,13 @@ public final class Placement {
         return shapeOf(homes, these).cost() < shapeOf(homes, those).cost();
     }
 
+    /** Whether one set of members lets a rack, zone or machine take the quorum with it where another does not. */
+    public boolean isRiskier(
+            @Nullable Site primary, @Nullable Site secondary, List<Integer> these, List<Integer> those) {
+        Homes homes = Homes.of(fleet, primary, secondary);
+        return shapeOf(homes, these).danger() > shapeOf(homes, those).danger();
+    }
+
     private Shape shapeOf(Homes homes, List<Integer> members) {
         var shape = new Shape(fleet, homes);
         for (int id : members) {

@@ -63,6 +63,11 @@ final class Shape {
         return cost;
     }
 
+    /** By the rules on majorities alone. */
+    long danger() {
+        return cost / OUTSIDE_THE_COPIES_ZONES;
+    }
+
     long zoneCost(int zone) {
         int count = inZone[zone];
         boolean home = homes.hasZone(zone);

@@ -19,7 +19,10 @@ final class LabelTurn {
     /** Another's flag that stays up this long is taken for a dead editor's. */
     private static final long PATIENCE_NS = 20 * Scheduler.SECOND;
 
-    private static final long MAX_PAUSE_NS = Scheduler.SECOND;
+    private static final long FIRST_PAUSE_NS = Scheduler.SECOND / 2;
+
+    /** Silent nodes make each turn longer, so many editors must spread out further. */
+    private static final int MAX_DOUBLINGS = 6;
 
     private final Rpc rpc;
     private final RosterReader reader;
@@ -27,6 +30,8 @@ final class LabelTurn {
     private final BiConsumer<RosterChange, Consumer<@Nullable String>> writer;
     private final String flag;
     private final Map<String, Sighting> rivals = new HashMap<>();
+
+    private int collisions;
 
     private record Sighting(long version, long sinceNs) {}
 
@@ -46,13 +51,16 @@ final class LabelTurn {
                 return;
             }
             // It goes on without silent nodes, as new machines are wanted most while others are down.
-            reader.fetchFresh(0, fresh -> {
+            reader.fetchConfirmed(() -> {
                 var lowering = new RosterChange().set(flag, "false");
                 if (hasRival(lowering)) {
                     writer.accept(
                             lowering,
                             ignored -> rpc.scheduler()
-                                    .after(rpc.random().nextLong(MAX_PAUSE_NS), () -> write(change, done)));
+                                    .after(
+                                            rpc.random()
+                                                    .nextLong(FIRST_PAUSE_NS << Math.min(collisions++, MAX_DOUBLINGS)),
+                                            () -> write(change, done)));
                 } else {
                     writer.accept(change, result -> writer.accept(lowering, ignored -> done.accept(result)));
                 }

@@ -101,6 +101,12 @@ public final class RosterChange {
         return enforce(RosterView.barSetting(Names.check("server", name)), Boolean.toString(barred));
     }
 
+    public RosterChange announceUnbar(String server, long version) {
+        String name = RosterView.unbarSetting(server);
+        adopted.add(new Entry(Kind.SETTING.key(name), version, Kind.encode(new Setting(name, ""))));
+        return this;
+    }
+
     /** The change then beats each earlier one of what it enforces, also one that only silent nodes have. */
     public RosterChange madeAt(long timeMs) {
         leastVersion = timeMs;

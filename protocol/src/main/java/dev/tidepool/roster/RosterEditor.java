@@ -1,5 +1,6 @@
 package dev.tidepool.roster;
 
+import dev.tidepool.cell.Seat;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.gossip.Entry;
 import dev.tidepool.gossip.Pull;
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * is not atomic: one that is not confirmed may have been made in part, and can safely be made again.
  */
 public final class RosterEditor {
+    /** How many nodes a bar may miss. Any one more include a node that has it, and so does any quorum of a cell. */
+    public static final int MOST_MISSED = Seat.MAJORITY - 1;
+
     private static final long FETCH_TIMEOUT_NS = 10 * Scheduler.SECOND;
 
     /** A change is sent again, with higher versions, if a node knows a later one. Only a rival makes that repeat. */

@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** A client's copy of the roster, which it pulls from any node. A fetch after the first moves only what differs. */
@@ -70,35 +69,38 @@ public final class RosterReader {
      * network must {@linkplain RosterView#followNodes follow} the view.
      */
     public void fetchFresh(long timeoutNs, Consumer<Boolean> done) {
-        fetchUntil(this::hasEachConfirmed, timeoutNs, done);
-    }
-
-    /** Like {@link #fetchFresh}, but for the bars, removals and unbars that succeeded, which few nodes can have missed. */
-    public void fetchBars(long timeoutNs, Consumer<Boolean> done) {
-        fetchUntil(
-                merged -> Spread.of(
-                                merged.stream()
-                                        .filter(node -> view.node(node) != null)
-                                        .toList(),
-                                view)
-                        > Spread.MOST_MISSED,
-                timeoutNs,
-                done);
-    }
-
-    private boolean hasEachConfirmed(Set<Integer> merged) {
-        return holdersBut(merged).size() < Upload.COPIES;
-    }
-
-    private void fetchUntil(Predicate<Set<Integer>> enough, long timeoutNs, Consumer<Boolean> done) {
         long deadlineNs = rpc.scheduler().nowNs() + timeoutNs;
         attempt(deadlineNs, false, fetched -> {
             if (fetched) {
-                mergeHolders(enough, new HashSet<>(), deadlineNs, done);
+                mergeHolders(new HashSet<>(), deadlineNs, done);
             } else {
                 done.accept(false);
             }
         });
+    }
+
+    /** One round of {@link #fetchFresh}, which ends as soon as it has each confirmed change and waits for no other node. */
+    void fetchConfirmed(Runnable done) {
+        var merged = new HashSet<Integer>();
+        var awaited = new HashSet<>(holdersBut(merged));
+        if (awaited.isEmpty()) {
+            rpc.scheduler().soon(done);
+        }
+        for (int node : List.copyOf(awaited)) {
+            fetchFrom(node, result -> {
+                if (result == Pull.Result.LEVEL) {
+                    merged.add(node);
+                }
+                if (awaited.remove(node) && (awaited.isEmpty() || hasEachConfirmed(merged))) {
+                    awaited.clear();
+                    done.run();
+                }
+            });
+        }
+    }
+
+    private boolean hasEachConfirmed(Set<Integer> merged) {
+        return holdersBut(merged).size() < Upload.COPIES;
     }
 
     /** Asks one node, once. {@code DECLINED} says that it runs but is not ready, as before the cluster is founded. */
@@ -120,7 +122,6 @@ public final class RosterReader {
                 sure.accept(true);
             } else {
                 mergeHolders(
-                        this::hasEachConfirmed,
                         new HashSet<>(),
                         rpc.scheduler().nowNs(),
                         fresh -> sure.accept(fresh || view.missingServers(names).isEmpty()));
@@ -165,8 +166,7 @@ public final class RosterReader {
         });
     }
 
-    private void mergeHolders(
-            Predicate<Set<Integer>> enough, Set<Integer> merged, long deadlineNs, Consumer<Boolean> done) {
+    private void mergeHolders(Set<Integer> merged, long deadlineNs, Consumer<Boolean> done) {
         List<Integer> asked = holdersBut(merged);
         BiConsumer<Integer, Runnable> merge = (node, next) -> fetchFrom(node, result -> {
             if (result == Pull.Result.LEVEL) {
@@ -177,11 +177,11 @@ public final class RosterReader {
         BoundedWork.over(asked, Upload.MAX_NODES_TRIED, merge, () -> {
             // The copies may have named more nodes.
             List<Integer> unheard = holdersBut(merged);
-            boolean fresh = enough.test(merged);
+            boolean fresh = hasEachConfirmed(merged);
             if ((fresh && asked.containsAll(unheard)) || rpc.scheduler().nowNs() - deadlineNs >= 0) {
                 done.accept(fresh);
             } else {
-                rpc.scheduler().after(RETRY_PAUSE_NS, () -> mergeHolders(enough, merged, deadlineNs, done));
+                rpc.scheduler().after(RETRY_PAUSE_NS, () -> mergeHolders(merged, deadlineNs, done));
             }
         });
     }

@@ -241,6 +241,20 @@ public final class RosterView {
         return BAR_PREFIX + Long.toHexString(Names.hash(server));
     }
 
+    static String unbarSetting(String server) {
+        return "unbarring." + Long.toHexString(Names.hash(server));
+    }
+
+    /** Of the server's last bar or unbar, or 0. */
+    public long barVersion(String server) {
+        return ledger.version(Kind.SETTING.key(barSetting(server)));
+    }
+
+    /** The highest version that an unbar of the server has said it would take, or 0. */
+    public long announcedUnbar(String server) {
+        return ledger.version(Kind.SETTING.key(unbarSetting(server)));
+    }
+
     /** The name of the server whose {@link Names#hash} this is. */
     public @Nullable String serverWithHash(long hash) {
         Server server = read(Kind.SERVER.keyOfHash(hash), Server::read);

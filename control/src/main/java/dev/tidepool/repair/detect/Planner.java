@@ -83,7 +83,7 @@ public final class Planner {
         return held.isEmpty() || view.placement().isBetter(primary, secondary, plan.nodes(), members) ? plan : null;
     }
 
-    /** Replaces one member of a whole cell, if some welcome node can. */
+    /** Replaces one member of a whole cell, if some welcome node can without a new majority in one place. */
     public @Nullable Plan without(int member, CellState state, ClusterView view, IntPredicate welcome) {
         if (new RepairNeed(state, view).nodes(SeatHealth.HEALTHY).size() < Seat.PER_CELL) {
             return null;
@@ -97,7 +97,9 @@ public final class Planner {
                         members,
                         List.of(member),
                         welcome.and(node -> node != member));
-        return nodes.equals(members) ? null : Plan.of(state, nodes, List.of(), false);
+        // Room to grow is not worth a failover: a full member still votes, and its labels spread the cell.
+        boolean worse = view.placement().isRiskier(primary(state), secondary(state), nodes, members);
+        return nodes.equals(members) || worse ? null : Plan.of(state, nodes, List.of(), false);
     }
 
     /** Members that stay keep their positions, so the cell mostly keeps its driver, who counts it in the census. */

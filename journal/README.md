@@ -138,11 +138,10 @@ Each page says what was tried.
 | [slow-after-flood](bugs/slow-after-flood.md) | Some operations still wait for seconds after a flood |
 | [storm-repair-slows-clients](bugs/storm-repair-slows-clients.md) | The repair of two deaths in a storm slows clients too much |
 
-### Open, with no fix tried (10)
+### Open, with no fix tried (9)
 
 | page | bug |
 | --- | --- |
-| [bar-relay-keeps-long-names](bugs/bar-relay-keeps-long-names.md) | A server can fill a node's memory with names |
 | [dead-second-address-fills-send-buffer](bugs/dead-second-address-fills-send-buffer.md) | A living node's dead second address filled the send buffer |
 | [key-marks-run-out](bugs/key-marks-run-out.md) | The marks of a volume's keys can be lost |
 | [operator-token-not-revocable](bugs/operator-token-not-revocable.md) | An operator's or monitor's token cannot be revoked |
@@ -153,7 +152,7 @@ Each page says what was tried.
 | [stolen-credential-lives-on](bugs/stolen-credential-lives-on.md) | Expiry does not always end a stolen credential |
 | [unexplained-on-the-fleet](bugs/unexplained-on-the-fleet.md) | Three results on the fleet were never explained |
 
-### Fixed in part (22)
+### Fixed in part (23)
 
 Each page says what is left.
 
@@ -162,6 +161,7 @@ Each page says what is left.
 | [attach-passes-in-doubt](bugs/attach-passes-in-doubt.md) | An attach of an unknown server passed when too few nodes could deny it |
 | [back-restarts-unheard-nodes-at-once](bugs/back-restarts-unheard-nodes-at-once.md) | `rollout --back` restarted at once all nodes that it could not hear |
 | [cell-counts-lag](bugs/cell-counts-lag.md) | The metrics' counts of cells can be late or wrong |
+| [earlier-unbar-beats-later-bar](bugs/earlier-unbar-beats-later-bar.md) | A failed `unbar` from a fast clock undid a later `bar` |
 | [fast-promote-denied-after-delete](bugs/fast-promote-denied-after-delete.md) | A granted promote from a fast clock got a 404 after a deletion |
 | [full-member-stops-growth](bugs/full-member-stops-growth.md) | One full member stopped the growth of all its volumes |
 | [late-create-revives-volume](bugs/late-create-revives-volume.md) | A late `create` with no key brings a deleted volume back |
@@ -182,10 +182,11 @@ Each page says what is left.
 | [up-starts-removed-nodes](bugs/up-starts-removed-nodes.md) | Removed nodes that started first granted promotes |
 | [watch-misses-deletion](bugs/watch-misses-deletion.md) | A watch followed the next volume of its name |
 
-### Fixed (177)
+### Fixed (182)
 
 | page | bug |
 | --- | --- |
+| [add-servers-livelock-with-dead-node](bugs/add-servers-livelock-with-dead-node.md) | With one node dead, many `add-servers` of new racks never ended |
 | [added-server-refused-across-cut](bugs/added-server-refused-across-cut.md) | A server that was added beyond a cut was refused as unknown |
 | [agent-cannot-carry-move](bugs/agent-cannot-carry-move.md) | An agent could not carry a move to the new members |
 | [agent-connections](bugs/agent-connections.md) | The agent closed promotes' connections far below its limits |
@@ -194,6 +195,7 @@ Each page says what is left.
 | [agent-oom-answer-burst](bugs/agent-oom-answer-burst.md) | A burst of large answers ran the agent out of memory |
 | [agent-oom-cancelled-calls](bugs/agent-oom-cancelled-calls.md) | Cancelled calls kept their bodies, and the agent ran out of memory |
 | [agent-refusal-not-kept](bugs/agent-refusal-not-kept.md) | The retry of a server with no copy gets a later record |
+| [attach-needs-four-machines](bugs/attach-needs-four-machines.md) | An attach hung if the members in reach shared three machines |
 | [attach-of-unknown-server-granted](bugs/attach-of-unknown-server-granted.md) | The attach after a failover could name an unknown server |
 | [attach-starves-writers-and-repair](bugs/attach-starves-writers-and-repair.md) | After one attach, a busy client outbid all other writers |
 | [back-blocked-by-one-dead-node](bugs/back-blocked-by-one-dead-node.md) | One dead node on a live machine blocked `rollout --back` |
@@ -203,6 +205,7 @@ Each page says what is left.
 | [bar-exits-0-with-sole-copies](bugs/bar-exits-0-with-sole-copies.md) | `bar` exited with 0 when it could not list the sole copies |
 | [bar-lists-only-some-sole-copies](bugs/bar-lists-only-some-sole-copies.md) | `bar` listed only the first 1,000 sole copies |
 | [bar-outlasts-unbar](bugs/bar-outlasts-unbar.md) | A `bar` and an `unbar` that overlapped both reported success |
+| [bar-relay-keeps-long-names](bugs/bar-relay-keeps-long-names.md) | A server can fill a node's memory with names |
 | [bar-undone-by-older-unbar](bugs/bar-undone-by-older-unbar.md) | An earlier `unbar` undid a bar that had reached every node |
 | [barred-server-called-unknown](bugs/barred-server-called-unknown.md) | A barred server was refused as unknown |
 | [bulk-create-exits-3](bugs/bulk-create-exits-3.md) | `create --csv` exited 3 after it had created volumes |
@@ -227,6 +230,7 @@ Each page says what is left.
 | [drain-stuck-after-lost-packet](bugs/drain-stuck-after-lost-packet.md) | One lost datagram held up a later drain |
 | [drain-stuck-on-deleted](bugs/drain-stuck-on-deleted.md) | A node that missed a deletion could not be drained |
 | [drain-stuck-on-leaked-follow-up](bugs/drain-stuck-on-leaked-follow-up.md) | A drain stayed at its last replicas after cuts had healed |
+| [eighth-machine-lets-barred-server-in](bugs/eighth-machine-lets-barred-server-in.md) | A barred server got copies after an eighth machine had joined in a cut |
 | [erase-deletes-other-clusters-key](bugs/erase-deletes-other-clusters-key.md) | `down --erase` deleted another cluster's key |
 | [error-in-sync-thread-hangs-disk](bugs/error-in-sync-thread-hangs-disk.md) | An unchecked error in the sync thread hung the disk for good |
 | [failed-create-applies-later](bugs/failed-create-applies-later.md) | A creation that had failed took effect later |
@@ -324,6 +328,7 @@ Each page says what is left.
 | [seeds-locks-nodes-out-of-file](bugs/seeds-locks-nodes-out-of-file.md) | `seeds` took the group's access from the cluster file |
 | [server-404-turns-into-409](bugs/server-404-turns-into-409.md) | A server's 404 turns into a refusal once the name is used again |
 | [server-token-fences-catalog](bugs/server-token-fences-catalog.md) | A server's token could keep a name from being created |
+| [shedding-gives-machine-majority](bugs/shedding-gives-machine-majority.md) | Seats that left full nodes gave one machine a majority |
 | [shorter-credential-ignored](bugs/shorter-credential-ignored.md) | An agent ignored a credential that expires sooner |
 | [simulator-vouches-for-restored-disk](bugs/simulator-vouches-for-restored-disk.md) | The simulator's operator vouched for a restored disk |
 | [slow-link-never-finds-moved-cell](bugs/slow-link-never-finds-moved-cell.md) | Behind a slow link, a client never found a moved cell |

@@ -52,7 +52,7 @@ public record SyncRequest(List<Known> cells) implements Writable {
 
     /** Answers for the first {@code compared} cells. */
     public record Reply(int compared, List<News> news) implements Writable {
-        static Reply read(WireReader in) {
+        public static Reply read(WireReader in) {
             return new Reply(in.upTo(MAX_CELLS), in.list(News::read));
         }
 
@@ -71,15 +71,19 @@ public record SyncRequest(List<Known> cells) implements Writable {
         }
     }
 
+    /** For as many of the cells as one request takes. */
+    public static SyncRequest ofFirst(List<Known> cells) {
+        return new SyncRequest(cells.subList(0, Math.min(cells.size(), MAX_CELLS)));
+    }
+
     /** Asks in the background, for decided states alone. {@code done} hears null if the node does not answer in time. */
     public static void askForStates(
             Rpc rpc, int node, List<Known> cells, long patienceNs, Consumer<@Nullable Reply> done) {
-        var first = new SyncRequest(cells.subList(0, Math.min(cells.size(), MAX_CELLS)));
         rpc.ask(
                 List.of(node),
                 METHOD,
                 Priority.BACKGROUND,
-                first,
+                ofFirst(cells),
                 patienceNs,
                 reply -> done.accept(reply == null ? null : reply.withoutPledges()));
     }
@@ -113,7 +117,7 @@ public record SyncRequest(List<Known> cells) implements Writable {
         return new Reply(compared, found);
     }
 
-    private static SyncRequest read(WireReader in) {
+    public static SyncRequest read(WireReader in) {
         return new SyncRequest(in.list(each -> new Known(each.int64(), each.varint())));
     }
 

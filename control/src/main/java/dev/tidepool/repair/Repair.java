@@ -37,6 +37,7 @@ import dev.tidepool.repair.schedule.RepairTask;
 import dev.tidepool.repair.sync.CatchUp;
 import dev.tidepool.repair.sync.MissedSwaps;
 import dev.tidepool.repair.sync.Scrub;
+import dev.tidepool.repair.sync.StateRelay;
 import dev.tidepool.roster.Roster;
 import dev.tidepool.roster.RosterListener;
 import dev.tidepool.roster.RosterView;
@@ -115,7 +116,8 @@ public final class Repair {
         var standIn = new StandIn(scheduler, health, roster, queue);
         selector = new TaskSelector(replicas, cluster, planner, queue, standIn);
         scanner = new ReplicaScanner(replicas, store, scheduler, cluster, pacer, selector);
-        var missedSwaps = new MissedSwaps(rpc, replicas, links);
+        var relay = new StateRelay(replicas.node(), rpc, dispatcher, roster, links);
+        var missedSwaps = new MissedSwaps(rpc, replicas, links, relay);
         reconfigurer = new Reconfigurer(
                 rpc, cluster, planner, queue, links, driver, locations, scanner::isSetAside, missedSwaps::suspect);
         shedding = new Shedding(replicas, rpc, dispatcher, cluster, planner, reconfigurer, queue, pacer);
@@ -136,7 +138,7 @@ public final class Repair {
                 cluster,
                 selector,
                 queue);
-        catchUp = new CatchUp(store, replicas, rpc, ownRoster, health, cluster, pacer);
+        catchUp = new CatchUp(store, replicas, scheduler, relay, ownRoster, health, cluster, pacer);
         tasks = new RepairScheduler(scheduler, rpc.random(), queue, pacer, new Tasks());
 
         replicas.listen(scanner);

@@ -5,11 +5,15 @@ import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.antientropy.SyncRequest;
+import dev.tidepool.cell.CellState;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.rpc.Priority;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Repair when faults overlap, come one after another, or come with a storm. */
 class RaceTest {
@@ -104,6 +108,22 @@ class RaceTest {
                 .isTrue();
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4})
+    void aNodeThatReachesFewOthersHearsOfTheSwapsThatItMissed(long seed) {
+        var pool = new Pool(seed, 16, 4, 1, 1_500);
+        int cut = pool.id(8);
+        List<Integer> near = List.of(cut, pool.id(1), pool.id(6), pool.id(7));
+        IntPredicate far = node -> node != -1 && !near.contains(node);
+        pool.network.cut(node -> node == cut, far);
+        pool.network.cut(far, node -> node == cut);
+        pool.clock.runFor(8 * SECOND);
+        pool.kill(pool.id(0));
+        pool.within(30 * SECOND, pool::whole);
+        pool.within(
+                30 * SECOND, () -> pool.routes.stream().noneMatch(route -> hasOutdatedSeat(pool, cut, route.cell())));
+    }
+
     @Test
     void deathsOneAfterAnotherInASmallZoneAreNoOutage() {
         var pool = new Pool(5, 18, 9, 3, 200);
@@ -149,6 +169,14 @@ class RaceTest {
         Census soonAfter = pool.census();
         pool.within(endNs - pool.clock.nowNs(), pool::censusIsSettled);
         return soonAfter;
+    }
+
+    /** A node counts such a cell by its former members. */
+    private static boolean hasOutdatedSeat(Pool pool, int node, long cell) {
+        CellState held = pool.at(node).node().replicas().state(cell);
+        return held != null
+                && held.membership().seatOf(node) != null
+                && held.generation() < pool.newest(cell).generation();
     }
 
     /** In such a way that their seats must be renewed. */

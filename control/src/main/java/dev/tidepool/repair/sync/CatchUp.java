@@ -12,7 +12,6 @@ import dev.tidepool.repair.detect.ClusterView.SeatHealth;
 import dev.tidepool.repair.detect.ClusterViewTracker;
 import dev.tidepool.repair.schedule.Pacer;
 import dev.tidepool.roster.Roster;
-import dev.tidepool.rpc.Rpc;
 import dev.tidepool.store.Store;
 import dev.tidepool.topology.NodeInfo;
 import java.util.ArrayList;
@@ -32,7 +31,7 @@ public final class CatchUp {
     private static final long SLICE_PAUSE_NS = 5 * Scheduler.MS;
     private static final long SLICE_COST_NS = Scheduler.MS;
 
-    private final Rpc rpc;
+    private final StateRelay relay;
     private final Roster roster;
     private final ClusterViewTracker cluster;
     private final Pacer pacer;
@@ -43,21 +42,22 @@ public final class CatchUp {
     public CatchUp(
             Store store,
             Replicas replicas,
-            Rpc rpc,
+            Scheduler scheduler,
+            StateRelay relay,
             Roster roster,
             Health health,
             ClusterViewTracker cluster,
             Pacer pacer) {
-        this.rpc = rpc;
+        this.relay = relay;
         this.roster = roster;
         this.cluster = cluster;
         this.pacer = pacer;
-        partners = new PartnerSync(store, replicas, health, rpc.scheduler(), new StatesOnly());
+        partners = new PartnerSync(store, replicas, health, scheduler, new StatesOnly());
         int self = replicas.node();
         // A paused or cut-off node hears afterwards that it was found silent, and overrides that a moment later.
         health.onChange(node -> {
             wanted |= node == self && health.diagnosis(self) != Diagnosis.FIT;
-            rpc.scheduler().soon(this::startIfWanted);
+            scheduler.soon(this::startIfWanted);
         });
         cluster.onChange((before, after) -> {
             wanted |= after.cutOff();
@@ -112,7 +112,7 @@ public final class CatchUp {
         @Override
         public void ask(
                 int node, List<SyncRequest.Known> cells, long patienceNs, Consumer<SyncRequest.@Nullable Reply> done) {
-            SyncRequest.askForStates(rpc, node, cells, patienceNs, done);
+            relay.ask(node, cells, patienceNs, done);
         }
 
         @Override

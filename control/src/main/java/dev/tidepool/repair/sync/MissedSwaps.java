@@ -25,16 +25,18 @@ public final class MissedSwaps {
     private final Rpc rpc;
     private final Replicas replicas;
     private final Links links;
+    private final StateRelay relay;
 
     /** The nodes that may know more of each cell, oldest cell first. */
     private final Map<Long, List<Integer>> cells = new LinkedHashMap<>(0);
 
     private boolean due;
 
-    public MissedSwaps(Rpc rpc, Replicas replicas, Links links) {
+    public MissedSwaps(Rpc rpc, Replicas replicas, Links links, StateRelay relay) {
         this.rpc = rpc;
         this.replicas = replicas;
         this.links = links;
+        this.relay = relay;
     }
 
     /** For a cell whose swap could not begin. Another driver would have planned the same nodes, so a newcomer may know too. */
@@ -61,7 +63,7 @@ public final class MissedSwaps {
             Map.Entry<Long, List<Integer>> cell = each.next();
             CellState state = replicas.state(cell.getKey());
             if (state != null && partner == null) {
-                partner = anyInReach(cell.getValue());
+                partner = anyToAsk(cell.getValue());
             }
             if (state == null || partner == null) {
                 each.remove();
@@ -74,7 +76,7 @@ public final class MissedSwaps {
             due = false;
             return;
         }
-        SyncRequest.askForStates(rpc, partner, known, PAUSE_NS, reply -> {
+        relay.ask(partner, known, PAUSE_NS, reply -> {
             if (reply != null) {
                 reply.news().forEach(news -> replicas.catchUp(news.cell(), news.state()));
             }
@@ -83,13 +85,8 @@ public final class MissedSwaps {
         });
     }
 
-    private @Nullable Integer anyInReach(List<Integer> nodes) {
-        List<Integer> calm = nodes.stream()
-                .filter(node -> node != replicas.node()
-                        && links.isUp(node)
-                        && !links.isSlow(node)
-                        && !rpc.congestion().isSwamped(node))
-                .toList();
+    private @Nullable Integer anyToAsk(List<Integer> nodes) {
+        List<Integer> calm = nodes.stream().filter(relay::mayAnswer).toList();
         return calm.isEmpty() ? null : calm.get(rpc.random().nextInt(calm.size()));
     }
 }

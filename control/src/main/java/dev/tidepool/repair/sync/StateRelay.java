@@ -1,0 +1,149 @@
+package dev.tidepool.repair.sync;
+
+import dev.tidepool.antientropy.SyncRequest;
+import dev.tidepool.antientropy.SyncRequest.Known;
+import dev.tidepool.antientropy.SyncRequest.Reply;
+import dev.tidepool.env.Scheduler;
+import dev.tidepool.repair.batch.Links;
+import dev.tidepool.roster.Protocol;
+import dev.tidepool.roster.RosterView;
+import dev.tidepool.rpc.Dispatcher;
+import dev.tidepool.rpc.Method;
+import dev.tidepool.rpc.Priority;
+import dev.tidepool.rpc.Responder;
+import dev.tidepool.rpc.Rpc;
+import dev.tidepool.wire.WireReader;
+import dev.tidepool.wire.WireWriter;
+import dev.tidepool.wire.Writable;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Asks a partner for decided states, and through a third node too if the partner is up but has not been answering. A
+ * decided state is true whoever brings it. The third node keeps nothing.
+ */
+public final class StateRelay {
+    static final Method<Question, Reply> METHOD = new Method<>(66, "repair.relay-states", Question::read, Reply::read);
+
+    private static final long RELAY_NS = Scheduler.SECOND;
+
+    /** For all askers together. Those past it go unanswered, and are repeated. */
+    private static final int MOST_RELAYED = 32;
+
+    private final int self;
+    private final Rpc rpc;
+    private final RosterView roster;
+    private final Links links;
+
+    /** The partners that did not answer the last question themselves. */
+    private final Set<Integer> silent = new HashSet<>(0);
+
+    /** The questions that this node is passing on, so that one that is repeated is not passed on again. */
+    private final Set<Question> relayed = new HashSet<>(0);
+
+    /** The node that was last heard from. */
+    private @Nullable Integer inReach;
+
+    record Question(int partner, SyncRequest request) implements Writable {
+        static Question read(WireReader in) {
+            return new Question(in.int32(), SyncRequest.read(in));
+        }
+
+        @Override
+        public void write(WireWriter out) {
+            out.int32(partner).value(request);
+        }
+    }
+
+    public StateRelay(int self, Rpc rpc, Dispatcher dispatcher, RosterView roster, Links links) {
+        this.self = self;
+        this.rpc = rpc;
+        this.roster = roster;
+        this.links = links;
+        dispatcher.serve(METHOD, this::passOn);
+    }
+
+    /** Whether {@link #ask} is worth trying, and would add to nobody's overload. */
+    boolean mayAnswer(int node) {
+        return isCalm(node) && (!links.isSlow(node) || (links.isOutOfReach(node) && isAvailable()));
+    }
+
+    /** As {@link SyncRequest#askForStates}. */
+    void ask(int partner, List<Known> cells, long patienceNs, Consumer<@Nullable Reply> done) {
+        boolean cut = silent.contains(partner) || links.isOutOfReach(partner);
+        Integer third = cut && isAvailable() && isCalm(partner) ? thirdNodeFor(partner) : null;
+        var first = new FirstAnswer(third == null ? 1 : 2, done);
+        SyncRequest.askForStates(rpc, partner, cells, patienceNs, reply -> {
+            if (reply == null) {
+                silent.add(partner);
+            } else {
+                silent.remove(partner);
+                inReach = partner;
+            }
+            first.accept(reply);
+        });
+        if (third != null) {
+            var question = new Question(partner, SyncRequest.ofFirst(cells));
+            rpc.ask(List.of(third), METHOD, Priority.BACKGROUND, question, patienceNs, reply -> {
+                if (reply != null) {
+                    inReach = third;
+                } else if (third.equals(inReach)) {
+                    inReach = null;
+                }
+                first.accept(reply);
+            });
+        }
+    }
+
+    private boolean isAvailable() {
+        return roster.protocol() >= Protocol.V4;
+    }
+
+    private boolean isCalm(int node) {
+        return node != self && links.isUp(node) && !rpc.congestion().isSwamped(node);
+    }
+
+    private @Nullable Integer thirdNodeFor(int partner) {
+        if (inReach != null && inReach != partner && isCalm(inReach)) {
+            return inReach;
+        }
+        List<Integer> others = roster.nodeIds().stream()
+                .filter(node -> node != partner && isCalm(node) && !links.isSlow(node))
+                .toList();
+        return others.isEmpty() ? null : others.get(rpc.random().nextInt(others.size()));
+    }
+
+    private void passOn(Question question, Responder<Reply> responder) {
+        if (!isCalm(question.partner()) || relayed.size() >= MOST_RELAYED || !relayed.add(question)) {
+            return;
+        }
+        SyncRequest.askForStates(rpc, question.partner(), question.request().cells(), RELAY_NS, reply -> {
+            relayed.remove(question);
+            if (reply != null) {
+                responder.answer(reply);
+            }
+        });
+    }
+
+    /** Passes on the first answer, or null once no way has brought one. */
+    private static final class FirstAnswer implements Consumer<@Nullable Reply> {
+        private final Consumer<@Nullable Reply> done;
+        private int awaited;
+
+        FirstAnswer(int ways, Consumer<@Nullable Reply> done) {
+            awaited = ways;
+            this.done = done;
+        }
+
+        @Override
+        public void accept(@Nullable Reply reply) {
+            if (awaited > 0 && (--awaited == 0 || reply != null)) {
+                awaited = 0;
+                done.accept(reply);
+            }
+        }
+    }
+}

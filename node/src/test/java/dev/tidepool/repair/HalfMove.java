@@ -11,6 +11,7 @@ import dev.tidepool.driver.Driver;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
+import dev.tidepool.repair.sync.StateRelay;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.testing.SimHost;
 import java.util.List;
@@ -18,8 +19,8 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 
 /**
- * A move of all seven seats that is decided and not installed. The former members cannot reach the newcomers, and the
- * driver is gone. All other links work.
+ * A move of all seven seats that is decided and not installed. The former members cannot reach the newcomers, even
+ * through a third node, and the driver is gone. All other links work.
  */
 public final class HalfMove {
     private static final int DRIVER = -77;
@@ -42,6 +43,7 @@ public final class HalfMove {
                 .map(node -> pool.offer(node, new Offer(List.of(), List.of(before))))
                 .toList();
         pool.network.cut(from -> from == DRIVER || former.contains(from), newcomers::contains);
+        pool.network.cutMethod(StateRelay.METHOD.code());
         SimHost host = pool.network.start(DRIVER);
         var driver = new Driver(new Rpc(host, host, new SplittableRandom(1)), (route, priority) -> {});
         var route = new Route(before);

@@ -86,6 +86,9 @@ public final class SimHost implements Network, Scheduler {
 
     @Override
     public void send(int node, byte[] request) {
+        if (network.drops(request)) {
+            return;
+        }
         if (knownAddresses.test(node)) {
             transmit(node, request, host -> host.requests.heard(new Return(host, this), request));
         }

@@ -15,6 +15,7 @@ public final class SimNetwork {
     private final RandomGenerator random;
     private final Map<Integer, SimHost> hosts = new HashMap<>();
     private final Map<Integer, Long> distancesNs = new HashMap<>();
+    private final List<Integer> cutMethods = new ArrayList<>();
     private final List<Cut> cuts = new ArrayList<>();
     private long leastDelayNs = Scheduler.MS / 10;
     private long mostDelayNs = Scheduler.MS;
@@ -70,9 +71,19 @@ public final class SimNetwork {
         cut(side.negate(), side);
     }
 
+    /** Drops every request with this method's code, as a cut would. */
+    public void cutMethod(int code) {
+        cutMethods.add(code);
+    }
+
     /** Ends all cuts. */
     public void heal() {
         cuts.clear();
+        cutMethods.clear();
+    }
+
+    boolean drops(byte[] request) {
+        return request.length > 0 && cutMethods.contains((int) request[0]);
     }
 
     void carry(int from, int to, Consumer<SimHost> arrival) {

@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  * decided state is true whoever brings it. The third node keeps nothing.
  */
 public final class StateRelay {
-    static final Method<Question, Reply> METHOD = new Method<>(66, "repair.relay-states", Question::read, Reply::read);
+    public static final Method<Question, Reply> METHOD =
+            new Method<>(66, "repair.relay-states", Question::read, Reply::read);
 
     private static final long RELAY_NS = Scheduler.SECOND;
 
@@ -47,7 +48,8 @@ public final class StateRelay {
     /** The node that was last heard from. */
     private @Nullable Integer inReach;
 
-    record Question(int partner, SyncRequest request) implements Writable {
+    /** The request, for the third node to put to the partner. */
+    public record Question(int partner, SyncRequest request) implements Writable {
         static Question read(WireReader in) {
             return new Question(in.int32(), SyncRequest.read(in));
         }

@@ -54,6 +54,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -61,6 +62,8 @@ import org.junit.jupiter.api.Test;
 class RogueCallerTest {
     private static final Bytes KEY = Bytes.utf8("k");
     private static final Ballot HIGH = new Ballot(5_000_000, 2);
+    private static final Batch OWN_PROMOTE = batchOf(new Action.Promote("s0", 1));
+    private static final VolumeRecord PEERS_GRANT = new VolumeRecord(2, "s1", null);
     private static final List<Long> NUMBERS =
             List.of(0L, 1L, 1L, 2L, 3L, 900L, -1L, 1L << 56, 1L << 61, Long.MAX_VALUE, Long.MIN_VALUE);
 
@@ -234,24 +237,56 @@ class RogueCallerTest {
     /** To three members it looks like a decision that the other four voted for. */
     @Test
     void holderCannotHaveAnEpochGrantedTwice() {
-        Guarded.Party rogue = cluster.server("s0");
-        List<Integer> misled = cluster.members.subList(0, 3);
-        cluster.cutNodesFromEachOther();
-        rogue.reachOnly(misled);
-        rogue.force(Consensus.DECIDE, new Decision(cell, first.slot() + 1, batchOf(new Action.Promote("s0", 1))));
+        misleadThreeMembers(rogue -> rogue.force(Consensus.DECIDE, new Decision(cell, first.slot() + 1, OWN_PROMOTE)));
+    }
 
+    @Test
+    void norByADecisionThatThreeVotedFor() {
+        misleadThreeMembers(rogue -> {
+            rogue.force(Consensus.ACCEPT, new Accept(cell, first.slot() + 1, new Vote(HIGH, OWN_PROMOTE), null));
+            rogue.force(Consensus.DECIDE, new Decision(cell, first.slot() + 1, OWN_PROMOTE));
+        });
+    }
+
+    @Test
+    void norByACarriedState() {
+        misleadThreeMembers(rogue -> carry(rogue, OWN_PROMOTE.applyTo(first)));
+    }
+
+    @Test
+    void norByIgnoringTheFirstPhase() {
+        cluster.cutNodesFromEachOther();
+        cluster.pool.network.cutMethod(Consensus.DECIDE.code());
+        grantToPeer();
+        Guarded.Party rogue = cluster.server("s0");
+        rogue.force(Consensus.PREPARE, new Prepare(cell, first.slot(), HIGH, 1, null, null));
+        rogue.force(Consensus.ACCEPT, new Accept(cell, first.slot() + 1, new Vote(HIGH, OWN_PROMOTE), null));
+        hostShouldReadPeersGrant();
+    }
+
+    private void misleadThreeMembers(Consumer<Guarded.Party> forgery) {
+        Guarded.Party rogue = cluster.server("s0");
+        cluster.cutNodesFromEachOther();
+        rogue.reachOnly(cluster.members.subList(0, 3));
+        forgery.accept(rogue);
+        grantToPeer();
+        hostShouldReadPeersGrant();
+    }
+
+    private void grantToPeer() {
         Guarded.Party peer = cluster.server("s1");
         peer.reachOnly(cluster.members.subList(3, 7));
-        var granted = new VolumeRecord(2, "s1", null);
-        assertThat(peer.answer(new Action.Promote("s1", 1)).record()).isEqualTo(granted);
+        assertThat(peer.answer(new Action.Promote("s1", 1)).record()).isEqualTo(PEERS_GRANT);
+    }
 
+    private void hostShouldReadPeersGrant() {
         Guarded.Party host = cluster.reader();
         host.reachOnly(cluster.members.subList(0, 4));
         VolumeRecord read = host.answer(Transaction.READ).record();
         KnownBug.expect(
                 "rogue-holder-grants-twice",
                 "what a host reads",
-                () -> assertThat(read).as("what a host reads").isEqualTo(granted));
+                () -> assertThat(read).as("what a host reads").isEqualTo(PEERS_GRANT));
     }
 
     @Test

@@ -11,7 +11,7 @@ Both runs are simulated, in a storm that never ends.
 
 **A fix that failed.** Asking only the cell's members changed nothing. The 7 were just the cells in which the node reached no member, and only their newcomer could tell it.
 
-**Cost.** Catching up shares the cores with a storm. A node with members out of reach sends one more request a second. If it reaches none of the planned nodes, its counts still wait for the look-up.
+**Cost.** Catching up shares the cores with a storm. A node with members out of reach sends one more request a second. One that reached none of the planned nodes was [fixed later](cut-node-keeps-mended-cells-short.md).
 [Other late counts](cell-counts-lag.md) have their own page.
 
 **Tests.** `RaceTest.theCensusSoonShowsARenewalInAStorm` and `theCensusSoonShowsARepairInAStormThoughACutLasts`.

@@ -19,4 +19,4 @@ Only decided states come back, which are true whoever brings them. On real nodes
 In the simulator it also takes itself for cut off for some seconds, and its share of the cells is then in no count. A row that looks whole, and whose swap it missed after catching up, stays until the next catching up or the scrub.
 
 **Test.** `RaceTest.aNodeThatReachesFewOthersHearsOfTheSwapsThatItMissed`, whose four seeds all fail without the fix.
-The relay also ended a stalled move that `HandoverTest` needs to last, so `HalfMove` now drops relayed questions until the heal.
+The relay also ended a stalled move and an outdated row that two other tests need to last. So `HalfMove` and one case of `CoverageTest` now drop relayed questions along with their cut.

@@ -16,6 +16,7 @@ import dev.tidepool.consensus.Consensus;
 import dev.tidepool.consensus.Install;
 import dev.tidepool.consensus.Offer;
 import dev.tidepool.repair.Pool;
+import dev.tidepool.repair.sync.StateRelay;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterView;
@@ -277,6 +278,7 @@ class CoverageTest {
         members.subList(0, 4).forEach(this::wipe);
         pool.change(new RosterChange().stopRepair(true));
         pool.network.cut(from -> pool.members(0).contains(from) || members.contains(from), to -> to == away);
+        pool.network.cutMethod(StateRelay.METHOD.code());
         pool.start(away);
         pool.clock.runFor(8 * SECOND);
         assertThat(pool.at(away).node().replicas().state(cell)).isEqualTo(old);

@@ -139,11 +139,12 @@ Each page says what was tried.
 | [slow-after-flood](bugs/slow-after-flood.md) | Some operations still wait for seconds after a flood |
 | [storm-repair-slows-clients](bugs/storm-repair-slows-clients.md) | The repair of two deaths in a storm slows clients too much |
 
-### Open, with no fix tried (8)
+### Open, with no fix tried (9)
 
 | page | bug |
 | --- | --- |
 | [dead-second-address-fills-send-buffer](bugs/dead-second-address-fills-send-buffer.md) | A living node's dead second address filled the send buffer |
+| [far-attach-forgotten-at-first-try](bugs/far-attach-forgotten-at-first-try.md) | A far caller's keyed attach ends as `forgotten` at its first try |
 | [key-marks-run-out](bugs/key-marks-run-out.md) | The marks of a volume's keys can be lost |
 | [operator-token-not-revocable](bugs/operator-token-not-revocable.md) | An operator's or monitor's token cannot be revoked |
 | [refusal-turns-into-404](bugs/refusal-turns-into-404.md) | A refusal of a server with no copy turns into a 404 |
@@ -152,12 +153,14 @@ Each page says what was tried.
 | [stolen-credential-lives-on](bugs/stolen-credential-lives-on.md) | Expiry does not always end a stolen credential |
 | [unexplained-on-the-fleet](bugs/unexplained-on-the-fleet.md) | Three results on the fleet were never explained |
 
-### Fixed in part (23)
+### Fixed in part (27)
 
 Each page says what is left.
 
 | page | bug |
 | --- | --- |
+| [added-server-refused-across-cut](bugs/added-server-refused-across-cut.md) | A server that was added beyond a cut was refused as unknown |
+| [agent-refusal-not-kept](bugs/agent-refusal-not-kept.md) | The retry of a server with no copy gets a later record |
 | [attach-passes-in-doubt](bugs/attach-passes-in-doubt.md) | An attach of an unknown server passed when too few nodes could deny it |
 | [back-restarts-unheard-nodes-at-once](bugs/back-restarts-unheard-nodes-at-once.md) | `rollout --back` restarted at once all nodes that it could not hear |
 | [cell-counts-lag](bugs/cell-counts-lag.md) | The metrics' counts of cells can be late or wrong |
@@ -167,10 +170,12 @@ Each page says what is left.
 | [late-create-revives-volume](bugs/late-create-revives-volume.md) | A late `create` with no key brings a deleted volume back |
 | [leftover-cells-hide-volumes](bugs/leftover-cells-hide-volumes.md) | Cells of an interrupted creation hid volumes from `remove --lost` and `what-if` |
 | [live-housekeeping-makes-copies](bugs/live-housekeeping-makes-copies.md) | A backup of running nodes, and a power cut, made good disks copies |
+| [one-fast-key-ends-servers-refusals](bugs/one-fast-key-ends-servers-refusals.md) | One promote from a fast clock ended its server's keyed refusals |
 | [overloaded-without-overload](bugs/overloaded-without-overload.md) | Callers were told of an overload that was not there |
 | [plain-link-with-token](bugs/plain-link-with-token.md) | `up` printed a link that sent a token in the clear |
 | [promote-unknown-on-healthy-cluster](bugs/promote-unknown-on-healthy-cluster.md) | A promote can end as unknown on a healthy cluster |
 | [recover-prefers-unclaimed-cell](bugs/recover-prefers-unclaimed-cell.md) | `recover catalog` gave live names to the cells of a killed `restore` |
+| [recover-revives-barred-primary](bugs/recover-revives-barred-primary.md) | `recover catalog` made volumes whose primary was barred |
 | [recover-tie-goes-to-killed-restore](bugs/recover-tie-goes-to-killed-restore.md) | `recover catalog` gave written volumes to the cells of a killed `restore` |
 | [recovery-with-wrong-clocks](bugs/recovery-with-wrong-clocks.md) | A recovery trusts the clocks, and the operator's word on the copies |
 | [resume-skips-slack](bugs/resume-skips-slack.md) | `rollout --resume` restarted a cell's fourth member |
@@ -182,19 +187,17 @@ Each page says what is left.
 | [up-starts-removed-nodes](bugs/up-starts-removed-nodes.md) | Removed nodes that started first granted promotes |
 | [watch-misses-deletion](bugs/watch-misses-deletion.md) | A watch followed the next volume of its name |
 
-### Fixed (183)
+### Fixed (179)
 
 | page | bug |
 | --- | --- |
 | [add-servers-livelock-with-dead-node](bugs/add-servers-livelock-with-dead-node.md) | With one node dead, many `add-servers` of new racks never ended |
-| [added-server-refused-across-cut](bugs/added-server-refused-across-cut.md) | A server that was added beyond a cut was refused as unknown |
 | [agent-cannot-carry-move](bugs/agent-cannot-carry-move.md) | An agent could not carry a move to the new members |
 | [agent-connections](bugs/agent-connections.md) | The agent closed promotes' connections far below its limits |
 | [agent-goes-back-to-old-credential](bugs/agent-goes-back-to-old-credential.md) | One node's refusal sent an agent back to its old credential |
 | [agent-keeps-deleted-location](bugs/agent-keeps-deleted-location.md) | The agent kept the old location of a volume that was created again |
 | [agent-oom-answer-burst](bugs/agent-oom-answer-burst.md) | A burst of large answers ran the agent out of memory |
 | [agent-oom-cancelled-calls](bugs/agent-oom-cancelled-calls.md) | Cancelled calls kept their bodies, and the agent ran out of memory |
-| [agent-refusal-not-kept](bugs/agent-refusal-not-kept.md) | The retry of a server with no copy gets a later record |
 | [attach-needs-four-machines](bugs/attach-needs-four-machines.md) | An attach hung if the members in reach shared three machines |
 | [attach-of-unknown-server-granted](bugs/attach-of-unknown-server-granted.md) | The attach after a failover could name an unknown server |
 | [attach-starves-writers-and-repair](bugs/attach-starves-writers-and-repair.md) | After one attach, a busy client outbid all other writers |
@@ -277,7 +280,6 @@ Each page says what is left.
 | [old-copy-voids-real-folder](bugs/old-copy-voids-real-folder.md) | One start on an old copy voided the real folder |
 | [old-remove-fails-on-new-nodes](bugs/old-remove-fails-on-new-nodes.md) | `remove` of 0.5.0 reported a failure against nodes of 0.6.0 |
 | [once-a-copy-refuses-vouch](bugs/once-a-copy-refuses-vouch.md) | A node that was once a copy refused a plain vouch for ever |
-| [one-fast-key-ends-servers-refusals](bugs/one-fast-key-ends-servers-refusals.md) | One promote from a fast clock ended its server's keyed refusals |
 | [overwritten-segment-unnoticed](bugs/overwritten-segment-unnoticed.md) | A segment that was overwritten in place went unnoticed |
 | [own-stand-in-attached](bugs/own-stand-in-attached.md) | A primary could attach its own stand-in |
 | [paused-gateway-applies-twice](bugs/paused-gateway-applies-twice.md) | A paused node applied a keyed write twice |
@@ -291,7 +293,6 @@ Each page says what is left.
 | [recover-ignores-newer-backup](bugs/recover-ignores-newer-backup.md) | `recover` brought back a deleted volume in place of the backup's newer one |
 | [recover-outgrows-shard](bugs/recover-outgrows-shard.md) | `recover` sealed the volumes of a full shard, and could not bring them back |
 | [recover-prefers-losing-vote-to-backup](bugs/recover-prefers-losing-vote-to-backup.md) | `recover` preferred a vote that lost to the backup's granted record |
-| [recover-revives-barred-primary](bugs/recover-revives-barred-primary.md) | `recover catalog` made volumes whose primary was barred |
 | [refused-attach-applies-later](bugs/refused-attach-applies-later.md) | An attach took effect after its repeat was refused |
 | [refused-keyed-promote-granted-later](bugs/refused-keyed-promote-granted-later.md) | A refused keyed promote was granted to a later try |
 | [rejected-callback-loses-future](bugs/rejected-callback-loses-future.md) | A future never completed if its executor rejected the task |

@@ -24,6 +24,7 @@ Asking every node would need no keepers. But it costs 2,800 requests for each mi
 
 It costs an addition a second upload. In a cluster of over 64 nodes, `add-servers` exits with 4 if it reaches fewer than four keepers.
 
-**What is left.** Commands, clients and nodes of 0.5.0 keep the old rules. Above 64 nodes, a node that joins through four others beyond a cut can be a keeper there before the other side hears of it (by reading).
+**What is left.** Commands, clients and nodes of 0.5.0 keep the old rules. Above 64 nodes, a node that joins through four others beyond a cut can be a keeper there before the other side hears of it. That was found by reading, and then shown with 84 simulated nodes and six newcomers.
 
-**Tests.** `AttachGuardTest.aServerThatWasAddedBeyondACutIsNotRefused`, and the four tests after it.
+**Tests.** `AttachGuardTest.aServerThatWasAddedBeyondACutIsNotRefused`, and the five tests after it.
+Of those, `norDoNodesThatJoinedALargeClusterBeyondACut` is an expected failure.

@@ -19,3 +19,4 @@ This reads the cluster's clock. If most clocks are set back and the members are 
 **What is left.** A write with no epoch is [still `forbidden`](small-faults.md). A refused write's retry can get a 404 after a [deletion with no key](refusal-turns-into-404.md).
 
 **Test.** `KeyedRequestsTest.aServerWithNoCopyGetsTheSameRecordInEachTry`, and those after it up to `aFloodOfRefusalsPushesOutOnlyItsOwnServers`.
+`norIfTheClocksWereSetBack` is an expected failure.

@@ -10,11 +10,11 @@
 
 The first may be what a drill on real nodes saw, where the count stayed at 0 for 85 s. Counts that stood still for a storm's whole pause were not seen again: with 6,000 simulated volumes in a storm, they were right 5 s after a rack's death.
 
-**Fix.** The audit no longer waits for repair, so it begins 10 s after a change. It still waits for a storm of failovers to end.
+**Fix.** The audit no longer waits for repair, so it begins 10 s after a change. It still waits for a storm of failovers to end, for up to 60 s.
 
 **Cost.** It asks after the cells of a dead node before repair has moved them, in one batch for each shard and member. That was not measured on a large fleet.
 
 **Not built.** A former member could count a cell whose move is stalled. But one that is merely cut off after a finished move sees the same silence, and would raise the alert for a cell with no quorum that is whole.
 No count can show a death before it is noticed.
 
-**Tests.** `CatalogWatchTest.soonAfterTheWipeAlsoWhileOtherCellsWaitForRepair`. `HandoverTest.theCensusHasACellWhoseMoveIsStalled` is an expected failure.
+**Tests.** `CatalogWatchTest.soonAfterTheWipeAlsoWhileOtherCellsWaitForRepair`. `HandoverTest.theCensusHasACellWhoseMoveIsStalled` and `RaceTest.alsoInAStorm` are expected failures.

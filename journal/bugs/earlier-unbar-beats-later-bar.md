@@ -15,3 +15,4 @@
 **Cost.** One more write of the roster for each `unbar`, and an entry for each server that was ever unbarred.
 
 **Test.** `MissedBarTest.norDoesOneFromAFastClock`.
+`anEarlierBarFromAFastClockDoesNotUndoAnUnbar` is an expected failure for the other direction.

@@ -15,4 +15,5 @@
 **Left.** Growth is refused until the seats have moved. A node that is merely too small for its share gets seats back once its old rows have gone, and then fills and sheds again.
 If another program fills a disk to the last byte, that node casts no votes, and repair replaces it as for any disk fault.
 
-**Test.** `FullNodesTest.aVolumeGrowsThoughOneMemberIsFullWhileOtherNodesHaveRoom`, and the two tests after it.
+**Test.** `FullNodesTest.aVolumeGrowsThoughOneMemberIsFullWhileOtherNodesHaveRoom`, and the three tests after it.
+Of those, `aNodeThatIsTooSmallForItsShareDoesNotFillAgain` is an expected failure: the node sheds all but 3 seats, and is full again with 37.

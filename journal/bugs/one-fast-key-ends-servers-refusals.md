@@ -11,3 +11,4 @@
 **Cost.** Once such a promote's note is gone, its retry can show a later record.
 
 **Test.** `KeyedRequestsTest.oneKeyFromAFastClockShutsOutNoLaterOnes`.
+`norIfThePromotesKeyWasFarAhead` is an expected failure for the later record.

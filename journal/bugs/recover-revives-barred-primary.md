@@ -10,8 +10,10 @@
 
 **Not chosen.** Dropping the cell is a guess, since the shard's survivors may have missed its claim. Sealing it, to send it through the plan, could lose a write that it confirms meanwhile.
 
-**What remains.** The volume of a creation that never got its name still comes back, with its other copy or a stand-in.
+**What remains.** The volume of a creation that never got its name still comes back, with its other copy or a stand-in. If its hand-over gets no answer, the shard is published all the same, and the barred server can use the volume.
 
 **Cost.** Three or four requests for each such volume.
 
 **Test.** `RecoveryTest.aRecoveryLeavesNoLivingCellToABarredServer`.
+`LimitsOfRecoveryTest.theCellOfAStoppedCreationGetsNoName` is an expected failure.
+No test shows the unanswered hand-over. Every node must answer the roll calls just before and after it, and the command runs only against real processes, with no place to hold it between the two.

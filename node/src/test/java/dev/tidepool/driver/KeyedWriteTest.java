@@ -11,6 +11,7 @@ import dev.tidepool.cell.Verdict;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.consensus.Standing;
 import dev.tidepool.rpc.Priority;
+import dev.tidepool.testing.KnownBug;
 import dev.tidepool.wire.Bytes;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -91,6 +92,32 @@ class KeyedWriteTest {
         }
         assertForgotten(run(key, "old"));
         assertThat(value()).startsWith("x");
+    }
+
+    @Test
+    void aFarAttachThatManyOvertakeIsGranted() {
+        assertOk(farAttachBesideWritesThatRead(1));
+    }
+
+    @Test
+    void alsoIfTheirReceiptsOverflowTheMembersMemory() {
+        Outcome first = farAttachBesideWritesThatRead(7_000);
+        KnownBug.expect("far-attach-forgotten-at-first-try", "FORGOTTEN", () -> assertOk(first));
+    }
+
+    /** The writes overtake the attach while it is on its way. */
+    private Outcome farAttachBesideWritesThatRead(int bytes) {
+        assertOk(client.run(put("x".repeat(bytes))));
+        OneCell.Client far = cell.client();
+        cell.network.delay(MS / 10, MS / 5).distance(far.id, 200 * MS);
+        var outcomes = new ArrayList<Outcome>();
+        submit(far, newKey(0), new Action.Attach("east", 1, "north"), outcomes::add);
+        var write = new Transaction(List.of(), List.of(KEY), List.of(new Transaction.Write(Bytes.utf8("j"), KEY)));
+        for (int i = 0; i < 150; i++) {
+            assertOk(run(newKey(0), write));
+        }
+        cell.clock.runFor(OneCell.TIMEOUT_NS);
+        return outcomes.get(0);
     }
 
     @Test

@@ -33,6 +33,7 @@ import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Denial;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
+import dev.tidepool.testing.KnownBug;
 import dev.tidepool.testing.SimHost;
 import java.util.ArrayList;
 import java.util.List;
@@ -233,6 +234,71 @@ class MissedBarTest {
         pool.network.heal();
         pool.clock.runFor(30 * SECOND);
         assertThat(roster.nodeIds()).allMatch(this::shutsOut);
+    }
+
+    @Test
+    void anEarlierBarFromAFastClockDoesNotUndoAnUnbar() {
+        SimHost host = pool.network.start(-9);
+        host.stepWallClock(3_600 * SECOND);
+        var fast = new Inventory(
+                new Rpc(host, host, new SplittableRandom(1)),
+                new ShardMap(roster, null),
+                roster::nodes,
+                away,
+                node -> {});
+        pool.network.isolate(party -> party == -9 || away.contains(party));
+        assertThat(change(fast::bar)).isEqualTo(Status.UNKNOWN);
+        host.kill();
+        assertThat(change(inventory::unbar)).isEqualTo(Status.OK);
+        assertThat(shutsOut(informed)).isFalse();
+        pool.network.heal();
+        pool.clock.runFor(30 * SECOND);
+        KnownBug.expect(
+                "earlier-unbar-beats-later-bar",
+                "barred again",
+                () -> assertThat(shutsOut(informed)).as("barred again").isFalse());
+    }
+
+    @Test
+    void threeNodesThatMissedItAndARebootedOneGiveTheServerNoCopy() {
+        assertThat(attachBesideARebootedNode(false)).isEqualTo(FIRST);
+    }
+
+    @Test
+    void norIfThatOneHasADiskFromBeforeTheBar() {
+        VolumeRecord record = attachBesideARebootedNode(true);
+        KnownBug.expect(
+                "silent-node-blocks-bar",
+                "secondary=s3",
+                () -> assertThat(record).isEqualTo(FIRST));
+    }
+
+    /** The rebooted node is no member. It and the three that missed the bar hear only each other, and callers. */
+    private VolumeRecord attachBesideARebootedNode(boolean oldDisk) {
+        pool.change(new RosterChange().stopRepair(true));
+        pool.clock.runFor(5 * SECOND);
+        int rebooted = roster.nodeIds().stream()
+                .filter(node -> !members.contains(node))
+                .findFirst()
+                .orElseThrow();
+        var image = pool.storage(rebooted).disk().snapshot();
+        pool.network.isolate(away::contains);
+        assertThat(change(inventory::bar)).isEqualTo(Status.OK);
+        pool.losePower(rebooted);
+        if (oldDisk) {
+            pool.storage(rebooted).disk().restore(image);
+        }
+        var apart = new ArrayList<>(away);
+        apart.add(rebooted);
+        reachedOnlyByCallers(apart);
+        pool.start(rebooted);
+        members.subList(4, 7).forEach(pool::kill);
+        // The write brings them the bar's notice, so they compare rosters before the attach comes.
+        assertThat(submit(pool.newest(cell), Request.closingSlotAfter(pool.newest(cell), SECOND, 1)))
+                .isInstanceOf(Outcome.Answered.class);
+        pool.clock.runFor(60 * SECOND);
+        submit(pool.newest(cell), Request.of(ATTACH, 5 * SECOND));
+        return record();
     }
 
     @ParameterizedTest

@@ -26,6 +26,7 @@ import dev.tidepool.member.Limits;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.store.Table;
+import dev.tidepool.testing.KnownBug;
 import dev.tidepool.wire.Bytes;
 import java.util.Collection;
 import java.util.List;
@@ -198,6 +199,34 @@ class FullNodesTest {
     }
 
     @Test
+    void aNodeThatIsTooSmallForItsShareDoesNotFillAgain() {
+        var pool = new Pool(15, 12, 6, 1, 60);
+        for (int volume = 0; volume < 60; volume++) {
+            pool.answer(volume, Transaction.put("s" + volume % 6, 1, KEY, Bytes.wrap(new byte[7_000])));
+        }
+        pool.clock.runFor(10 * SECOND);
+        int small = pool.id(0);
+        Limits limits = pool.at(small).node().limits();
+        Gauges disk = diskFilledTo(pool, small, 100);
+        limits.measured(disk);
+        assertThat(limits.refusesGrowth()).isTrue();
+        pool.within(900 * SECOND, () -> !limits.refusesGrowth());
+
+        long shedTo = seats(pool, small);
+        for (int second = 0; second < 900 && !limits.refusesGrowth(); second++) {
+            pool.clock.runFor(SECOND);
+            limits.measured(disk);
+        }
+        pool.clock.runFor(Pool.CENSUS_LAG_NS);
+        KnownBug.expect(
+                "full-member-stops-growth",
+                "full again",
+                () -> assertThat(limits.refusesGrowth())
+                        .as("full again, with %d seats after %d", seats(pool, small), shedTo)
+                        .isFalse());
+    }
+
+    @Test
     void aFullNodeGivesSeatsOnlyToNodesWithPlentyOfRoom() {
         var pool = new Pool(13, 9, 3, 1, 60);
         int full = pool.id(0);
@@ -283,9 +312,13 @@ class FullNodesTest {
     /** Gives the nodes disks of which their rows take this share. */
     private static void fill(Pool pool, Collection<Integer> nodes, int percent) {
         for (int id : nodes) {
-            long diskBytes = (12 << 20) + 5 * (100 * pool.at(id).store().heapBytes() / percent);
-            pool.at(id).node().limits().measured(new Gauges(1L << 30, diskBytes, 1, 100));
+            pool.at(id).node().limits().measured(diskFilledTo(pool, id, percent));
         }
+    }
+
+    private static Gauges diskFilledTo(Pool pool, int node, int percent) {
+        long diskBytes = (12 << 20) + 5 * (100 * pool.at(node).store().heapBytes() / percent);
+        return new Gauges(1L << 30, diskBytes, 1, 100);
     }
 
     private static Transaction put(long epoch, int bytes) {

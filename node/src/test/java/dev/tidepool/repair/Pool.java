@@ -68,6 +68,9 @@ public final class Pool {
     /** For every node, from now on. */
     public FaultHandler faults = FaultHandler.RETHROW;
 
+    /** Added to the time of day of every node. */
+    public long clocksAheadUs;
+
     private final Map<Integer, SimStorage> storages = new HashMap<>();
     private final SplittableRandom random;
     private final List<Integer> seeds;
@@ -268,7 +271,8 @@ public final class Pool {
 
     private Running run(NodeInfo info, SimHost host, SimStorage storage, boolean folderCopied) {
         Store store = storage.open(host);
-        var config = new Node.Config(info, seeds, health, () -> host.nowNs() / 1_000, SETTINGS, folderCopied);
+        var config = new Node.Config(
+                info, seeds, health, () -> host.nowNs() / 1_000 + clocksAheadUs, SETTINGS, folderCopied);
         return new Running(
                 host,
                 store,

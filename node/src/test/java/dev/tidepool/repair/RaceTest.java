@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.antientropy.SyncRequest;
 import dev.tidepool.cell.CellState;
+import dev.tidepool.inspect.Impact;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.rpc.Priority;
+import dev.tidepool.testing.KnownBug;
 import java.util.List;
 import java.util.function.IntPredicate;
 import org.junit.jupiter.api.Test;
@@ -92,6 +94,35 @@ class RaceTest {
         Census soonAfter = censusSoonAfterRepair(pool, 11 * SECOND);
         assertThat(pool.allWholeIn(soonAfter)).isTrue();
         assertThat(soonAfter.counting()).as("still counting").isFalse();
+    }
+
+    @Test
+    void theMetricsSoonCountACellThatLosesAllItsSeats() {
+        assertThat(lostCellsSoonAfterAWipe(false)).isPositive();
+    }
+
+    @Test
+    void alsoInAStorm() {
+        long lost = lostCellsSoonAfterAWipe(true);
+        KnownBug.expect(
+                "cell-counts-lag",
+                "lost cells in the metrics",
+                () -> assertThat(lost).as("lost cells in the metrics").isPositive());
+    }
+
+    private static long lostCellsSoonAfterAWipe(boolean inAStorm) {
+        var pool = new Pool(1, 42, 6, 1, 60);
+        List<Integer> members = pool.members(0);
+        if (inAStorm) {
+            storm(pool);
+        }
+        pool.clock.runFor(SECOND);
+        members.forEach(pool::kill);
+        members.forEach(pool::startEmpty);
+        pool.clock.runFor(25 * SECOND);
+        return pool.running.values().stream()
+                .mapToLong(each -> each.node().inspection().unseatedCells().get(Impact.Count.NEEDS_RECOVERY))
+                .sum();
     }
 
     @Test

@@ -416,6 +416,37 @@ class KeyedRequestsTest {
     }
 
     @Test
+    void norIfThePromotesKeyWasFarAhead() {
+        Request promote =
+                withKey(new Action.Promote("s3", 1)).withKey(newKey(30_000_000)).forServer("s3");
+        assertThat(result(promote(promote)).record()).isEqualTo(FIRST);
+        pool.answer(0, new Action.Promote("s1", 1));
+        restart(otherMembers());
+        expectNoLaterRecord("one-fast-key-ends-servers-refusals", promote(promote));
+    }
+
+    @Test
+    void norIfTheClocksWereSetBack() {
+        pool.clocksAheadUs = 30_000_000;
+        pool.clock.runFor(5 * SECOND);
+        Request put = putOf("s3", 1, 0);
+        assertThat(result(write("v0", put)).record()).isEqualTo(FIRST);
+        pool.answer(0, new Action.Promote("s1", 1));
+        pool.clocksAheadUs = 0;
+        restart(otherMembers());
+        pool.clock.runFor(30 * SECOND);
+        expectNoLaterRecord("agent-refusal-not-kept", write("v0", put));
+    }
+
+    private static void expectNoLaterRecord(String bug, Outcome retry) {
+        if (!(retry instanceof Outcome.Unknown)) {
+            Result result = result(retry);
+            assertThat(result.verdict()).isEqualTo(Verdict.REFUSED);
+            KnownBug.expect(bug, "epoch=2", () -> assertThat(result.record()).isEqualTo(FIRST));
+        }
+    }
+
+    @Test
     void aFloodOfRefusalsPushesOutOnlyItsOwnServers() {
         Request own = putOf("s3", 1, 0);
         Request others = putOf("s2", 1, 0);

@@ -26,6 +26,7 @@ import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.RequestCount;
 import dev.tidepool.rpc.Rpc;
+import dev.tidepool.testing.KnownBug;
 import dev.tidepool.testing.SimHost;
 import dev.tidepool.topology.Site;
 import java.util.ArrayList;
@@ -215,6 +216,31 @@ class AttachGuardTest {
         assertThat(confirmed && outcome instanceof Outcome.Answered)
                 .as("confirmed, and then %s", outcome)
                 .isFalse();
+    }
+
+    /** Beyond the cut are the three seeds, and one node that keeps no servers but completes each introduction. */
+    @Test
+    void norDoNodesThatJoinedALargeClusterBeyondACut() {
+        var large = new Pool(1, 84, 7, 1, 1);
+        List<Integer> before = large.at(large.id(0)).node().roster().view().nodeIds();
+        var beyond = new ArrayList<>(List.of(large.id(0), large.id(1), large.id(2), before.get(83)));
+        int near = large.members(0).stream()
+                .filter(node -> !beyond.contains(node))
+                .findFirst()
+                .orElseThrow();
+        large.network.isolate(party -> beyond.contains(party) || !before.contains(party));
+        for (int i = 0; i < 6; i++) {
+            beyond.add(large.addNode());
+        }
+        large.clock.runFor(30 * SECOND);
+        boolean confirmed = add(large, beyond, "new");
+        Outcome outcome = large.await(done -> large.at(near).node().volumes().submit("v0", keyed(attach("new")), done));
+        KnownBug.expect(
+                "added-server-refused-across-cut",
+                "verdict=NO_SUCH_SERVER",
+                () -> assertThat(confirmed && outcome instanceof Outcome.Answered)
+                        .as("confirmed, and then %s", outcome)
+                        .isFalse());
     }
 
     @Test

@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 public final class LedRounds {
     private static final long STILL_NS = Scheduler.SECOND / 2;
 
-    /** As long as other writers give way to a promote or an attach. */
+    /** A promote or an attach may come from far away. */
     private static final long STILL_IF_URGENT_NS = 2 * Scheduler.SECOND;
 
     /** No proposer counts an older promise, since a disk may have been restored. */

@@ -26,8 +26,8 @@ final class Plan {
     private static final List<String> WRITTEN =
             List.of("volume", "primary", "secondary", "last_epoch", "last_secondary", "note");
 
-    /** The most that a JSON number holds exactly, and the clock's microseconds in the year 2255. */
-    private static final BigDecimal MAX_EPOCH = BigDecimal.valueOf(1L << 53);
+    /** Leaves room for thousands of eras above it. */
+    private static final BigDecimal MAX_EPOCH = BigDecimal.valueOf(1L << 62);
 
     private final Path file;
     private final Volumes rows = new Volumes(List.of());

@@ -5,12 +5,22 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidepool.cell.Keys;
 import dev.tidepool.cell.VolumeRecord;
+import dev.tidepool.cli.admin.Reviver;
 import dev.tidepool.recovery.Image;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class PlanTest {
+    /** Each era that begins ahead of the clocks adds the time once more. */
+    @Test
+    void aPlanOfALateEraCanBeReadBack(@TempDir Path folder) {
+        Path file = folder.resolve("plan.csv");
+        long epoch = 9_100_000_000_000_001L;
+        Plan.write(file, rows -> rows.accept(new Image("v", 1, 0, new VolumeRecord(epoch, "s1", null), Keys.NONE), ""));
+        assertThat(new Plan(file).match("v")).isEqualTo(new Reviver.Copies("s1", null, epoch));
+    }
+
     @Test
     void aPlanThatIsCutShortLeavesNoFile(@TempDir Path folder) {
         Path file = folder.resolve("plan.csv");

@@ -187,7 +187,7 @@ Each page says what is left.
 | [up-starts-removed-nodes](bugs/up-starts-removed-nodes.md) | Removed nodes that started first granted promotes |
 | [watch-misses-deletion](bugs/watch-misses-deletion.md) | A watch followed the next volume of its name |
 
-### Fixed (179)
+### Fixed (180)
 
 | page | bug |
 | --- | --- |
@@ -315,6 +315,7 @@ Each page says what is left.
 | [restore-hides-stand-in](bugs/restore-hides-stand-in.md) | `restore` gave a volume a stand-in, and did not say so |
 | [restore-keeps-older-unbar](bugs/restore-keeps-older-unbar.md) | `restore` and `recover` dropped a backup's bars and revocations |
 | [restore-keeps-stand-in-unsaid](bugs/restore-keeps-stand-in-unsaid.md) | `restore` brought back a stand-in and did not say so |
+| [restore-refuses-its-own-plan](bugs/restore-refuses-its-own-plan.md) | `restore` refused a plan that it had written |
 | [restore-rerun-omits-no-copy](bugs/restore-rerun-omits-no-copy.md) | A second `restore` did not say which volumes have no copy |
 | [restore-skips-half-deleted](bugs/restore-skips-half-deleted.md) | `restore` and `create` said that a deleted volume exists |
 | [restore-skips-plan-rows](bugs/restore-skips-plan-rows.md) | `restore` skipped rows of its plan, and exited 0 |

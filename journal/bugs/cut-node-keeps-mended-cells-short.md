@@ -1,6 +1,6 @@
 # Beside a partly cut-off node, `status` went on calling mended cells short
 
-**Found by** a model that tested the fixes to the transport and repair. Release 0.5.0 has it too.
+**Found by** a model that tested the fixes to the transport and repair. Release 0.5.0 has it too. The case that was found is fixed, but counts can still be off during such cuts.
 
 **How it showed.** Of 16 real nodes, one reached only three others, and then another died. No volume had the dead node after 35 s.
 At 130 s `status` still said that 30 cells were short, and counted 1,633 cells of 1,564. No data was at risk.
@@ -17,6 +17,7 @@ Only decided states come back, which are true whoever brings them. On real nodes
 
 **What is left.** A node with so few links is taken for dead now and then, and comes back. Its cells count as short meanwhile, and are swapped away and back: 1,893 swaps in that run, against 662 without the cut.
 In the simulator it also takes itself for cut off for some seconds, and its share of the cells is then in no count. A row that looks whole, and whose swap it missed after catching up, stays until the next catching up or the scrub.
+With 40% of the links cut at random, real nodes counted right 40 s after the death, but had 12 cells too many and 12 short at 70 s. They were right 15 s after the heal. The cause of those 12 was not found.
 
-**Test.** `RaceTest.aNodeThatReachesFewOthersHearsOfTheSwapsThatItMissed`, whose four seeds all fail without the fix.
+**Test.** `RaceTest.aNodeThatReachesFewOthersHearsOfTheSwapsThatItMissed`, whose four seeds all fail without the fix. `amidManyCutsTheCensusHasEachCellOnce` is an expected failure, for the cells that are in no count.
 The relay also ended a stalled move and an outdated row that two other tests need to last. So `HalfMove` and one case of `CoverageTest` now drop relayed questions along with their cut.

@@ -11,7 +11,9 @@ import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.testing.KnownBug;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.function.IntPredicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -153,6 +155,33 @@ class RaceTest {
         pool.within(30 * SECOND, pool::whole);
         pool.within(
                 30 * SECOND, () -> pool.routes.stream().noneMatch(route -> hasOutdatedSeat(pool, cut, route.cell())));
+    }
+
+    @Test
+    void amidManyCutsTheCensusHasEachCellOnce() {
+        var pool = new Pool(1, 16, 4, 1, 1_500);
+        var random = new SplittableRandom(1);
+        for (int i = 2; i < 16; i++) {
+            for (int j = 2; j < i; j++) {
+                List<Integer> pair = List.of(pool.id(i), pool.id(j));
+                if (random.nextDouble() < 0.4) {
+                    pool.network.cut(from -> from == pair.get(0), to -> to == pair.get(1));
+                    pool.network.cut(from -> from == pair.get(1), to -> to == pair.get(0));
+                }
+            }
+        }
+        pool.clock.runFor(8 * SECOND);
+        pool.kill(pool.id(2));
+        pool.clock.runFor(20 * SECOND);
+        var counted = new ArrayList<Long>();
+        for (int second = 0; second < 100; second++) {
+            pool.clock.runFor(SECOND);
+            counted.add(pool.census().cellsWithAtMost(7));
+        }
+        KnownBug.expect(
+                "cut-node-keeps-mended-cells-short",
+                "cells counted",
+                () -> assertThat(counted).as("cells counted").containsOnly((long) pool.cells()));
     }
 
     @Test

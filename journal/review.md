@@ -155,14 +155,17 @@ A model that wrote none of the fixes read each change that they made to an exist
 | `AttachGuardTest` | The cut that showed the bug was gone | It is back. That addition is no longer confirmed, which is the fix |
 | `AddressBookTest` | It waited for any list with the right address | A later fix made it exact again |
 
-The others are as strict. `BarTest` required `unknown` with one silent node, which was the bug itself; `MissedBarTest` checks what that protected.
+`BarTest` required `unknown` with one silent node, which was [a bug itself](bugs/silent-node-blocks-bar.md). `MissedBarTest` checks what that protected, and one case no longer holds:
+with three silent nodes and one old disk, a barred server gets a copy after a confirmed bar. That is an expected failure. We first took the replacement to be as strict.
+
+The others are as strict. `HalfMove` and `CoverageTest` also cut the new relay, which keeps their scenes. `UnclaimedCellsTest` had stopped the wrong server.
 `FolderOriginTest` now asks what a start asks. The rewritten planted bug is still caught. Each new expected failure fails for its own reason.
 
 **Methods newly open to credentials.** Their handlers were read, and only the first finding was run.
 
 | method | what a server can do beyond its own volumes |
 | --- | --- |
-| `bar.relay` | [Fill a node's memory](bugs/bar-relay-keeps-long-names.md). With 4,096 names it also clears what others relayed, which delays an attach across a cut |
+| `bar.relay` | It could [fill a node's memory](bugs/bar-relay-keeps-long-names.md), which is fixed. With 4,096 names it still clears what others relayed, which delays an attach across a cut |
 | `key.refusal` | Push others' notes out of a full table. Their retries are then `forgotten` |
 | `led.*` | Outbid a proposer whose ballot has stood still for 0.5 s, or 2 s if urgent. So can a reader. Neither chooses the value |
 | `catalog.carry` | Make a node read 8 shards in 2 s |

@@ -13,4 +13,6 @@ A member leads only in a slot that has a vote, and whose promise has stood for h
 
 **Cost.** Three new methods, which every credential may call. Such a read takes over half a second. It still fails while a sync takes about a second, while nodes sign with different keys in a rotation, or if the leader vetoes the value for a bar.
 
+**Still open.** A reader at a round trip of over half a second [gets no answer](far-reader-outlives-ticket.md). The fix also lets a reader that breaks the protocol [hold off a writer](hoarded-tickets-hold-off-writer.md).
+
 **Test.** `SoundCallersTest.readerThatWouldNeedABallotIsAnsweredWithNoWordBetweenNodes`, and `LedRoundTest` for readers that race or lie.

@@ -1,6 +1,7 @@
 package dev.tidepool.access;
 
 import static dev.tidepool.access.Guarded.batchOf;
+import static dev.tidepool.env.Scheduler.MS;
 import static dev.tidepool.env.Scheduler.SECOND;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -24,6 +25,8 @@ import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.Priority;
+import dev.tidepool.testing.KnownBug;
+import dev.tidepool.wire.Bytes;
 import dev.tidepool.wire.Writable;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -41,6 +44,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LedRoundTest {
     private static final Batch OLDER = batchOf(new Action.Attach("s0", 1, "s2"));
     private static final Batch NEWER = batchOf(new Action.Attach("s0", 1, "s3"));
+    private static final Action PUT = Transaction.put("s0", 1, Bytes.utf8("k"), Bytes.utf8("v"));
 
     private final Guarded cluster = new Guarded(1);
     private final List<Integer> members = cluster.members;
@@ -129,6 +133,67 @@ class LedRoundTest {
                 outcome -> records.add(((Outcome.Answered) outcome).result().record()));
         assertThat(records)
                 .containsExactly(cluster.server("s0").answer(Transaction.READ).record());
+    }
+
+    @Test
+    void aReaderAtARoundTripOf490MsIsAnswered() {
+        assertThat(readFrom(490 * MS)).isInstanceOf(Outcome.Answered.class);
+    }
+
+    /** Two round trips no longer fit into the life of a ticket. */
+    @Test
+    void andOneAt510Ms() {
+        Outcome outcome = readFrom(510 * MS);
+        KnownBug.expect(
+                "far-reader-outlives-ticket",
+                "NO_MAJORITY",
+                () -> assertThat(outcome).isInstanceOf(Outcome.Answered.class));
+    }
+
+    @Test
+    void hoardedTicketsHoldOffNoPromote() {
+        assertThat(besideHoardedTickets("s1", new Action.Promote("s1", 1))).isInstanceOf(Outcome.Answered.class);
+    }
+
+    @Test
+    void norAWriter() {
+        Outcome outcome = besideHoardedTickets("s0", PUT);
+        KnownBug.expect(
+                "hoarded-tickets-hold-off-writer",
+                "NO_MAJORITY",
+                () -> assertThat(outcome).isInstanceOf(Outcome.Answered.class));
+    }
+
+    private Outcome readFrom(long roundTripNs) {
+        vote(members.subList(0, 3), new Ballot(5, 2), OLDER);
+        vote(members.subList(3, 4), new Ballot(6, 2), OLDER);
+        cluster.plant(members, Consensus.PREPARE, new Prepare(cluster.cell, 0, new Ballot(9, 2), 1, null, null));
+        cluster.pool.network.distance(reader.id, roundTripNs / 2);
+        return reader.run("v0", Request.of(Transaction.READ, 30 * SECOND));
+    }
+
+    /**
+     * The reader shows each ticket only to the leader, so the next is a round higher. Later it shows them to the others,
+     * which are all that the server reaches. A writer's round is its wait in ms, so the first 200 would be too low.
+     */
+    private Outcome besideHoardedTickets(String name, Action action) {
+        vote(members.subList(0, 3), new Ballot(5, 2), batchOf(PUT));
+        var hoard = new ArrayList<Ticket>();
+        while (hoard.size() < 250) {
+            Ticket ticket = requireNonNull(ticketWithin(SECOND));
+            assertThat(ask(leader, LedRound.PROMISE, ticket, SECOND)).isNotNull();
+            hoard.add(ticket);
+            cluster.pool.clock.runFor(SECOND);
+        }
+        long delayNs = 0;
+        for (Ticket ticket : hoard.subList(200, 250)) {
+            cluster.pool.clock.after(
+                    delayNs, () -> reader.rpc.tell(members, LedRound.PROMISE, Priority.CLIENT, ticket));
+            delayNs += 4 * MS;
+        }
+        Guarded.Party server = cluster.server(name);
+        server.reachOnly(members.subList(1, 7));
+        return server.run("v0", Request.of(action, 200 * MS));
     }
 
     private void vote(List<Integer> voters, Ballot ballot, Batch value) {

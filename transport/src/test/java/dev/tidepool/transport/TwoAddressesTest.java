@@ -1,12 +1,14 @@
 package dev.tidepool.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.PathProbe;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
+import dev.tidepool.wire.Bytes;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -43,6 +45,7 @@ class TwoAddressesTest {
     private SocketAddress client;
     private Rpc rpc;
     private int dead;
+    private int mostBytesAtDead;
     private int source;
     private int lost;
 
@@ -111,9 +114,52 @@ class TwoAddressesTest {
         assertThat(lost).isEqualTo(3);
     }
 
+    @Test
+    void aLargeRequestLeavesAnAddressThatDropsEverything() throws Exception {
+        assertThat(isLargeRequestAnsweredOnceAddressInUsePasses(0)).isTrue();
+    }
+
+    @Test
+    void andOneThatDropsOnlyLargePackets() throws Exception {
+        assumeTrue(
+                isLargeRequestAnsweredOnceAddressInUsePasses(1_000),
+                "known bug one-address-drops-large-packets: no large request took the sound address");
+    }
+
+    /** Large and small requests take turns, a second apart. Every small one must be answered. */
+    private boolean isLargeRequestAnsweredOnceAddressInUsePasses(int mostBytes) throws Exception {
+        dead = 1;
+        askOnce();
+        relayUntil(() -> lost == 1 && answers.tryAcquire());
+        dead = 0;
+        mostBytesAtDead = mostBytes;
+        var large = new Semaphore(0);
+        for (int i = 0; i < 20 && large.availablePermits() == 0; i++) {
+            int lostBefore = lost;
+            nowNs.addAndGet(Scheduler.SECOND);
+            ask(new PathProbe.Echo(Bytes.wrap(new byte[1_500])), large);
+            relayUntil(() -> large.availablePermits() > 0 || lost > lostBefore);
+            nowNs.addAndGet(Scheduler.SECOND);
+            awaitSmallAnswer();
+            // This one comes after the echoes of the trials.
+            awaitSmallAnswer();
+        }
+        return large.availablePermits() > 0;
+    }
+
+    private void awaitSmallAnswer() throws Exception {
+        var answered = new Semaphore(0);
+        ask(PathProbe.Echo.EMPTY, answered);
+        relayUntil(answered::tryAcquire);
+    }
+
     private void askOnce() {
-        loop.runAndWait(() -> rpc.open(PathProbe.ECHO, Priority.CLIENT, (node, echo) -> answers.release())
-                .send(List.of(NODE), PathProbe.Echo.EMPTY));
+        ask(PathProbe.Echo.EMPTY, answers);
+    }
+
+    private void ask(PathProbe.Echo request, Semaphore answered) {
+        loop.runAndWait(() -> rpc.open(PathProbe.ECHO, Priority.CLIENT, (node, echo) -> answered.release())
+                .send(List.of(NODE), request));
     }
 
     /** Then waits for the loop to finish the packet that it is reading. */
@@ -123,7 +169,7 @@ class TwoAddressesTest {
                 if (ports[i].receive(packet.clear()) == null) {
                     continue;
                 }
-                if (i == dead) {
+                if (i == dead && packet.position() > mostBytesAtDead) {
                     lost++;
                 } else {
                     toNode.write(packet.flip());

@@ -161,13 +161,13 @@ with three silent nodes and one old disk, a barred server gets a copy after a co
 The others are as strict. `HalfMove` and `CoverageTest` also cut the new relay, which keeps their scenes. `UnclaimedCellsTest` had stopped the wrong server.
 `FolderOriginTest` now asks what a start asks. The rewritten planted bug is still caught. Each new expected failure fails for its own reason.
 
-**Methods newly open to credentials.** Their handlers were read, and only the first finding was run.
+**Methods newly open to credentials.** Their handlers were read. Only the findings with a link have a test.
 
 | method | what a server can do beyond its own volumes |
 | --- | --- |
 | `bar.relay` | It could [fill a node's memory](bugs/bar-relay-keeps-long-names.md), which is fixed. With 4,096 names it still clears what others relayed, which delays an attach across a cut |
 | `key.refusal` | Push others' notes out of a full table. Their retries are then `forgotten` |
-| `led.*` | Outbid a proposer whose ballot has stood still for 0.5 s, or 2 s if urgent. So can a reader. Neither chooses the value |
+| `led.*` | [Hold off a writer](bugs/hoarded-tickets-hold-off-writer.md) with hoarded tickets, which this reading missed. So can a reader. Neither chooses the value |
 | `catalog.carry` | Make a node read 8 shards in 2 s |
 | `key.mark` | Nothing. In its own it can [use up the marks](bugs/key-marks-run-out.md), an operator's too |
 | `claim`, `receipt.dated`, `roster.deny-server` | Read |

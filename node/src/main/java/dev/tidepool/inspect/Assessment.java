@@ -24,6 +24,9 @@ import java.util.TreeMap;
 
 /** Judges one node's cells in one {@link Scenario}, a cell at a time. */
 final class Assessment {
+    /** Bounds the memory and the look-ups of one scan. Harm beyond it is counted unasked. */
+    private static final int MOST_HARMED = 4096;
+
     final Impact impact = new Impact();
 
     /** The cells that are left to a {@link Recheck}, by what they seem to need. */
@@ -34,6 +37,9 @@ final class Assessment {
 
     /** The volumes that the stop would harm by this member's row, and that it may not have counted so. */
     final List<Long> endangered = new ArrayList<>();
+
+    /** The unused cells that the stop would harm, which this member counts unless another cell has won their name. */
+    final List<CellState> harmed = new ArrayList<>();
 
     private final int self;
     private final RosterView roster;
@@ -77,6 +83,8 @@ final class Assessment {
         if (!now.commits()) {
             doubtful.computeIfAbsent(now.prognosis(), first -> new ArrayList<>())
                     .add(state.cell());
+        } else if (harms(state) && !state.wasUsed() && harmed.size() < MOST_HARMED) {
+            harmed.add(state);
         } else {
             count(state);
         }

@@ -44,6 +44,7 @@ final class Recheck {
     private final CellDriver driver;
     private final Assessment assessment;
     private final Map<Prognosis, Integer> confirmed = new EnumMap<>(Prognosis.class);
+    private int confirmedHarm;
 
     Recheck(
             Replicas replicas,
@@ -67,7 +68,32 @@ final class Recheck {
                 List.copyOf(assessment.doubtful.keySet()),
                 1,
                 (seeming, next) -> check(seeming, 0, next),
-                () -> countHalfDeleted(() -> missed.count(done)));
+                () -> countHarmed(0, () -> countHalfDeleted(() -> missed.count(done))));
+    }
+
+    private void countHarmed(int from, Runnable done) {
+        List<CellState> rest = assessment.harmed.subList(from, assessment.harmed.size());
+        if (rest.isEmpty() || confirmedHarm >= MOST_CONFIRMED) {
+            rest.forEach(assessment::count);
+            done.run();
+            return;
+        }
+        List<CellState> batch = rest.subList(0, Math.min(rest.size(), CELLS_AT_ONCE));
+        BoundedWork.over(
+                batch, CELLS_AT_ONCE, this::countUnlessUnclaimed, () -> countHarmed(from + batch.size(), done));
+    }
+
+    /** Neither silence nor a missing entry clears a cell: a recovered shard may lack the names of living volumes. */
+    private void countUnlessUnclaimed(CellState state, Runnable done) {
+        catalog.lookUp(List.of(state.name()), true, Priority.BACKGROUND, Scheduler.SECOND, reply -> {
+            Entries entries = reply.answer();
+            Location listed = entries == null ? null : entries.first().location();
+            if (listed == null || listed.cell() == state.cell()) {
+                confirmedHarm++;
+                assessment.count(state);
+            }
+            done.run();
+        });
     }
 
     /** A deletion that stopped halfway leaves its name in the catalog's total, where it would pass for a missed volume. */

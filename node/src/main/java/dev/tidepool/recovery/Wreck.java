@@ -105,7 +105,7 @@ public final class Wreck {
      */
     boolean wasUsed() {
         CellState state = likeliest();
-        return state != null && state.slot() > state.generation();
+        return state != null && state.wasUsed();
     }
 
     /**

@@ -2,6 +2,7 @@ package dev.tidepool.inspect;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidepool.cell.Batch;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.cell.VolumeRecord;
@@ -11,13 +12,17 @@ import dev.tidepool.consensus.Offer;
 import dev.tidepool.node.Node;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.roster.RosterChange;
+import dev.tidepool.testing.KnownBug;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** The operator reaches no member of the only volume, and a cell that a killed creator left makes up the total. */
+/** A cell that a killed creator left must neither make up for a volume that was missed, nor pass for one in trouble. */
 class UnclaimedCellsTest {
     private static final long UNCLAIMED = 4711;
+    private static final int CATALOG_LOOK_UP = 40;
 
     private final Pool pool = new Pool(1, 63, 21, 3, 1);
     private final List<Integer> hidden = pool.members(0);
@@ -71,19 +76,87 @@ class UnclaimedCellsTest {
                 .isEqualTo(1);
     }
 
+    @Test
+    void oneThatLostItsNameIsNoVolumeInTrouble() {
+        leaveAnUnclaimedCell("v0", new VolumeRecord(1, "s5", null));
+        Forecast forecast = forecast("server:s5");
+        assertThat(forecast.examples()).isEmpty();
+        assertThat(forecast.volumes()).isEqualTo(1);
+        assertThat(forecast.safe()).isTrue();
+    }
+
+    @Test
+    void butASilentCatalogDoesNotShowThat() {
+        leaveAnUnclaimedCell("v0", new VolumeRecord(1, "s5", null));
+        pool.network.cutMethod(CATALOG_LOOK_UP);
+        assertOneLosesAllCopies(forecast("server:s5"));
+    }
+
+    @Test
+    void oneThatWasUsedCountsWhateverTheCatalogSays() {
+        install(seats ->
+                Batch.TAKEOVER.applyTo(CellState.first(UNCLAIMED, seats, "v0", new VolumeRecord(1, "s5", null))));
+        assertOneLosesAllCopies(forecast("server:s5"));
+    }
+
+    @Test
+    void oneWhoseNameHasNoEntryIsNoVolumeInTrouble() {
+        leaveAnUnclaimedCell("w", new VolumeRecord(1, "s5", null));
+        Forecast forecast = forecast("server:s5");
+        KnownBug.expect(
+                "unclaimed-cells-make-what-if-unsafe",
+                "[\"w\"]",
+                () -> assertThat(forecast.examples()).isEmpty());
+    }
+
+    @Test
+    void theCellThatWonTheNameStillCounts() {
+        leaveAnUnclaimedCell("v0", new VolumeRecord(1, "s0", null));
+        assertOneLosesAllCopies(forecast("server:s0", "server:s3"));
+    }
+
+    @Test
+    void soDoMoreVolumesThanAreLookedUp() {
+        var many = new Pool(1, 7, 3, 1, 1_500);
+        Node node = many.at(many.id(0)).node();
+        var inspector = new Inspector(many.client, node.roster().view(), node.volumes());
+        List<Scope> stopping = List.of(Scope.parse("server:s0"), Scope.parse("server:s1"), Scope.parse("server:s2"));
+        Sighting seen = many.await(done -> inspector.survey(stopping, done));
+        assertThat(seen.impact().get(Impact.Count.LOSE_ALL_COPIES)).isEqualTo(1_500);
+    }
+
+    private static void assertOneLosesAllCopies(Forecast forecast) {
+        assertThat(forecast.safe()).isFalse();
+        assertThat(forecast.loseAllCopies()).isEqualTo(1);
+    }
+
+    private Forecast forecast(String... scopes) {
+        List<Scope> stopping = Stream.of(scopes).map(Scope::parse).toList();
+        Sighting seen = pool.await(done -> operator.survey(stopping, done));
+        return Forecast.of(stopping, Roll.of(seed.roster().view()), seen);
+    }
+
     private void hideTheVolume() {
         leaveAnUnclaimedCell();
         pool.network.cut(party -> party == -1, hidden::contains);
     }
 
     private void leaveAnUnclaimedCell() {
+        leaveAnUnclaimedCell("w", new VolumeRecord(1, "s5", "s6"));
+    }
+
+    private void leaveAnUnclaimedCell(String name, VolumeRecord record) {
+        install(seats -> CellState.first(UNCLAIMED, seats, name, record));
+    }
+
+    private void install(Function<List<Seat>, CellState> state) {
         List<Integer> nodes = others.subList(0, Seat.PER_CELL);
         var offer = new Offer(List.of(UNCLAIMED), List.of());
         List<Seat> seats = nodes.stream()
                 .map(node ->
                         pool.ask(node, Consensus.OFFER, offer).seats().get(0).orElseThrow())
                 .toList();
-        var install = new Install(List.of(CellState.first(UNCLAIMED, seats, "w", new VolumeRecord(1, "s5", "s6"))));
+        var install = new Install(List.of(state.apply(seats)));
         nodes.forEach(node -> pool.ask(node, Consensus.INSTALL, install));
     }
 }

@@ -107,6 +107,11 @@ public record CellState(
         return name.startsWith(SYSTEM_PREFIX);
     }
 
+    /** Whether anything but a change of members has been decided. */
+    public boolean wasUsed() {
+        return slot() > generation();
+    }
+
     public int maxKeyBytes() {
         return isSystem() ? MAX_SYSTEM_KEY_BYTES : MAX_VOLUME_KEY_BYTES;
     }

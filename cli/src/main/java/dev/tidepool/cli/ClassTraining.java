@@ -52,7 +52,7 @@ public final class ClassTraining {
             Tidepool.run(nowhere, nowhere, command, "--help");
         }
         Path topology = folder.resolve("nodes.csv");
-        Node.write(topology, List.of(new Node("node", "zone", "rack", "machine", freeAddress())));
+        Node.write(topology, List.of(new Node("node", "z", "r", "m", freeAddress())));
         List<Node> nodes = Topology.readAddressed(topology);
         Path clusterFile = folder.resolve("cluster");
         ClusterFile cluster = ClusterFile.generate(1, false, Topology.seedsOf(nodes));

@@ -204,6 +204,45 @@ class MissedBarTest {
         assertThat(roster.nodeIds()).allMatch(this::shutsOut);
     }
 
+    /** As by the command of 0.5.0, which only counts. */
+    @Test
+    void norDoesOneThatCountsUpFromAFastClocksBar() {
+        pool.change(new RosterChange().barServer("s3", true).madeAt(1L << 50));
+        pool.network.isolate(party -> party == -9 || away.contains(party));
+        SimHost host = pool.network.start(-9);
+        new RosterEditor(new Rpc(host, host, new SplittableRandom(2)), away, node -> {})
+                .apply(new RosterChange().barServer("s3", false), problem -> {});
+        pool.clock.runFor(5 * SECOND);
+        host.kill();
+        assertThat(away).noneMatch(this::shutsOut);
+        assertThat(change(inventory::bar)).isEqualTo(Status.OK);
+        pool.network.heal();
+        pool.clock.runFor(30 * SECOND);
+        assertThat(roster.nodeIds()).allMatch(this::shutsOut);
+    }
+
+    /** Its node stalls at one moment after another, for longer than the caller waits. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4, 6, 8, 10, 12, 14, 16, 20, 24, 28})
+    void norDoesOneThatTimedOutAndRunsOn(int stallAfterMs) {
+        assertThat(change(inventory::bar)).isEqualTo(Status.OK);
+        SimHost host = pool.network.start(-9);
+        var gateway = new Inventory(
+                new Rpc(host, host, new SplittableRandom(1)),
+                new ShardMap(roster, null),
+                roster::nodes,
+                away,
+                node -> {});
+        gateway.within(SECOND, then -> gateway.unbar("s3", then), ended -> {});
+        pool.clock.runFor(stallAfterMs * MS);
+        host.pause();
+        pool.clock.runFor(2 * SECOND);
+        assertThat(change(inventory::bar)).isEqualTo(Status.OK);
+        host.resume();
+        pool.clock.runFor(30 * SECOND);
+        assertThat(roster.nodeIds()).allMatch(this::shutsOut);
+    }
+
     /** The cut comes before the unbar, or as soon as four nodes know which version it will take. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})

@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
 /** Lists volumes and storage servers, and bars and removes servers, for any party. Each callback runs once, later. */
@@ -65,7 +64,7 @@ public final class Inventory {
         fetch(timeoutNs, fetched -> done.accept(fetched ? ServerPage.of(roster(), after) : ServerPage.UNANSWERED));
     }
 
-    /** Gives a bar, unbar or removal a deadline. It begins only if a node answers in time, and once begun it runs on. */
+    /** Gives a bar, unbar or removal a deadline. It begins only if a node answers in time, and once it has written it runs on. */
     public void within(long timeoutNs, Consumer<Consumer<ServerChange>> change, Consumer<ServerChange> done) {
         long deadlineNs = rpc.scheduler().nowNs() + timeoutNs;
         fetch(timeoutNs, fetched -> {
@@ -97,25 +96,35 @@ public final class Inventory {
 
     /** Also gives the server back the volumes that its stand-in has. */
     public void unbar(String server, Consumer<ServerChange> done) {
-        LongConsumer unbar = version -> change(
-                new RosterChange().barServer(server, false).madeAt(version),
-                done,
-                unreached -> evict(
-                        Names.standInFor(server),
-                        server,
-                        !unreached.isEmpty() && unexcused(unreached).isEmpty(),
-                        unreached,
-                        report -> done.accept(unbarred(server, unexcused(unreached), report))));
+        Consumer<RosterChange> unbar = lifting -> change(lifting, done, unreached -> {
+            if (roster().barred(server)) {
+                done.accept(ServerChange.of(
+                        ServerChange.Status.UNKNOWN, server + " was barred again while this ran, and stays so"));
+                return;
+            }
+            evict(
+                    Names.standInFor(server),
+                    server,
+                    !unreached.isEmpty() && unexcused(unreached).isEmpty(),
+                    unreached,
+                    report -> done.accept(unbarred(server, unexcused(unreached), report)));
+        });
         ifKnown(server, done, () -> announceUnbar(server, done, unbar), () -> done.accept(noSuchServer(server)));
     }
 
     /** An unbar may end on nodes that a later bar cannot hear. That bar must know which version to beat, whatever the clocks. */
-    private void announceUnbar(String server, Consumer<ServerChange> failed, LongConsumer then) {
+    private void announceUnbar(String server, Consumer<ServerChange> failed, Consumer<RosterChange> then) {
         long version = nextVersion(server);
-        if (roster().protocol() < Protocol.V4) {
-            then.accept(version); // A bar then succeeds only if it reaches every node.
+        if (failed instanceof Deadline<?> deadline && deadline.leftNs() == 0) {
+            failed.accept(ServerChange.LATE); // Its caller has gone, and may have barred the server since.
+        } else if (roster().protocol() < Protocol.V4) {
+            // A bar then succeeds only if it reaches every node.
+            then.accept(new RosterChange().barServer(server, false));
         } else {
-            change(new RosterChange().announceUnbar(server, version), failed, unreached -> then.accept(version));
+            change(
+                    new RosterChange().announceUnbar(server, version),
+                    failed,
+                    unreached -> then.accept(new RosterChange().unbarAt(server, version)));
         }
     }
 

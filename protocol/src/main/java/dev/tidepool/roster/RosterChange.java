@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What an operator wants changed. Bad names are refused at once, with {@link IllegalArgumentException}. */
 public final class RosterChange {
+    /** Changes that let a server back in may only count up, and silent nodes may hold some that failed. */
+    private static final long LEAD_OVER_COUNTERS = 1_024;
+
     private static final int MAX_SETTING_BYTES = 1_024;
 
     /** Left for later revocations, however wrong a clock is. */
@@ -99,6 +102,14 @@ public final class RosterChange {
     /** A bar outlasts {@link #addServer}, so that loading an old list of servers does not lift it. */
     public RosterChange barServer(String name, boolean barred) {
         return enforce(RosterView.barSetting(Names.check("server", name)), Boolean.toString(barred));
+    }
+
+    /** With just that version, so that it lifts no bar that came after it was announced. */
+    public RosterChange unbarAt(String server, long version) {
+        String name = RosterView.barSetting(server);
+        enforced.add(Kind.SETTING.key(name));
+        adopted.add(new Entry(Kind.SETTING.key(name), version, Kind.encode(new Setting(name, "false"))));
+        return this;
     }
 
     public RosterChange announceUnbar(String server, long version) {
@@ -220,8 +231,9 @@ public final class RosterChange {
     List<Entry> entries(RosterView view) {
         var entries = new TreeMap<Long, Entry>();
         BiConsumer<Long, Writable> put = (key, value) -> {
-            long version =
-                    Math.max(view.ledger.version(key) + 1, enforced.contains(key) && !mixed(view) ? leastVersion : 0);
+            long held = view.ledger.version(key);
+            boolean timed = leastVersion > 0 && enforced.contains(key) && !mixed(view);
+            long version = timed ? Math.max(held + LEAD_OVER_COUNTERS, leastVersion) : held + 1;
             entries.put(key, new Entry(key, version, Kind.encode(value)));
         };
         for (NodeInfo node : nodes) {

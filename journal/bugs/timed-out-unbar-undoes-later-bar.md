@@ -1,0 +1,15 @@
+# An `unbar` that had timed out ran on, and undid a later `bar`
+
+**Found by** a model that tested [the fix for fast clocks](earlier-unbar-beats-later-bar.md).
+
+**How it showed.** An `unbar` over HTTP got a 504, and its node stalled. A `bar` then exited with 0. When the node went on, the server was let in, and became a volume's only copy.
+
+**Cause.** The `unbar` chose its version after the stall, and outbid whatever it met.
+
+**Fix.** It chooses none after its deadline, and writes just the one that it announced. If it meets a later bar, it ends as unknown.
+
+**What is left.** Until the upgrade is finished, an `unbar` that stalls between that check and its write still outbids a later bar.
+
+**Cost.** An `unbar` that meets an earlier, failed bar from a fast clock must be run twice.
+
+**Test.** `MissedBarTest.norDoesOneThatTimedOutAndRunsOn`.

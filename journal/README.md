@@ -154,7 +154,7 @@ Each page says what was tried.
 | [stolen-credential-lives-on](bugs/stolen-credential-lives-on.md) | Expiry does not always end a stolen credential |
 | [unexplained-on-the-fleet](bugs/unexplained-on-the-fleet.md) | Three results on the fleet were never explained |
 
-### Fixed in part (30)
+### Fixed in part (31)
 
 Each page says what is left.
 
@@ -186,12 +186,13 @@ Each page says what is left.
 | [slow-machine-stalls-renewal](bugs/slow-machine-stalls-renewal.md) | A zone's renewal did not end beside one slow machine |
 | [slow-node-stays-swamped](bugs/slow-node-stays-swamped.md) | A slow node that quorums need stayed swamped |
 | [small-faults](bugs/small-faults.md) | Six small mismatches between the API and its manual |
+| [timed-out-unbar-undoes-later-bar](bugs/timed-out-unbar-undoes-later-bar.md) | An `unbar` that had timed out ran on, and undid a later `bar` |
 | [unclaimed-cells-make-what-if-unsafe](bugs/unclaimed-cells-make-what-if-unsafe.md) | After an interrupted `restore`, `what-if` called a harmless stop unsafe |
 | [unreadable-state-blocks-recovery](bugs/unreadable-state-blocks-recovery.md) | One state that throws stopped every recovery |
 | [up-starts-removed-nodes](bugs/up-starts-removed-nodes.md) | Removed nodes that started first granted promotes |
 | [watch-misses-deletion](bugs/watch-misses-deletion.md) | A watch followed the next volume of its name |
 
-### Fixed (180)
+### Fixed (181)
 
 | page | bug |
 | --- | --- |
@@ -222,6 +223,7 @@ Each page says what is left.
 | [chroot-refuses-good-folder](bugs/chroot-refuses-good-folder.md) | In a chroot, a node refused its good folder |
 | [clean-up-defeats-other-creations](bugs/clean-up-defeats-other-creations.md) | The clean-up of lost cells defeated the creation of other volumes |
 | [cleaner-deletes-store-id](bugs/cleaner-deletes-store-id.md) | A cleaner deleted `store.id`, and the next start voided the log |
+| [counted-lift-ties-later-bar](bugs/counted-lift-ties-later-bar.md) | After one change from a fast clock, a failed lift undid a later bar or removal |
 | [crash-loop-voids-oldest-seats](bugs/crash-loop-voids-oldest-seats.md) | 257 unclean starts voided the seats of a log from before 0.4.0 |
 | [create-ignores-timeout](bugs/create-ignores-timeout.md) | `create` and `bar` ignored their timeouts |
 | [created-but-not-found](bugs/created-but-not-found.md) | A late claim named nodes that had been removed |

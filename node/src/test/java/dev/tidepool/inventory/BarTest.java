@@ -230,20 +230,22 @@ class BarTest {
     /** They have no seat, but could get seats and be each other's peers before gossip reaches them. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aBarThatMissedFourNodesSucceedsOnlyOnceOneIsBackOrRemoved(boolean removed) {
+    void aBarThatMissedFourNodesSucceedsOnlyOnceTwoAreBackOrRemoved(boolean removed) {
         List<Integer> away = fourOutsiders();
         pool.network.isolate(away::contains);
         pool.clock.runFor(60 * SECOND);
-        assertThat(bar("s3")).isEqualTo(Status.UNKNOWN);
-        if (removed) {
-            pool.kill(away.get(0));
-            pool.change(new RosterChange()
-                    .setRole(requireNonNull(roster.node(away.get(0))).name(), NodeRole.REMOVED));
-        } else {
-            pool.network.heal();
-            pool.network.isolate(away.subList(1, 4)::contains);
+        for (int next = 0; next < 2; next++) {
+            assertThat(bar("s3")).isEqualTo(Status.UNKNOWN);
+            if (removed) {
+                pool.kill(away.get(next));
+                pool.change(new RosterChange()
+                        .setRole(requireNonNull(roster.node(away.get(next))).name(), NodeRole.REMOVED));
+            } else {
+                pool.network.heal();
+                pool.network.isolate(away.subList(next + 1, 4)::contains);
+            }
+            pool.clock.runFor(10 * SECOND);
         }
-        pool.clock.runFor(10 * SECOND);
         assertThat(bar("s3")).isEqualTo(Status.OK);
     }
 

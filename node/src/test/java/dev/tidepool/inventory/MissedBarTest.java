@@ -56,8 +56,9 @@ class MissedBarTest {
     private final List<Integer> away = members.subList(0, 3);
     private final int informed = members.get(3);
     private final RosterView roster = pool.at(informed).node().roster().view();
-    private final Inventory inventory =
-            new Inventory(pool.client, new ShardMap(roster, null), roster::nodes, roster.nodeIds(), node -> {});
+    private final Inventory inventory = new Inventory(
+                    pool.client, new ShardMap(roster, null), roster::nodes, roster.nodeIds(), node -> {})
+            .allowingForNoOldDisk();
 
     /** After 100 writes the notice's receipt is gone. */
     @ParameterizedTest
@@ -300,20 +301,26 @@ class MissedBarTest {
 
     @Test
     void threeNodesThatMissedItAndARebootedOneGiveTheServerNoCopy() {
-        assertThat(attachBesideARebootedNode(false)).isEqualTo(FIRST);
+        assertThat(attachBesideARebootedNode(away, false)).isEqualTo(FIRST);
     }
 
     @Test
-    void norIfThatOneHasADiskFromBeforeTheBar() {
-        VolumeRecord record = attachBesideARebootedNode(true);
+    void norDoTwoAndOneWithADiskFromBeforeTheBar() {
+        assertThat(attachBesideARebootedNode(away.subList(0, 2), true)).isEqualTo(FIRST);
+    }
+
+    /** The third silent node stands for a second old disk. */
+    @Test
+    void norIfTwoHaveSuchDisks() {
+        VolumeRecord record = attachBesideARebootedNode(away, true);
         KnownBug.expect(
                 "silent-node-blocks-bar",
                 "secondary=s3",
                 () -> assertThat(record).isEqualTo(FIRST));
     }
 
-    /** The rebooted node is no member. It and the three that missed the bar hear only each other, and callers. */
-    private VolumeRecord attachBesideARebootedNode(boolean oldDisk) {
+    /** The rebooted node is no member. It and those that missed the bar hear only each other, and callers. */
+    private VolumeRecord attachBesideARebootedNode(List<Integer> silent, boolean oldDisk) {
         pool.change(new RosterChange().stopRepair(true));
         pool.clock.runFor(5 * SECOND);
         int rebooted = roster.nodeIds().stream()
@@ -321,13 +328,13 @@ class MissedBarTest {
                 .findFirst()
                 .orElseThrow();
         var image = pool.storage(rebooted).disk().snapshot();
-        pool.network.isolate(away::contains);
+        pool.network.isolate(silent::contains);
         assertThat(change(inventory::bar)).isEqualTo(Status.OK);
         pool.losePower(rebooted);
         if (oldDisk) {
             pool.storage(rebooted).disk().restore(image);
         }
-        var apart = new ArrayList<>(away);
+        var apart = new ArrayList<>(silent);
         apart.add(rebooted);
         reachedOnlyByCallers(apart);
         pool.start(rebooted);
@@ -341,7 +348,7 @@ class MissedBarTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"3, 3, OK", "2, 6, UNKNOWN", "1, 4, UNKNOWN", "3, 7, UNKNOWN"})
+    @CsvSource({"2, 2, OK", "3, 3, UNKNOWN", "2, 6, UNKNOWN", "1, 4, UNKNOWN", "3, 7, UNKNOWN"})
     void silentNodesAreCountedSinglyWhateverTheirMachines(int perMachine, int dead, Status status) {
         Pool shared = Pool.sharingMachines(24, perMachine);
         for (int node = 24 - dead; node < 24; node++) {

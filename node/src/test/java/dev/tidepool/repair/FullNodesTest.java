@@ -293,6 +293,21 @@ class FullNodesTest {
     }
 
     @Test
+    void aVolumeGrowsOnceItsMembersHaveRoomAgain() {
+        var pool = new Pool(2, 7, 3, 1, 3);
+        assertOk(pool, put(1, 4_000));
+        fill(pool, pool.running.keySet(), FULL);
+        assertFull(pool.run(0, put(1, 4_001)));
+        fill(pool, pool.running.keySet(), 10);
+        pool.clock.runFor(3 * SECOND);
+        Outcome soon = pool.run(0, put(1, 4_001));
+        pool.clock.runFor(10 * SECOND);
+        assertOk(pool, put(1, 4_002));
+        KnownBug.expect(
+                "stale-shortage-refuses-growth", "FULL", () -> assertThat(soon).isInstanceOf(Outcome.Answered.class));
+    }
+
+    @Test
     void fullNodesKeepTheSeatsThatStopAnotherRackFromHavingAMajority() {
         var pool = new Pool(14, 12, 3, 1, 12);
         fill(pool, pool.idsIn(0), 200);

@@ -30,6 +30,9 @@ public final class Inventory {
     private final Volumes volumes;
     private final Set<Integer> silent = new TreeSet<>();
 
+    /** One more node may lose the bar later, by going back to an old disk. */
+    private int mostSilent = RosterEditor.MOST_MISSED - 1;
+
     /** {@code nodes} is empty until the party knows them. {@code addressBook} hears of those that the roster names. */
     public Inventory(
             Rpc rpc,
@@ -45,6 +48,12 @@ public final class Inventory {
         // takeover.
         this.volumes = new Volumes(rpc, contacts, ProtocolMode.LIGHT_PROMISES, 0);
         volumes.admitStandIns();
+    }
+
+    /** For tests of the worst case, in which a third silent node stands for the old disk. */
+    Inventory allowingForNoOldDisk() {
+        mostSilent = RosterEditor.MOST_MISSED;
+        return this;
     }
 
     /** A volume that meets the query from the first page to the last is on one of them, if all are complete. */
@@ -185,7 +194,7 @@ public final class Inventory {
     /** None of the nodes that missed a change, if each is sure to fetch it before its vote could matter. Otherwise all. */
     private Set<Integer> unexcused(Set<Integer> unreached) {
         boolean fetch = roster().protocol() >= Protocol.V4 && unreached.stream().noneMatch(roster()::outdated);
-        return fetch && unreached.size() <= RosterEditor.MOST_MISSED ? Set.of() : unreached;
+        return fetch && unreached.size() <= mostSilent ? Set.of() : unreached;
     }
 
     /** Has the members veto the server, and then takes it out of every record. */

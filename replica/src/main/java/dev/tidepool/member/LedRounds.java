@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A member's part in a {@link LedRound}, whose carrier may break the protocol. It leads only in a slot that has a vote
- * and has stood still, so the carrier can change no idle cell, and hold off no proposer that is alive.
+ * and has stood still, so the carrier can change no idle cell. See journal/bugs/hoarded-tickets-hold-off-writer.md.
  */
 public final class LedRounds {
     private static final long STILL_NS = Scheduler.SECOND / 2;

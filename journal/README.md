@@ -139,7 +139,7 @@ Each page says what was tried.
 | [slow-after-flood](bugs/slow-after-flood.md) | Some operations still wait for seconds after a flood |
 | [storm-repair-slows-clients](bugs/storm-repair-slows-clients.md) | The repair of two deaths in a storm slows clients too much |
 
-### Open, with no fix tried (10)
+### Open, with no fix tried (11)
 
 | page | bug |
 | --- | --- |
@@ -151,10 +151,11 @@ Each page says what was tried.
 | [operator-token-not-revocable](bugs/operator-token-not-revocable.md) | An operator's or monitor's token cannot be revoked |
 | [refusal-turns-into-404](bugs/refusal-turns-into-404.md) | A refusal of a server with no copy turns into a 404 |
 | [rollout-passes-wrong-answers](bugs/rollout-passes-wrong-answers.md) | A rollout can pass a release that answers wrongly, and two can run at once |
+| [stale-shortage-refuses-growth](bugs/stale-shortage-refuses-growth.md) | Callers say `full` for up to 10 s after the members have room |
 | [stolen-credential-lives-on](bugs/stolen-credential-lives-on.md) | Expiry does not always end a stolen credential |
 | [unexplained-on-the-fleet](bugs/unexplained-on-the-fleet.md) | Three results on the fleet were never explained |
 
-### Fixed in part (31)
+### Fixed in part (32)
 
 Each page says what is left.
 
@@ -166,6 +167,7 @@ Each page says what is left.
 | [back-restarts-unheard-nodes-at-once](bugs/back-restarts-unheard-nodes-at-once.md) | `rollout --back` restarted at once all nodes that it could not hear |
 | [cell-counts-lag](bugs/cell-counts-lag.md) | The metrics' counts of cells can be late or wrong |
 | [cut-node-keeps-mended-cells-short](bugs/cut-node-keeps-mended-cells-short.md) | Beside a partly cut-off node, `status` went on calling mended cells short |
+| [dead-neighbours-fill-send-buffer](bugs/dead-neighbours-fill-send-buffer.md) | A dead rack on the same subnet filled an agent's send buffer |
 | [earlier-unbar-beats-later-bar](bugs/earlier-unbar-beats-later-bar.md) | A failed `unbar` from a fast clock undid a later `bar` |
 | [fast-promote-denied-after-delete](bugs/fast-promote-denied-after-delete.md) | A granted promote from a fast clock got a 404 after a deletion |
 | [full-member-stops-growth](bugs/full-member-stops-growth.md) | One full member stopped the growth of all its volumes |
@@ -211,6 +213,7 @@ Each page says what is left.
 | [backup-lacks-new-server](bugs/backup-lacks-new-server.md) | A backup lacked a server that its volumes named |
 | [bad-sector-stops-node](bugs/bad-sector-stops-node.md) | One bad sector kept a node from starting |
 | [bar-exits-0-with-sole-copies](bugs/bar-exits-0-with-sole-copies.md) | `bar` exited with 0 when it could not list the sole copies |
+| [bar-leaves-no-room-for-old-disk](bugs/bar-leaves-no-room-for-old-disk.md) | Three silent nodes and one old disk let a barred server in |
 | [bar-lists-only-some-sole-copies](bugs/bar-lists-only-some-sole-copies.md) | `bar` listed only the first 1,000 sole copies |
 | [bar-outlasts-unbar](bugs/bar-outlasts-unbar.md) | A `bar` and an `unbar` that overlapped both reported success |
 | [bar-relay-keeps-long-names](bugs/bar-relay-keeps-long-names.md) | A server can fill a node's memory with names |
@@ -231,7 +234,6 @@ Each page says what is left.
 | [cut-plan-restores-part](bugs/cut-plan-restores-part.md) | A plan that a full disk cut short restored a part |
 | [dead-cell-hides-moved-cell](bugs/dead-cell-hides-moved-cell.md) | Calls to a dead cell hid a whole cell that had moved |
 | [dead-deleter-stalls-credentials](bugs/dead-deleter-stalls-credentials.md) | A deleter that died halfway left calls under a credential unanswered |
-| [dead-neighbours-fill-send-buffer](bugs/dead-neighbours-fill-send-buffer.md) | A dead rack on the same subnet filled an agent's send buffer |
 | [dead-promote-fails-each-node-once](bugs/dead-promote-fails-each-node-once.md) | A dead promote failed a short write once at each node |
 | [dead-second-address-fills-send-buffer](bugs/dead-second-address-fills-send-buffer.md) | A living node's dead second address filled the send buffer |
 | [drain-passes-emptied-cell](bugs/drain-passes-emptied-cell.md) | A drain passed the members of a cell that all ran on empty folders |

@@ -6,10 +6,10 @@
 
 **Cause.** While the held version was ahead of the clock, both sides added one, and the tie went to the entry that lets the server in. Only the new `unbar` announces its version.
 
-**Fix.** A bar or removal adds at least 1,024, so it would take that many failed lifts in one cut.
+**Fix.** A bar or removal adds at least 1,024. That beats failed lifts, but [not one that follows a failed bar](failed-bar-carries-lift-past-bar.md).
 
 **Not chosen.** A step of 2^20 would put a bar 17 minutes ahead of the clock. If it failed, it would then beat later unbars though all clocks were right.
 
-**Cost.** None.
+**Cost.** At first, [repeated bars ran ahead of the clock](repeated-bars-outrun-clock.md).
 
 **Test.** `MissedBarTest.norDoesOneThatCountsUpFromAFastClocksBar`.

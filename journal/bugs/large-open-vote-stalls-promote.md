@@ -6,7 +6,7 @@
 
 **Cause.** A keyed write needs a slot even to be refused, and it was proposed whole. A promote must finish that slot, with 100 datagrams to and from each member.
 
-**Fix.** A transaction whose values or conditions exceed what any volume can hold is proposed as a small one with the same effect on every state.
+**Fix.** A transaction whose values or conditions exceed what any volume can hold is proposed as one of 8 KiB with the same effect on every state. A shorter form of a refused condition worked too, but kept the script of [another bug](promote-stuck-on-unprovable-vote.md) from staging its large vote.
 
 **Not chosen.** Spelling out the refusal that the known state gives would cover every large request. But an earlier command of the same slot may be skipped for its receipt, and the refusal would then be untrue.
 

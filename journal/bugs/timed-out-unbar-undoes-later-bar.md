@@ -6,7 +6,7 @@
 
 **Cause.** The `unbar` chose its version after the stall, and outbid whatever it met.
 
-**Fix.** It chooses none after its deadline, and writes just the one that it announced. If it meets a later bar, it ends as unknown.
+**Fix.** It lifts nothing after its deadline, and writes just the version that it announced. If it meets a later bar, it ends as unknown.
 
 **What is left.** Until the upgrade is finished, an `unbar` that stalls between that check and its write still outbids a later bar.
 

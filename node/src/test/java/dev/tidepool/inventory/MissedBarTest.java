@@ -222,12 +222,52 @@ class MissedBarTest {
         assertThat(roster.nodeIds()).allMatch(this::shutsOut);
     }
 
+    /** The failed bar uses up the lead that the later one has over counted lifts. */
+    @Test
+    void norOneThatFollowsAFailedBar() {
+        pool.change(new RosterChange().barServer("s3", true).madeAt(1L << 50));
+        List<Integer> two = away.subList(0, 2);
+        pool.network.isolate(party -> party == -9 || two.contains(party));
+        SimHost host = pool.network.start(-9);
+        var beyond = new RosterEditor(new Rpc(host, host, new SplittableRandom(2)), two, node -> {});
+        for (RosterChange failing : List.of(
+                new RosterChange().barServer("s3", true).madeAt(1), new RosterChange().barServer("s3", false))) {
+            beyond.apply(failing, problem -> {});
+            pool.clock.runFor(30 * SECOND);
+        }
+        host.kill();
+        assertThat(change(inventory::bar)).isEqualTo(Status.OK);
+        pool.network.heal();
+        pool.clock.runFor(30 * SECOND);
+        KnownBug.expect(
+                "failed-bar-carries-lift-past-bar",
+                "let in",
+                () -> assertThat(shutsOut(informed)).as("let in").isTrue());
+    }
+
+    @Test
+    void repeatedBarsStayBehindTheClock() {
+        for (int i = 0; i < 100; i++) {
+            assertThat(change(inventory::bar)).isEqualTo(Status.OK);
+        }
+        pool.network.isolate(party -> party < 0 || away.contains(party));
+        var beyond = new Inventory(pool.client, new ShardMap(roster, null), roster::nodes, away, node -> {});
+        assertThat(change(beyond::bar)).isEqualTo(Status.UNKNOWN);
+        pool.network.heal();
+        pool.network.isolate(away::contains);
+        assertThat(change(inventory::unbar)).isEqualTo(Status.OK);
+        pool.network.heal();
+        pool.clock.runFor(30 * SECOND);
+        assertThat(roster.nodeIds()).noneMatch(this::shutsOut);
+    }
+
     /** Its node stalls at one moment after another, for longer than the caller waits. */
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2, 3, 4, 6, 8, 10, 12, 14, 16, 20, 24, 28})
     void norDoesOneThatTimedOutAndRunsOn(int stallAfterMs) {
         assertThat(change(inventory::bar)).isEqualTo(Status.OK);
         SimHost host = pool.network.start(-9);
+        host.stepWallClock(3_600 * SECOND);
         var gateway = new Inventory(
                 new Rpc(host, host, new SplittableRandom(1)),
                 new ShardMap(roster, null),
@@ -258,7 +298,7 @@ class MissedBarTest {
                 away,
                 node -> {});
         if (announced) {
-            long version = (host.nowNs() + host.wallOffsetNs()) / MS;
+            long version = (host.nowNs() + host.wallOffsetNs()) / 1_000;
             pool.change(new RosterChange().announceUnbar("s3", version));
             pool.network.isolate(party -> party == -9 || away.contains(party));
             var editor = new RosterEditor(new Rpc(host, host, new SplittableRandom(2)), away, node -> {});

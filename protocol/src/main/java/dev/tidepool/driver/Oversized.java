@@ -19,7 +19,8 @@ final class Oversized {
         }
         List<Condition> conditions = transaction.conditions();
         if (tooManyToHold(conditions, maxKeyBytes)) {
-            return new Transaction(Transaction.REFUSAL.conditions(), transaction.reads(), Transaction.REFUSAL.writes());
+            List<Condition> never = List.of(new Condition.Holds(Bytes.EMPTY, Bytes.wrap(new byte[maxKeyBytes])));
+            return new Transaction(never, transaction.reads(), Transaction.REFUSAL.writes());
         }
         var changes = new HashMap<Bytes, Bytes>();
         transaction.writes().forEach(write -> changes.put(write.key(), write.value()));

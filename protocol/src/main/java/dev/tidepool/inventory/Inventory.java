@@ -124,21 +124,28 @@ public final class Inventory {
     /** An unbar may end on nodes that a later bar cannot hear. That bar must know which version to beat, whatever the clocks. */
     private void announceUnbar(String server, Consumer<ServerChange> failed, Consumer<RosterChange> then) {
         long version = nextVersion(server);
-        if (failed instanceof Deadline<?> deadline && deadline.leftNs() == 0) {
-            failed.accept(ServerChange.LATE); // Its caller has gone, and may have barred the server since.
-        } else if (roster().protocol() < Protocol.V4) {
+        if (roster().protocol() < Protocol.V4) {
             // A bar then succeeds only if it reaches every node.
-            then.accept(new RosterChange().barServer(server, false));
+            unlessLate(failed, () -> then.accept(new RosterChange().barServer(server, false)));
         } else {
             change(
                     new RosterChange().announceUnbar(server, version),
                     failed,
-                    unreached -> then.accept(new RosterChange().unbarAt(server, version)));
+                    unreached -> unlessLate(failed, () -> then.accept(new RosterChange().unbarAt(server, version))));
+        }
+    }
+
+    /** A caller that has gone may have barred the server since, before it could see the announcement. */
+    private static void unlessLate(Consumer<ServerChange> caller, Runnable then) {
+        if (caller instanceof Deadline<?> deadline && deadline.leftNs() == 0) {
+            caller.accept(ServerChange.LATE);
+        } else {
+            then.run();
         }
     }
 
     private long nextVersion(String server) {
-        return Math.max(nowMs(), Math.max(roster().barVersion(server), roster().announcedUnbar(server)) + 1);
+        return Math.max(nowUs(), Math.max(roster().barVersion(server), roster().announcedUnbar(server)) + 1);
     }
 
     private static ServerChange unbarred(String server, Set<Integer> unreached, Eviction.Report report) {
@@ -183,12 +190,13 @@ public final class Inventory {
     private RosterChange removal(String server) {
         return new RosterChange()
                 .removeServer(server)
-                .revoke(server, nowMs() / 1_000)
-                .madeAt(nowMs());
+                .revoke(server, nowUs() / 1_000_000)
+                .madeAt(nowUs());
     }
 
-    private long nowMs() {
-        return (rpc.scheduler().nowNs() + rpc.scheduler().wallOffsetNs()) / Scheduler.MS;
+    /** Fine enough that repeated bars, each with its lead over the last, stay behind the clock. */
+    private long nowUs() {
+        return (rpc.scheduler().nowNs() + rpc.scheduler().wallOffsetNs()) / 1_000;
     }
 
     /** None of the nodes that missed a change, if each is sure to fetch it before its vote could matter. Otherwise all. */

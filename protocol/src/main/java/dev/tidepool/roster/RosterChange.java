@@ -119,8 +119,8 @@ public final class RosterChange {
     }
 
     /** The change then beats each earlier one of what it enforces, also one that only silent nodes have. */
-    public RosterChange madeAt(long timeMs) {
-        leastVersion = timeMs;
+    public RosterChange madeAt(long timeUs) {
+        leastVersion = timeUs;
         return this;
     }
 

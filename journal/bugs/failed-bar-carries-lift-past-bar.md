@@ -1,0 +1,13 @@
+# One failed bar carries a counted lift past a later bar
+
+**Found by** a model that tested [the lead of a bar over counted lifts](counted-lift-ties-later-bar.md).
+
+**How it shows.** A bar's version is ahead of the clock. Beyond a cut, a `bar` fails, and then an `unbar` of 0.5.0. A `bar` on the other side exits with 0. After the heal the server is let in. By reading, a failed `remove-server` and `add-servers` do the same to a removal.
+
+**Cause.** A bar leads the version that it can see, and the failed one has used that lead up where it cannot.
+
+**Fix.** With [finer versions](repeated-bars-outrun-clock.md), right clocks no longer lead there.
+
+**Still open** after a change from a fast clock. Nodes could refuse a lift that was not announced. That was not built, and would stop the `unbar` of 0.5.0.
+
+**Test.** `MissedBarTest.norOneThatFollowsAFailedBar`, an expected failure.

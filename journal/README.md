@@ -119,7 +119,7 @@ Models found them all. Each page says which part was under test. The [README](..
 
 ### Argued to be impossible to fix (5)
 
-Each page has the argument. A second model tried to refute all but that about old releases.
+Each page has the argument, and says whether a second model tried to refute it.
 
 | page | bug |
 | --- | --- |
@@ -155,7 +155,7 @@ Each page says what was tried.
 | [stolen-credential-lives-on](bugs/stolen-credential-lives-on.md) | Expiry does not always end a stolen credential |
 | [unexplained-on-the-fleet](bugs/unexplained-on-the-fleet.md) | Three results on the fleet were never explained |
 
-### Fixed in part (32)
+### Fixed in part (33)
 
 Each page says what is left.
 
@@ -169,6 +169,7 @@ Each page says what is left.
 | [cut-node-keeps-mended-cells-short](bugs/cut-node-keeps-mended-cells-short.md) | Beside a partly cut-off node, `status` went on calling mended cells short |
 | [dead-neighbours-fill-send-buffer](bugs/dead-neighbours-fill-send-buffer.md) | A dead rack on the same subnet filled an agent's send buffer |
 | [earlier-unbar-beats-later-bar](bugs/earlier-unbar-beats-later-bar.md) | A failed `unbar` from a fast clock undid a later `bar` |
+| [failed-bar-carries-lift-past-bar](bugs/failed-bar-carries-lift-past-bar.md) | One failed bar carries a counted lift past a later bar |
 | [fast-promote-denied-after-delete](bugs/fast-promote-denied-after-delete.md) | A granted promote from a fast clock got a 404 after a deletion |
 | [full-member-stops-growth](bugs/full-member-stops-growth.md) | One full member stopped the growth of all its volumes |
 | [late-create-revives-volume](bugs/late-create-revives-volume.md) | A late `create` with no key brings a deleted volume back |
@@ -194,7 +195,7 @@ Each page says what is left.
 | [up-starts-removed-nodes](bugs/up-starts-removed-nodes.md) | Removed nodes that started first granted promotes |
 | [watch-misses-deletion](bugs/watch-misses-deletion.md) | A watch followed the next volume of its name |
 
-### Fixed (181)
+### Fixed (183)
 
 | page | bug |
 | --- | --- |
@@ -310,6 +311,7 @@ Each page says what is left.
 | [remove-takes-full-node](bugs/remove-takes-full-node.md) | `remove` took a node that held all its seats |
 | [removed-server-token](bugs/removed-server-token.md) | A revoked token worked at a node that had missed the revocation |
 | [repair-waits-out-storm](bugs/repair-waits-out-storm.md) | A dead node's seats took 13 s in a storm |
+| [repeated-bars-outrun-clock](bugs/repeated-bars-outrun-clock.md) | Repeated bars ran ahead of the clock |
 | [repeated-header-adds-server](bugs/repeated-header-adds-server.md) | A repeated header row was added as a server |
 | [replaced-segment-unnoticed](bugs/replaced-segment-unnoticed.md) | A backup unpacked over running nodes went unnoticed |
 | [reply-source-pins-dead-address](bugs/reply-source-pins-dead-address.md) | A reply's source pinned a node to an address that was cut |
@@ -354,6 +356,7 @@ Each page says what is left.
 | [survivors-never-compare-rosters](bugs/survivors-never-compare-rosters.md) | Four rebooted members waited by chance for the standing vouch |
 | [take-over-forgets-volume](bugs/take-over-forgets-volume.md) | Two recoveries forgot a volume, and an epoch got two primaries |
 | [thread-limit-kills-agent](bugs/thread-limit-kills-agent.md) | Two seconds at a thread limit left an agent dead, but running |
+| [unannounced-fast-unbar-undoes-bar](bugs/unannounced-fast-unbar-undoes-bar.md) | An `unbar` that stalled while it announced itself undid a later bar |
 | [unheard-node-defeats-bar](bugs/unheard-node-defeats-bar.md) | A node that nobody had heard of got a barred server attached |
 | [unmounted-disk-passes-for-wiped](bugs/unmounted-disk-passes-for-wiped.md) | A disk that was mounted by hand, and was missing after a reboot, passed for wiped |
 | [unread-http2-answers-fill-heap](bugs/unread-http2-answers-fill-heap.md) | Unread HTTP/2 answers filled a node's heap |

@@ -185,7 +185,7 @@ public final class Node {
                 (nothing, responder) ->
                         responder.answer(new TimeOfDay(config.wallClockUs().getAsLong())));
         clock = new ClusterClock(rpc, view::nodeIds, config.wallClockUs());
-        new KeyMarks(store, replicas, rpc, () -> view.protocol() >= Protocol.V4).serve(dispatcher);
+        new KeyMarks(store, replicas, rpc, () -> view.protocol() >= Protocol.V4, clock::nowUs).serve(dispatcher);
         new RefusalNotes(store, replicas, scheduler, clock::nowUs).serve(dispatcher);
         roster.start();
         health.start();

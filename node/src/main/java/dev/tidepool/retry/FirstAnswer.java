@@ -1,5 +1,6 @@
 package dev.tidepool.retry;
 
+import dev.tidepool.catalog.Entries;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Result;
 import dev.tidepool.cell.Verdict;
@@ -7,9 +8,11 @@ import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.env.Scheduler;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One try of a keyed write, whose refusal must be that of the key's other tries. Where receipts cannot see to that,
@@ -18,8 +21,12 @@ import java.util.function.Consumer;
 final class FirstAnswer {
     private static final long NS_PER_US = 1_000;
 
+    /** A silent catalog must not keep the caller for long from reading the volume instead. */
+    private static final long CATALOG_PATIENCE_NS = 2 * Scheduler.SECOND;
+
     private final KeyedRequests.Means means;
     private final Scheduler scheduler;
+    private final String name;
     private final Request request;
     private final Request.Key key;
     private final BiConsumer<Request, Consumer<Outcome>> run;
@@ -28,11 +35,13 @@ final class FirstAnswer {
 
     FirstAnswer(
             KeyedRequests.Means means,
+            String name,
             Request request,
             BiConsumer<Request, Consumer<Outcome>> run,
             Consumer<Outcome> done) {
         this.means = means;
         this.scheduler = means.rpc().scheduler();
+        this.name = name;
         this.request = request;
         this.key = Objects.requireNonNull(request.key());
         this.run = run;
@@ -73,29 +82,75 @@ final class FirstAnswer {
         if (!(outcome instanceof Outcome.Answered own)) {
             done.accept(outcome);
         } else if (mayYetBeGranted(request.action(), own)) {
-            if (request.action() instanceof Action.Promote
-                    && !own.result().verdict().refusesServer()) {
-                // Its epoch may come in any later volume of the name, where no mark stops it and no horizon may.
-                giveUp(Outcome.Reason.FORGOTTEN, own);
-            } else {
-                mark(KeyMark.REFUSED, own);
-            }
+            bind(own);
         } else if (request.action() instanceof Action.Promote promote && KeyedPromote.mayMissGrant(promote, own)) {
-            mark(KeyMark.NONE, own);
+            mark(KeyMark.NONE, own, () -> noteUnlessOfEarlierVolume(promote, own, false));
         } else {
             note(own);
         }
     }
 
+    /** For a refusal whose reason can pass. */
+    private void bind(Outcome.Answered own) {
+        if (!(request.action() instanceof Action.Promote)) {
+            mark(KeyMark.REFUSED, own, () -> note(own));
+        } else if (own.result().verdict().refusesServer()) {
+            // No horizon stops a promote, so only the mark will.
+            KeyMark.storeRefusal(request.within(leftNs()), own.state().location(), means.rpc(), all -> {
+                if (all != null && !all.refused()) {
+                    giveUp(Outcome.Reason.FORGOTTEN, own);
+                } else {
+                    unlessRestamped(all, own, () -> note(own));
+                }
+            });
+        } else {
+            // Its epoch may come in any later volume of the name, where no mark stops it and no horizon may.
+            giveUp(Outcome.Reason.FORGOTTEN, own);
+        }
+    }
+
+    private void mark(KeyMark mark, Outcome.Answered own, Runnable then) {
+        mark.addTo(
+                request.within(leftNs()), own.state().location(), means.rpc(), all -> unlessRestamped(all, own, then));
+    }
+
     /** A try under another stamp may have been granted, or may yet be, for all that the cell's receipts show. */
-    private void mark(KeyMark mark, Outcome.Answered own) {
-        mark.addTo(request.within(leftNs()), own.state().location(), means.rpc(), all -> {
-            if (all == null || all.restamped()) {
-                giveUp(all == null ? Outcome.Reason.NO_MAJORITY : Outcome.Reason.FORGOTTEN, own);
-            } else {
+    private void unlessRestamped(@Nullable KeyMark all, Outcome.Answered own, Runnable then) {
+        if (all == null || all.restamped()) {
+            giveUp(all == null ? Outcome.Reason.NO_MAJORITY : Outcome.Reason.FORGOTTEN, own);
+        } else {
+            then.run();
+        }
+    }
+
+    /**
+     * An earlier volume of the name may have granted such a try, and its marks ended with it. That takes an epoch which
+     * ended there, and so one that is more than two below this volume's first.
+     */
+    private void noteUnlessOfEarlierVolume(Action.Promote promote, Outcome.Answered own, boolean fresh) {
+        if (own.result().record().epoch() - promote.epoch() <= 2) {
+            note(own);
+            return;
+        }
+        means.volumes().catalog().lookUp(List.of(name), fresh, request.priority(), catalogPatienceNs(), reply -> {
+            Entries entries = reply.answer();
+            if (entries == null) {
+                giveUp(Outcome.Reason.FORGOTTEN, own);
+                return;
+            }
+            boolean isOwn = entries.first().names(own.state().cell());
+            if (isOwn && entries.first().epoch() - promote.epoch() <= 2) {
                 note(own);
+            } else if (isOwn || entries.fresh()) {
+                giveUp(Outcome.Reason.FORGOTTEN, own);
+            } else {
+                noteUnlessOfEarlierVolume(promote, own, true);
             }
         });
+    }
+
+    private long catalogPatienceNs() {
+        return Math.min(leftNs(), CATALOG_PATIENCE_NS);
     }
 
     private void note(Outcome.Answered own) {

@@ -4,13 +4,14 @@ import dev.tidepool.cell.Location;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.driver.Request;
 import dev.tidepool.env.Role;
+import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.Canvass;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
-import java.util.Objects;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,32 +31,54 @@ record KeyMark(boolean refused, boolean restamped) implements Writable {
     static final KeyMark REFUSED = new KeyMark(true, false);
     static final KeyMark RESTAMPED = new KeyMark(false, true);
 
+    private static final long GRACE_NS = Scheduler.SECOND / 2;
+
     /** {@code server} is given as in a {@link Request}. */
-    record Offer(long cell, @Nullable String server, long id, KeyMark mark) implements Writable {
+    record Offer(long cell, @Nullable String server, KeyRange keys, KeyMark mark) implements Writable {
         private static Offer read(WireReader in) {
-            return new Offer(in.int64(), in.optional(WireReader::text), in.int64(), KeyMark.read(in));
+            return new Offer(in.int64(), in.optional(WireReader::text), KeyRange.read(in), KeyMark.read(in));
         }
 
         @Override
         public void write(WireWriter out) {
-            out.int64(cell).optional(server, WireWriter::text).int64(id).value(mark);
+            out.int64(cell).optional(server, WireWriter::text).value(keys).value(mark);
         }
     }
 
     /** Adds this to the request's key. {@code done} hears all that a majority has, or null if none answered in its time. */
     void addTo(Request request, Location cell, Rpc rpc, Consumer<@Nullable KeyMark> done) {
-        var offer = new Offer(
-                cell.cell(),
-                request.server(),
-                Objects.requireNonNull(request.key()).id(),
-                this);
-        new Canvass<>(rpc, METHOD, request.priority(), offer, NONE)
+        canvass(request, cell, rpc)
                 .start(
                         cell.nodes(),
                         request.timeoutNs(),
                         marks -> marks.size() >= Seat.MAJORITY,
                         marks -> done.accept(
                                 marks == null ? null : marks.stream().reduce(this, KeyMark::and)));
+    }
+
+    /** Like {@code REFUSED.addTo}, but {@code done} hears that mark only if a majority has stored it. */
+    static void storeRefusal(Request request, Location cell, Rpc rpc, Consumer<@Nullable KeyMark> done) {
+        REFUSED.canvass(request, cell, rpc)
+                .withGrace(GRACE_NS)
+                .start(
+                        cell.nodes(),
+                        request.timeoutNs(),
+                        marks -> refusals(marks) >= Seat.MAJORITY || marks.size() - refusals(marks) >= Seat.MAJORITY,
+                        marks -> done.accept(
+                                marks == null
+                                        ? null
+                                        : new KeyMark(
+                                                refusals(marks) >= Seat.MAJORITY,
+                                                marks.stream().anyMatch(KeyMark::restamped))));
+    }
+
+    private static long refusals(List<KeyMark> marks) {
+        return marks.stream().filter(KeyMark::refused).count();
+    }
+
+    private Canvass<Offer, KeyMark> canvass(Request request, Location cell, Rpc rpc) {
+        var offer = new Offer(cell.cell(), request.server(), KeyRange.of(request), this);
+        return new Canvass<>(rpc, METHOD, request.priority(), offer, NONE);
     }
 
     KeyMark and(KeyMark other) {

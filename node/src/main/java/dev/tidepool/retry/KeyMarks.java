@@ -13,31 +13,30 @@ import dev.tidepool.rpc.Responder;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.store.Store;
 import dev.tidepool.store.Table;
-import dev.tidepool.wire.WireReader;
-import dev.tidepool.wire.WireWriter;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A member's {@link KeyMark}s, on disk. Only a volume's own servers and operators add any, and most cells have none. */
 public final class KeyMarks implements Replicas.Listener {
-    private static final int MAX_PER_CELL = 64;
+    private static final int NO_REPLICA_HINT_MS = 200;
     private static final long HANDOVER_NS = 60 * Scheduler.SECOND;
 
     private final Store store;
     private final Replicas replicas;
     private final Rpc rpc;
     private final BooleanSupplier levelAllows;
+    private final LongSupplier nowUs;
     private final SyncedReplies synced;
 
-    public KeyMarks(Store store, Replicas replicas, Rpc rpc, BooleanSupplier levelAllows) {
+    public KeyMarks(Store store, Replicas replicas, Rpc rpc, BooleanSupplier levelAllows, LongSupplier nowUs) {
         this.store = store;
         this.replicas = replicas;
         this.rpc = rpc;
         this.synced = new SyncedReplies(store);
         this.levelAllows = levelAllows;
+        this.nowUs = nowUs;
     }
 
     public void serve(Dispatcher dispatcher) {
@@ -53,8 +52,8 @@ public final class KeyMarks implements Replicas.Listener {
         if (old == null || state == null || state.generation() == old.generation()) {
             return;
         }
-        marksOf(state.cell()).forEach((id, mark) -> {
-            var offer = new KeyMark.Offer(state.cell(), null, id, mark);
+        marksOf(state.cell()).forEach((keys, mark) -> {
+            var offer = new KeyMark.Offer(state.cell(), null, keys, mark);
             for (Seat seat : state.membership().seats()) {
                 if (seat.node() != replicas.node() && !old.membership().seats().contains(seat)) {
                     rpc.ask(List.of(seat.node()), KeyMark.METHOD, Priority.BACKGROUND, offer, HANDOVER_NS, known -> {});
@@ -71,44 +70,42 @@ public final class KeyMarks implements Replicas.Listener {
     }
 
     private void onOffer(KeyMark.Offer offer, Responder<KeyMark> responder) {
-        Map<Long, KeyMark> marks = marksOf(offer.cell());
-        KeyMark known = marks.getOrDefault(offer.id(), KeyMark.NONE);
+        Replica replica = replicas.get(offer.cell());
+        if (replica == null) {
+            // It may have lost its disk, so its having no mark must not count toward a majority.
+            responder.unable(NO_REPLICA_HINT_MS);
+            return;
+        }
+        CellMarks marks = marksOf(offer.cell());
+        KeyMark known = marks.on(offer.keys());
         KeyMark merged = known.and(offer.mark());
-        if (offer.mark().equals(KeyMark.NONE) || !levelAllows.getAsBoolean() || !mayAdd(offer, responder.claims())) {
+        if (offer.mark().equals(KeyMark.NONE)
+                || !levelAllows.getAsBoolean()
+                || !mayAdd(offer, replica, responder.claims())) {
             responder.answer(known);
             return;
         }
         if (!merged.equals(known)) {
-            marks.put(offer.id(), merged);
-            save(offer.cell(), marks);
+            marks.add(offer.keys(), offer.mark());
+            store.put(Table.KEY_MARKS, offer.cell(), marks.encode());
         }
         synced.answer(responder, merged);
     }
 
-    private void save(long cell, Map<Long, KeyMark> marks) {
-        if (marks.size() > MAX_PER_CELL) {
-            marks.remove(marks.keySet().iterator().next());
-        }
-        var row = new WireWriter();
-        marks.forEach((id, mark) -> row.int64(id).value(mark));
-        store.put(Table.KEY_MARKS, cell, row.toArray());
+    private CellMarks marksOf(long cell) {
+        return new CellMarks(store.get(Table.KEY_MARKS, cell));
     }
 
-    /** By the key's id, the oldest first. */
-    private Map<Long, KeyMark> marksOf(long cell) {
-        var marks = new LinkedHashMap<Long, KeyMark>();
-        byte[] row = store.get(Table.KEY_MARKS, cell);
-        for (var in = new WireReader(row == null ? new byte[0] : row); in.hasMore(); ) {
-            marks.put(in.int64(), KeyMark.read(in));
-        }
-        return marks;
-    }
-
-    private boolean mayAdd(KeyMark.Offer offer, @Nullable Claims caller) {
-        Replica replica = replicas.get(offer.cell());
+    private boolean mayAdd(KeyMark.Offer offer, Replica replica, @Nullable Claims caller) {
         String server = offer.server();
-        if (replica == null || (caller == null && server == null)) {
-            return replica != null; // A newcomer may have no state yet.
+        if (caller == null && server == null) {
+            return true; // A newcomer may have no state yet.
+        }
+        // No key that is ahead is refused. A range that reached into the future would outlast its server's revocation.
+        if (caller != null
+                && offer.mark().refused()
+                && offer.keys().lastStamp() > nowUs.getAsLong() + 2 * KeyedWrite.MAX_AHEAD_US) {
+            return false;
         }
         CellState state = replica.state();
         if (state == null || state.isSystem() || replica.seat(replicas.node()) == null) {

@@ -44,7 +44,7 @@ public final class KeyedRequests {
 
     /** For any write but a promote, which no horizon may stop. */
     public void write(String name, Request request, Consumer<Outcome> done) {
-        new FirstAnswer(means, request, (next, then) -> writeOrFence(name, next, then), done).start();
+        new FirstAnswer(means, name, request, (next, then) -> writeOrFence(name, next, then), done).start();
     }
 
     /** Whether the key may reach a cell under its own stamp. */
@@ -54,7 +54,7 @@ public final class KeyedRequests {
 
     /** No clock may stop a promote, so one whose key is not due gets another stamp. */
     public void promote(String name, Request request, Consumer<Outcome> done) {
-        new FirstAnswer(means, request, (next, then) -> promoteOnce(name, next, then), done).start();
+        new FirstAnswer(means, name, request, (next, then) -> promoteOnce(name, next, then), done).start();
     }
 
     private void promoteOnce(String name, Request request, Consumer<Outcome> done) {

@@ -41,7 +41,7 @@ class KeyedRequestsTest {
 
     private final Pool pool = new Pool(1, 14, 7, 1, 1);
     private final Node node = pool.at(pool.id(0)).node();
-    private final Gateway gateway = new Gateway();
+    private final Gateway gateway = new Gateway(node);
     private final KeyedRequests keyed = new KeyedRequests(gateway);
     private long lastId;
 
@@ -257,9 +257,20 @@ class KeyedRequestsTest {
         Request promote = grantedEarlyAndDeleted();
         create("v0", "s1", newKey());
         pool.clock.runFor(30 * SECOND);
-        Outcome retry = promote(promote);
-        KnownBug.expect(
-                "key-marks-run-out", "verdict=REFUSED", () -> assertThat(retry).isInstanceOf(Outcome.Unknown.class));
+        assertThat(promote(promote).reason()).isEqualTo(Outcome.Reason.FORGOTTEN);
+    }
+
+    @Test
+    void thatVolumeRefusesItsOwnOldEpochsAndTheLastBeforeThem() {
+        grantedEarlyAndDeleted();
+        create("v0", "s1", newKey());
+        for (int epoch = 4; epoch < 8; epoch++) {
+            write("v0", withKey(new Action.Attach("s0", epoch, "s2")));
+        }
+        for (int epoch = 2; epoch < 8; epoch++) {
+            assertThat(result(promote(withKey(new Action.Promote("s1", epoch)).forServer("s1"))))
+                    .isEqualTo(new Result(Verdict.REFUSED, new VolumeRecord(8, "s0", "s2"), List.of()));
+        }
     }
 
     private Request grantedEarlyAndDeleted() {
@@ -294,11 +305,72 @@ class KeyedRequestsTest {
         assertThat(write("v0", attach).reason()).isEqualTo(Outcome.Reason.FORGOTTEN);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norAfterMoreRefusalsThanTheMembersMark(boolean replaced) {
+        Request barred = barredAndUnbarred(70);
+        if (replaced) {
+            replace(otherMembers());
+        } else {
+            restart(otherMembers());
+        }
+        assertThat(promote(barred).reason()).isEqualTo(Outcome.Reason.FORGOTTEN);
+    }
+
     @Test
-    void norAfterMoreRefusalsThanTheMembersMark() {
-        Outcome retry = promote(barredAndUnbarred(64));
-        KnownBug.expect(
-                "key-marks-run-out", "verdict=OK", () -> assertThat(retry).isInstanceOf(Outcome.Unknown.class));
+    void thoseRefusalsStopNoPromoteOfTheOtherCopy() {
+        long stamp = barredAndUnbarred(70).key().stamp();
+        Request other = withKey(new Action.Promote("s0", 1)).withKey(new Request.Key(++lastId, stamp));
+        assertThat(result(promote(other)).record()).isEqualTo(new VolumeRecord(2, "s0", null));
+    }
+
+    @Test
+    void norOneOfTheirOwnServerWhoseClockIsSlow() {
+        Request slow = barredAndUnbarred(70).withKey(newKey(-4_000_000));
+        assertThat(result(promote(slow)).record()).isEqualTo(new VolumeRecord(2, "s1", null));
+    }
+
+    @Test
+    void aGrantUnderAFastClockIsNotDeniedAfterManyMoreMarks() {
+        Request promote = grantedEarlyAndForgotten(true);
+        for (int i = 0; i < 200; i++) {
+            assertThat(result(write("v0", withKey(new Action.Attach("s1", 3, "new"))))
+                            .verdict())
+                    .isEqualTo(Verdict.NO_SUCH_SERVER);
+        }
+        pool.clock.runFor(30 * SECOND);
+        assertThat(promote(promote).reason()).isEqualTo(Outcome.Reason.FORGOTTEN);
+        assertThat(result(promote(withKey(promote.action()))).verdict()).isEqualTo(Verdict.REFUSED);
+        assertThat(pool.at(otherMembers().get(0))
+                        .store()
+                        .get(Table.KEY_MARKS, pool.routes.get(0).cell()))
+                .hasSizeLessThan(2_500);
+    }
+
+    @Test
+    void aMemberThatLostTheCellDoesNotClearAKey() {
+        Request barred = barredAndUnbarred(0);
+        putMany(70, "s0", 1);
+        long cell = pool.routes.get(0).cell();
+        List<Integer> far = lastFourMembers().subList(1, 4);
+        // Three missed the mark, one is emptied, and the rest answer last.
+        pool.members(0).stream()
+                .filter(id -> !far.contains(id))
+                .forEach(id -> pool.at(id).store().remove(Table.KEY_MARKS, cell));
+        pool.at(lastFourMembers().get(0)).node().replicas().drop(cell);
+        far.forEach(id -> pool.network.distance(id, SECOND / 20));
+        assertThat(promote(barred).reason()).isEqualTo(Outcome.Reason.FORGOTTEN);
+    }
+
+    @Test
+    void aPromoteIsNotRefusedAsBarredWhileMembersCanStoreNoMark() {
+        Pool held = Pool.heldAtV2(1, 14, 7, 1);
+        held.clock.runFor(5 * SECOND);
+        held.change(new RosterChange().barServer("s1", true));
+        var requests = new KeyedRequests(new Gateway(held.at(held.id(0)).node()));
+        Outcome outcome = held.await(done -> requests.promote("v0", withKey(new Action.Promote("s1", 1)), done));
+        assertThat(outcome.reason()).isEqualTo(Outcome.Reason.FORGOTTEN);
+        assertThat(held.answer(0, Transaction.READ).result().record()).isEqualTo(FIRST);
     }
 
     private Request refusedUnderFastClocks() {
@@ -596,7 +668,7 @@ class KeyedRequestsTest {
         assertThat(outcome.reason()).isEqualTo(Outcome.Reason.GONE);
     }
 
-    private final class Gateway implements KeyedRequests.Means {
+    private record Gateway(Node node) implements KeyedRequests.Means {
         @Override
         public ClusterClock clock() {
             return node.clock();

@@ -3,6 +3,7 @@ package dev.tidepool.retry;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Receipts.Receipt;
 import dev.tidepool.cell.Result;
+import dev.tidepool.cell.Verdict;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.member.Replica;
 import dev.tidepool.member.Replicas;
@@ -98,7 +99,8 @@ public final class DroppedReceipts implements Replicas.Listener {
                 state,
                 kept != null ? kept : history.find(question.id()),
                 history.horizon,
-                scheduler.nowNs() - history.completeSinceNs);
+                scheduler.nowNs() - history.completeSinceNs,
+                history.refusalHorizon);
     }
 
     private record Dropped(long id, long stamp, Result result, long atNs, int bytes) {}
@@ -107,12 +109,14 @@ public final class DroppedReceipts implements Replicas.Listener {
     private static final class History {
         final ArrayDeque<Dropped> dropped = new ArrayDeque<>(2);
         long horizon;
+        long refusalHorizon;
         long completeSinceNs;
         long changedNs;
         int bytes = HISTORY_BYTES;
 
         History(long horizon, long completeSinceNs) {
             this.horizon = horizon;
+            this.refusalHorizon = horizon;
             this.completeSinceNs = completeSinceNs;
         }
 
@@ -133,6 +137,9 @@ public final class DroppedReceipts implements Replicas.Listener {
                 Dropped oldest = dropped.remove();
                 bytes -= oldest.bytes();
                 horizon = Math.max(horizon, oldest.stamp());
+                if (oldest.result().verdict() != Verdict.OK) {
+                    refusalHorizon = Math.max(refusalHorizon, oldest.stamp());
+                }
                 completeSinceNs = oldest.atNs();
             }
         }

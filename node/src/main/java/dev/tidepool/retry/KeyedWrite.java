@@ -110,9 +110,10 @@ public final class KeyedWrite {
         });
     }
 
-    /** The epoch rules out a grant. Only a memory that is older than the key rules out a refusal. */
-    private boolean rulesOutByAge(ReceiptReport report, CellState state) {
-        return spoiled && wouldEndEpochOf(state) && rpc.scheduler().nowNs() - earliestTryNs < report.completeForNs();
+    /** The epoch rules out a grant, so the member need only have every refusal that could be this key's. */
+    private boolean rulesOutByEpoch(ReceiptReport report, CellState state) {
+        boolean olderThanKey = spoiled && rpc.scheduler().nowNs() - earliestTryNs < report.completeForNs();
+        return wouldEndEpochOf(state) && (key.stamp() > report.refusalHorizon() || olderThanKey);
     }
 
     private long leftNs() {
@@ -180,7 +181,7 @@ public final class KeyedWrite {
                 }
                 return whole;
             }
-            boolean absent = (key.stamp() > report.horizon() || rulesOutByAge(report, state))
+            boolean absent = (key.stamp() > report.horizon() || rulesOutByEpoch(report, state))
                     && known.lacksOnlyReceiptsOf(state);
             if (absent) {
                 submit(state);

@@ -19,8 +19,10 @@ import org.jspecify.annotations.Nullable;
  * @param result null if neither that state nor the member's memory has the command's receipt
  * @param horizon no receipt that the member lacks has a higher stamp
  * @param completeForNs no receipt that it lacks was dropped more recently
+ * @param refusalHorizon no refusal that it lacks has a higher stamp
  */
-record ReceiptReport(@Nullable CellState state, @Nullable Result result, long horizon, long completeForNs)
+record ReceiptReport(
+        @Nullable CellState state, @Nullable Result result, long horizon, long completeForNs, long refusalHorizon)
         implements Writable {
     /** Releases before 0.6.0 have only this one, and get an {@link #undated} report. */
     static final Method<Question, ReceiptReport> METHOD =
@@ -29,7 +31,7 @@ record ReceiptReport(@Nullable CellState state, @Nullable Result result, long ho
     static final Method<Question, ReceiptReport> DATED =
             new Method<>(117, "receipt.dated", Question::read, ReceiptReport::read).openTo(Role.SERVER);
 
-    static final ReceiptReport NO_SUCH_CELL = new ReceiptReport(null, null, 0, 0);
+    static final ReceiptReport NO_SUCH_CELL = new ReceiptReport(null, null, 0, 0, 0);
 
     private static final List<Verdict> VERDICTS = List.of(Verdict.values());
 
@@ -47,16 +49,15 @@ record ReceiptReport(@Nullable CellState state, @Nullable Result result, long ho
 
     /** Those releases go by a key's age even for a put, which can then be applied twice. With 0 they never do. */
     ReceiptReport undated() {
-        return new ReceiptReport(state, result, horizon, 0);
+        return new ReceiptReport(state, result, horizon, 0, horizon);
     }
 
     private static ReceiptReport read(WireReader in) {
-        return new ReceiptReport(
-                in.optional(CellState::read),
-                in.optional(each ->
-                        new Result(each.oneOf(VERDICTS), VolumeRecord.read(each), each.list(WireReader::bytes))),
-                in.varint(),
-                in.varint());
+        CellState state = in.optional(CellState::read);
+        Result result = in.optional(
+                each -> new Result(each.oneOf(VERDICTS), VolumeRecord.read(each), each.list(WireReader::bytes)));
+        long horizon = in.varint();
+        return new ReceiptReport(state, result, horizon, in.varint(), in.hasMore() ? in.varint() : horizon);
     }
 
     @Override
@@ -68,5 +69,8 @@ record ReceiptReport(@Nullable CellState state, @Nullable Result result, long ho
                         .value(found.record())
                         .list(found.values(), WireWriter::bytes));
         out.varint(horizon).varint(completeForNs);
+        if (refusalHorizon != horizon) {
+            out.varint(refusalHorizon);
+        }
     }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Condition;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.Verdict;
 import dev.tidepool.cell.VolumeRecord;
@@ -96,25 +97,46 @@ class KeyedWriteTest {
 
     @Test
     void aFarAttachThatManyOvertakeIsGranted() {
-        assertOk(farAttachBesideWritesThatRead(1));
+        assertOk(farAttachBesideWritesThatRead(1, List.of()));
     }
 
     @Test
     void alsoIfTheirReceiptsOverflowTheMembersMemory() {
-        Outcome first = farAttachBesideWritesThatRead(7_000);
+        assertOk(farAttachBesideWritesThatRead(7_000, List.of()));
+    }
+
+    @Test
+    void butNotIfItsOwnRefusalOrGrantWasAmongThem() {
+        Request.Key granted = newKey(0);
+        assertOk(run(granted, new Action.Attach("east", 1, "north")));
+        Request.Key refused = newKey(0);
+        run(refused, Transaction.REFUSAL);
+        var write = new Transaction(
+                List.of(), List.of(KEY), List.of(new Transaction.Write(KEY, Bytes.utf8("x".repeat(7_000)))));
+        for (int i = 0; i < 150; i++) {
+            assertOk(run(newKey(0), write));
+        }
+        assertForgotten(run(granted, new Action.Attach("east", 1, "north")));
+        assertForgotten(run(refused, new Action.Attach("east", 2, "west")));
+    }
+
+    @Test
+    void aFarAttachIsGrantedBesideAsManyRefusals() {
+        Outcome first = farAttachBesideWritesThatRead(7_000, List.of(new Condition.EpochIs(9)));
         KnownBug.expect("far-attach-forgotten-at-first-try", "FORGOTTEN", () -> assertOk(first));
     }
 
     /** The writes overtake the attach while it is on its way. */
-    private Outcome farAttachBesideWritesThatRead(int bytes) {
+    private Outcome farAttachBesideWritesThatRead(int bytes, List<Condition> failing) {
         assertOk(client.run(put("x".repeat(bytes))));
         OneCell.Client far = cell.client();
         cell.network.delay(MS / 10, MS / 5).distance(far.id, 200 * MS);
         var outcomes = new ArrayList<Outcome>();
         submit(far, newKey(0), new Action.Attach("east", 1, "north"), outcomes::add);
-        var write = new Transaction(List.of(), List.of(KEY), List.of(new Transaction.Write(Bytes.utf8("j"), KEY)));
+        var write = new Transaction(failing, List.of(KEY), List.of(new Transaction.Write(Bytes.utf8("j"), KEY)));
         for (int i = 0; i < 150; i++) {
-            assertOk(run(newKey(0), write));
+            assertThat(((Outcome.Answered) run(newKey(0), write)).result().verdict())
+                    .isEqualTo(failing.isEmpty() ? Verdict.OK : Verdict.REFUSED);
         }
         cell.clock.runFor(OneCell.TIMEOUT_NS);
         return outcomes.get(0);

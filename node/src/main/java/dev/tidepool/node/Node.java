@@ -161,7 +161,7 @@ public final class Node {
         new Turnstile().serve(dispatcher, replicas.unlessFaulty(seating::onInstall));
         new FormerSeats(replicas, repair, scheduler).serve(dispatcher);
         new SearchService(replicas, roster, health, rpc).serve(dispatcher);
-        new WatchService(store, replicas, scheduler, dispatcher).serve();
+        new WatchService(store, replicas, scheduler, dispatcher).serve(roster.view());
         new DroppedReceipts(replicas, scheduler).serve(dispatcher);
         TokenCheck.serve(dispatcher, roster, replicas);
         // Its cells may have been recovered without it, and must not answer beside their successors.

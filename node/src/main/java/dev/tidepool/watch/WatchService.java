@@ -7,6 +7,7 @@ import dev.tidepool.consensus.Vote;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.member.Replica;
 import dev.tidepool.member.Replicas;
+import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Responder;
 import dev.tidepool.store.Store;
@@ -68,7 +69,10 @@ public final class WatchService implements Replicas.Listener {
         this.scheduler = scheduler;
     }
 
-    public void serve() {
+    public void serve(RosterView roster) {
+        dispatcher.serve(
+                Era.METHOD,
+                (nothing, responder) -> responder.answer(new Era(roster.number(RosterView.FIRST_EPOCH, 1))));
         replicas.listen(this);
         dispatcher.serve(Subscription.METHOD, replicas.unlessFaulty(this::onSubscription));
     }

@@ -4,8 +4,11 @@ import static dev.tidepool.env.Scheduler.MS;
 import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidepool.catalog.CatalogReply;
+import dev.tidepool.catalog.Entries;
 import dev.tidepool.catalog.ShardMap;
 import dev.tidepool.cell.Action;
+import dev.tidepool.cell.Amendment;
 import dev.tidepool.cell.Keys;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.consensus.Accept;
@@ -21,6 +24,7 @@ import dev.tidepool.node.Node;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterChange;
+import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.store.Table;
 import dev.tidepool.testing.KnownBug;
@@ -37,6 +41,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class WatchTest {
     private static final int HOST = -7;
+    private static final long ERA = 1_800_000_000_000_000L;
     private static final VolumeRecord FIRST = new VolumeRecord(1, "s0", "s1");
     private static final VolumeRecord PROMOTED = new VolumeRecord(2, "s1", null);
 
@@ -226,11 +231,46 @@ class WatchTest {
 
     @Test
     void andIfTheNameWasDeletedTwice() {
-        replaceUnheard(1_800_000_000_000_000L, 0);
-        replaceUnheard(1_800_000_000_000_000L, 1_800 * SECOND);
+        deleteTwiceInNewEra();
+        pool.within(Subscription.LEASE_NS, () -> deleted || heard.size() > 1);
+        assertThat(heard).containsExactly(FIRST);
+    }
+
+    @Test
+    void evenIfYetAnotherEraHasBegun() {
+        deleteTwiceInNewEra();
+        pool.network.isolate(party -> party == HOST);
+        pool.change(new RosterChange().raiseFirstEpoch(2 * ERA));
+        pool.network.heal();
         pool.within(Subscription.LEASE_NS, () -> deleted || heard.size() > 1);
         KnownBug.expect(
                 "watch-misses-deletion", "primary=s2", () -> assertThat(heard).containsExactly(FIRST));
+    }
+
+    private void deleteTwiceInNewEra() {
+        pool.change(new RosterChange().raiseFirstEpoch(ERA));
+        replaceUnheard(1, 0);
+        replaceUnheard(1, 1_800 * SECOND);
+    }
+
+    /** That release buries the lost cell and claims the name anew. Members may know only of an era just before. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, 10_000})
+    void followsARecoveryByTheLastRelease(long rosterLagUs) {
+        pool.change(new RosterChange().raiseFirstEpoch(ERA - rosterLagUs));
+        long lost = pool.routes.get(0).cell();
+        pool.network.isolate(party -> party == HOST);
+        pool.running.values().forEach(each -> each.node().replicas().drop(lost));
+        Node node = pool.at(pool.id(0)).node();
+        List<Amendment> burial = List.of(new Amendment.Bury("v0", lost, 0, 0));
+        pool.<CatalogReply<Entries>>await(
+                done -> node.volumes().catalog().amend(burial, Priority.CLIENT, SECOND, done));
+        pool.<Creation>await(done ->
+                new Creator(node.rpc(), node.roster().view()).create(new NewVolume("v0", "s2", null, ERA), done));
+        pool.network.heal();
+
+        pool.within(Subscription.LEASE_NS, () -> deleted || heard.contains(new VolumeRecord(ERA, "s2", null)));
+        assertThat(deleted).isFalse();
     }
 
     @Test

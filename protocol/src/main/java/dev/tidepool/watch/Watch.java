@@ -116,7 +116,7 @@ final class Watch {
         if (outcome instanceof Outcome.Answered answered) {
             Location now = answered.state().location();
             if (location != null && now.cell() != location.cell() && location.cell() != recoveredCell) {
-                askWhatBecameOf(location, answered.state().record());
+                askWhatBecameOf(location, answered.state());
                 return;
             }
             if (location == null || now.cell() != location.cell() || now.generation() > location.generation()) {
@@ -138,8 +138,8 @@ final class Watch {
     }
 
     /** The name has another cell: the volume was recovered, or it was deleted and this is another. */
-    private void askWhatBecameOf(Location old, VolumeRecord successor) {
-        if (successor.epoch() < LEAST_REVIVED_EPOCH) {
+    private void askWhatBecameOf(Location old, CellState successor) {
+        if (successor.record().epoch() < LEAST_REVIVED_EPOCH) {
             endAsDeleted(Stage.BOUND);
             return;
         }
@@ -150,21 +150,36 @@ final class Watch {
             Entries entries = reply.answer();
             if (entries == null) {
                 readLater(reply.retryAfterNs() > 0 ? Outcome.Reason.OVERLOADED : Outcome.Reason.NO_MAJORITY);
-            } else if (showsDeletion(entries.first())) {
-                endAsDeleted(Stage.BOUND);
             } else {
-                askOldCell(old);
+                judge(entries.first(), old, successor.location());
             }
         });
     }
 
     /**
      * A reused name's entry begins two epochs after the deleted volume's last. A recovery keeps the entry's epoch, but
-     * one by 0.5.0 sets it to the time, which is far beyond.
+     * one by 0.5.0 sets it to the start of a new era, which is far beyond.
      */
-    private boolean showsDeletion(CatalogEntry entry) {
+    private void judge(CatalogEntry entry, Location old, Location successor) {
         long lead = entry.epoch() - Objects.requireNonNull(record).epoch();
-        return lead >= 2 && lead < LEAST_REVIVED_EPOCH;
+        if (lead < 2) {
+            askOldCell(old);
+        } else if (lead < LEAST_REVIVED_EPOCH) {
+            endAsDeleted(Stage.BOUND);
+        } else {
+            watcher.askEra(successor, era -> {
+                if (ended) {
+                    return;
+                }
+                if (era == null) {
+                    readLater(Outcome.Reason.NO_MAJORITY);
+                } else if (era.hadDeletionBefore(entry)) {
+                    endAsDeleted(Stage.BOUND);
+                } else {
+                    askOldCell(old);
+                }
+            });
+        }
     }
 
     private void askOldCell(Location old) {

@@ -10,10 +10,14 @@ import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.rpc.Canvass;
+import dev.tidepool.rpc.Nothing;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.topology.Names;
 import dev.tidepool.volumes.Volumes;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -118,6 +122,19 @@ public final class Watcher {
 
     void lookUp(String name, Consumer<CatalogReply<Entries>> done) {
         volumes.catalog().lookUp(List.of(name), true, Priority.CLIENT, READ_TIMEOUT_NS, done);
+    }
+
+    /** The latest that a majority of these members knows, or null if none answered. */
+    void askEra(Location cell, Consumer<@Nullable Era> done) {
+        new Canvass<>(rpc, Era.METHOD, Priority.CLIENT, Nothing.NOTHING, Era.FIRST)
+                .start(
+                        cell.nodes(),
+                        READ_TIMEOUT_NS,
+                        eras -> eras.size() >= Seat.MAJORITY,
+                        eras -> done.accept(
+                                eras == null
+                                        ? null
+                                        : Collections.max(eras, Comparator.comparingLong(Era::firstEpoch))));
     }
 
     private void startReads() {

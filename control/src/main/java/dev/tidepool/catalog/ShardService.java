@@ -1,5 +1,6 @@
 package dev.tidepool.catalog;
 
+import dev.tidepool.catalog.CatalogMethods.Age;
 import dev.tidepool.catalog.CatalogMethods.Amendments;
 import dev.tidepool.catalog.CatalogMethods.Listing;
 import dev.tidepool.catalog.CatalogMethods.LookUp;
@@ -35,11 +36,19 @@ final class ShardService {
     private final ShardMap map;
     private final PendingMoves pending;
     private final HeldFences fences;
+    private final RecentBurials burials;
 
     private final RandomGenerator random;
     Catalog.View view;
 
-    ShardService(LocalShards shards, ShardMap map, PendingMoves pending, HeldFences fences, RandomGenerator random) {
+    ShardService(
+            LocalShards shards,
+            ShardMap map,
+            PendingMoves pending,
+            HeldFences fences,
+            RecentBurials burials,
+            RandomGenerator random) {
+        this.burials = burials;
         this.fences = fences;
         this.shards = shards;
         this.map = map;
@@ -52,6 +61,7 @@ final class ShardService {
         dispatcher.serve(CatalogMethods.LOOK_UP, this::onLookUp);
         dispatcher.serve(CatalogMethods.AMEND, this::onAmend);
         dispatcher.serve(CatalogMethods.BURY, this::onBury);
+        dispatcher.serve(CatalogMethods.FREE_FOR, this::onFreeFor);
         dispatcher.serve(CatalogMethods.PUBLISH, this::onPublish);
         dispatcher.serve(CatalogMethods.LIST, this::onList);
         dispatcher.serve(FenceHold.METHOD, (hold, responder) -> fences.add(hold));
@@ -127,6 +137,20 @@ final class ShardService {
                                 : Transaction.READ));
     }
 
+    private void onFreeFor(LookUp request, Responder<Routed<Age>> responder) {
+        List<String> name = request.names().subList(0, 1);
+        Shard shard = ownShardOf(name, responder);
+        if (shard == null) {
+            return;
+        }
+        CatalogEntry local = localEntries(shard, name).get(0);
+        drive(shard, Transaction.READ, responder, read -> {
+            boolean free =
+                    local.location() == null && entriesAfter(read, name).first().cell() == local.cell();
+            return new Age(free ? burials.ageNs(local.cell()) : 0);
+        });
+    }
+
     private void onPublish(Amendments request, Responder<Routed<Entries>> responder) {
         List<String> names = request.action().names();
         Shard shard = ownShardOf(names, responder);
@@ -188,7 +212,7 @@ final class ShardService {
     }
 
     /** A name filed in the wrong shard could get two cells, so a request that mixes shards gets no answer. */
-    private @Nullable Shard ownShardOf(List<String> names, Responder<Routed<Entries>> responder) {
+    private <R extends Writable> @Nullable Shard ownShardOf(List<String> names, Responder<Routed<R>> responder) {
         Shard shard = ownShard(Shards.keyOf(names.get(0)), responder);
         return shard != null && names.stream().allMatch(name -> Shards.keyOf(name) % map.count() == shard.number())
                 ? shard

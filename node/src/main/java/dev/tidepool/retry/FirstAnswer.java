@@ -79,7 +79,9 @@ final class FirstAnswer {
     }
 
     private void agree(Outcome outcome) {
-        if (!(outcome instanceof Outcome.Answered own)) {
+        if (isUnfenced(outcome)) {
+            denyUnlessRefusedBefore(outcome);
+        } else if (!(outcome instanceof Outcome.Answered own)) {
             done.accept(outcome);
         } else if (mayYetBeGranted(request.action(), own)) {
             bind(own);
@@ -88,6 +90,17 @@ final class FirstAnswer {
         } else {
             note(own);
         }
+    }
+
+    /** A note ends with its volume and is not in the tombstone's horizon, so the key must be later than the deletion. */
+    private void denyUnlessRefusedBefore(Outcome noSuchVolume) {
+        means.volumes().catalog().freeForNs(name, request.priority(), catalogPatienceNs(), freeNs -> {
+            if (freeNs > 0 && key.stamp() > means.clock().nowUs() - freeNs / NS_PER_US) {
+                done.accept(noSuchVolume);
+            } else {
+                giveUp(Outcome.Reason.GONE, noSuchVolume);
+            }
+        });
     }
 
     /** For a refusal whose reason can pass. */

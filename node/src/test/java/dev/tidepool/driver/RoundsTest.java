@@ -211,6 +211,21 @@ class RoundsTest {
     }
 
     @Test
+    void butAPromoteWhoseOwnTakeoverTheyForgotIsNotRefused() {
+        var outcomes = new ArrayList<Outcome>();
+        OneCell.Client deaf = cell.client();
+        cell.network.cut(from -> true, to -> to == deaf.id);
+        deaf.submit(new Action.Promote("west", 1), outcomes::add);
+        cell.clock.runFor(10 * Scheduler.MS);
+        assertThat(verdict(cell.client().run(new Action.Attach("west", 2, "north"))))
+                .isEqualTo(Verdict.OK);
+        cell.reboot(Standing.CURRENT, MEMBERS);
+        cell.network.heal();
+        cell.clock.runFor(OneCell.TIMEOUT_NS);
+        assertThat(outcomes).extracting(Outcome::reason).containsExactly(Outcome.Reason.FORGOTTEN);
+    }
+
+    @Test
     void twoPromotesThatShareATakeoverAreNotBothRefused() {
         var outcomes = new ArrayList<Outcome>();
         OneCell.Client one = cell.client();

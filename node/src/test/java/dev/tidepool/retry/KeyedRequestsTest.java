@@ -510,6 +510,17 @@ class KeyedRequestsTest {
         expectNoLaterRecord("agent-refusal-not-kept", write("v0", put));
     }
 
+    @Test
+    void clocksThatWereSetBackShutOutNoRightKey() {
+        pool.clocksAheadUs = 3_600_000_000L;
+        pool.clock.runFor(5 * SECOND);
+        result(write("v0", putOf("s3", 1, 0)));
+        pool.answer(0, new Action.Promote("s1", 1));
+        pool.clocksAheadUs = 0;
+        restart(otherMembers());
+        assertThat(result(write("v0", putOf("s0", 1, 0))).verdict()).isEqualTo(Verdict.REFUSED);
+    }
+
     private static void expectNoLaterRecord(String bug, Outcome retry) {
         if (!(retry instanceof Outcome.Unknown)) {
             Result result = result(retry);
@@ -534,14 +545,26 @@ class KeyedRequestsTest {
         assertThat(pool.newest(before.cell())).isEqualTo(before);
     }
 
-    @Test
-    void aRefusalDoesNotTurnIntoNoSuchVolume() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRefusalDoesNotTurnIntoNoSuchVolume(boolean deletionHasKey) {
+        Request delete = withKey(new Action.Delete());
+        pool.clock.runFor(SECOND);
         Request put = putOf("s3", 1, 0);
+        Request promote = withKey(new Action.Promote("s3", 1)).forServer("s3");
         result(write("v0", put));
-        pool.await((Consumer<Outcome> done) -> node.submit("v0", Request.of(new Action.Delete(), SECOND), done));
-        Outcome retry = write("v0", put);
-        KnownBug.expect(
-                "refusal-turns-into-404", "NotApplied", () -> assertThat(retry).isInstanceOf(Outcome.Unknown.class));
+        result(promote(promote));
+        pool.await((Consumer<Outcome> done) -> node.submit("v0", deletionHasKey ? delete : delete.withKey(null), done));
+        for (int restarts = 0; restarts < 2; restarts++) {
+            assertThat(List.of(write("v0", put), promote(promote))).allSatisfy(retry -> {
+                assertThat(retry).isInstanceOf(Outcome.Unknown.class);
+                assertThat(retry.reason()).isEqualTo(Outcome.Reason.GONE);
+            });
+            assertNoSuchVolume(write("v0", putOf("s3", 1, 0)));
+            restart(pool.running.keySet().stream()
+                    .filter(id -> id != pool.id(0))
+                    .toList());
+        }
     }
 
     @Test

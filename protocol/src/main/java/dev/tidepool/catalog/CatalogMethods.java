@@ -34,7 +34,19 @@ final class CatalogMethods {
     static final Method<LookUp, Routed<Entries>> BURY =
             new Method<>(70, "catalog.bury", LookUp::read, Routed.reader(Entries::read)).openTo(Role.READER);
 
+    /** For how long, at least, the first name has had no volume. */
+    static final Method<LookUp, Routed<Age>> FREE_FOR = new Method<>(
+                    50, "catalog.free-for", LookUp::read, Routed.reader(in -> new Age(in.varint())))
+            .openTo(Role.READER);
+
     private CatalogMethods() {}
+
+    record Age(long ns) implements Writable {
+        @Override
+        public void write(WireWriter out) {
+            out.varint(ns);
+        }
+    }
 
     record LookUp(List<String> names, boolean fresh) implements Writable {
         LookUp {

@@ -16,7 +16,11 @@ This reads the cluster's clock. If most clocks are set back and the members are 
 
 **Cost.** One more round trip for such a refusal, and up to 2 s more if its key is ahead. Up to 2 MiB of each node's heap. A first try is `forgotten` too if its key is that old to four members, as from a slow clock. Members of 0.5.0 keep no notes.
 
-**What is left.** A write with no epoch is [still `forbidden`](small-faults.md). A refused write's retry can get a 404 after a [deletion with no key](refusal-turns-into-404.md).
+**A failed fix for clocks that were set back.** A restarted member took no note of a key up to its last note's stamp, even if that was in the future. That closed the case of a restart.
+But after clocks had been an hour fast, a deposed primary's first try with a right key was `forgotten`, and that bound holds for all of a node's volumes (`clocksThatWereSetBackShutOutNoRightKey`).
+
+**What is left.** In one history a key is refused under fast clocks, they are set back, the members die and are replaced, and the key comes again at its own time. In another a right clock has just made it. The new members have seen the same in both.
+A write with no epoch is [still `forbidden`](small-faults.md).
 
 **Test.** `KeyedRequestsTest.aServerWithNoCopyGetsTheSameRecordInEachTry`, and those after it up to `aFloodOfRefusalsPushesOutOnlyItsOwnServers`.
 `norIfTheClocksWereSetBack` is an expected failure.

@@ -8,8 +8,9 @@
 
 **Fix.** A keyed promote gets a 404 only for the deleted volume's last epoch, which no promote ended, or for the one that is skipped. For an earlier epoch it is `unknown`.
 
-**Cost.** A server that was deposed before the deletion gets `unknown`, with the reason `no_such_volume`, for a promote with a key.
+**A second fix.** The name's next volume still refused the retry. Its entry in the catalog begins two above the deleted volume's last epoch, so a promote of an epoch before that last one is now `forgotten`.
+The catalog is asked only before a refusal whose record is three or more epochs on, and one member of the shard can answer.
 
-**Still open.** The name's next volume [refuses the retry](key-marks-run-out.md).
+**Cost.** A server that was deposed before the deletion gets `unknown` for a promote with a key, whatever its clock. So does one that is three epochs behind, if the catalog stays silent for 2 s. With no key both are answered as before.
 
-**Test.** `KeyedRequestsTest.aGrantedPromoteFromAFastClockGetsNo404`.
+**Test.** `KeyedRequestsTest.aGrantedPromoteFromAFastClockGetsNo404`, `norARefusalFromTheNamesNextVolume` and `thatVolumeRefusesItsOwnOldEpochsAndTheLastBeforeThem`.

@@ -10,5 +10,10 @@
 
 **Cost.** Once such a promote's note is gone, its retry can show a later record.
 
+**A failed fix for that.** Members took no note of a key over 2 s ahead, so no refusal was given that a retry could contradict. But the loser of every failover then got `forgotten` if its clock was fast, and `promote` must work with any clock.
+
+**Why it stays.** In one history such a key is refused, the members lose the note, and the key comes again at its own time. In another a right clock has just made it. Only a lasting trace of the first try tells them apart, and a server with no copy [may leave none](stranger-spoils-keys.md).
+Both tries are refused, each with a record that was current.
+
 **Test.** `KeyedRequestsTest.oneKeyFromAFastClockShutsOutNoLaterOnes`.
 `norIfThePromotesKeyWasFarAhead` is an expected failure for the later record.

@@ -12,6 +12,10 @@ Fewer would not do, as two promotes could each take the other for the cause. Aft
 **Cost.** One more round trip for such a repeat, and up to 2 MiB of each node's heap.
 
 **Still open.** The answer is `forgotten` if four members have restarted or been replaced since the takeover, or if no claim had four votes. So is a barred secondary's first promote, until `bar` has dropped its copy. A repeat through the same client is answered in both cases.
-Only giving up the promote in one round trip would close these, and the manual promises that.
+In one history this call's claim won, the replies were lost, a secondary was attached, and the members restarted or were replaced. In another an earlier call's claim won. The members then reply alike, and a refusal is a lie in the first.
+
+**A failed fix.** Counting a member that remembers no claim as one for another answered the repeat. It also refused the promote of the first history (`butAPromoteWhoseOwnTakeoverTheyForgotIsNotRefused`).
+
+**Not built.** Claims on disk would outlast a restart but no replacement, and add a row to every failover's sync. Only a takeover with an id closes all cases, and that needs a second round trip, where the manual promises one.
 
 **Test.** `RoundsTest.aRepeatedPromoteIsRefusedOnceItsServerHasAttachedASecondary`, `twoPromotesThatShareATakeoverAreNotBothRefused` and `BarTest.aBarredSecondarysNextPromoteIsRefused`. `RoundsTest.andAfterTheMembersHaveRestarted` is expected to fail.

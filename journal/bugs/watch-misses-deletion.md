@@ -11,9 +11,13 @@
 **A second fix.** The old cell is dropped after 10 minutes, so the watch first asks the catalog. A recovery keeps the epoch in the name's entry, and a new claim sets it two above the deleted volume's last.
 So an entry a little above the watcher's epoch proves a deletion, for good. A creation in a later era now writes that low bound too, as a restore did.
 
+**A third fix.** An entry far above the watcher's epoch was still followed, as after a recovery and then a deletion. The watch now asks the new cell's members where the latest era begins. An entry 2 to 999 above that follows a deleted volume of that era.
+
+**A failed fix.** Taking every higher entry for a deletion also ended the watch of a volume that 0.5.0 had recovered. Servers would free its blocks.
+
 **Cost.** A watch takes longer to follow a recovery, as it first asks the catalog and the lost cell. `recover catalog` judges a name that was reused across eras as it does a restored one.
 
-**Still open.** An entry that is far above the watcher's epoch proves nothing, because `recover` of 0.5.0 writes the same. Calling that a deletion would have servers free a recovered volume's blocks.
-So a watch that is cut off for over 10 minutes still follows a name that was deleted twice, if the volume in between began in a later era. The same goes for a name that a program of 0.5.0 used again in a later era.
+**What is left.** A watch that was cut off still follows the name if the deleted volume of the later era lasted about 1,000 epochs, if yet another era has begun, or if a program of 0.5.0 used the name again in a later era.
+In each case `recover` of 0.5.0, run at the time that the entry's epoch spells, leaves the same entry and no old cell. The roster keeps only the latest era, and a member's copy may lag.
 
-**Test.** `WatchTest.endsWithTheVolumeThoughItsNameWasUsedAgainUnheard`, `asksTheOldCellIfTheNewOneHasTheEpochOfARecoveredVolume`, `endsEvenIfTheOldCellIsLongGone` and `followsARecoveryOfANameThatWasUsedBefore`. `andIfTheNameWasDeletedTwice` is expected to fail.
+**Test.** `WatchTest.endsWithTheVolumeThoughItsNameWasUsedAgainUnheard`, and those after it up to `followsARecoveryOfANameThatWasUsedBefore`. `evenIfYetAnotherEraHasBegun` is expected to fail.

@@ -349,17 +349,33 @@ class KeyedRequestsTest {
 
     @Test
     void aMemberThatLostTheCellDoesNotClearAKey() {
+        Request barred = markedAtThreeFarMembers();
+        pool.at(lastFourMembers().get(0))
+                .node()
+                .replicas()
+                .drop(pool.routes.get(0).cell());
+        assertThat(promote(barred).reason()).isEqualTo(Outcome.Reason.FORGOTTEN);
+    }
+
+    @Test
+    void norDoesOneThatWasHandedNoMarks() {
+        Outcome retry = promote(markedAtThreeFarMembers());
+        KnownBug.expect(
+                "key-marks-run-out", "verdict=OK", () -> assertThat(retry).isInstanceOf(Outcome.Unknown.class));
+    }
+
+    /** As if three others had missed the mark, and the fourth had lost it. */
+    private Request markedAtThreeFarMembers() {
         Request barred = barredAndUnbarred(0);
         putMany(70, "s0", 1);
-        long cell = pool.routes.get(0).cell();
         List<Integer> far = lastFourMembers().subList(1, 4);
-        // Three missed the mark, one is emptied, and the rest answer last.
         pool.members(0).stream()
                 .filter(id -> !far.contains(id))
-                .forEach(id -> pool.at(id).store().remove(Table.KEY_MARKS, cell));
-        pool.at(lastFourMembers().get(0)).node().replicas().drop(cell);
+                .forEach(id -> pool.at(id)
+                        .store()
+                        .remove(Table.KEY_MARKS, pool.routes.get(0).cell()));
         far.forEach(id -> pool.network.distance(id, SECOND / 20));
-        assertThat(promote(barred).reason()).isEqualTo(Outcome.Reason.FORGOTTEN);
+        return barred;
     }
 
     @Test

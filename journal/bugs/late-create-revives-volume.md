@@ -14,7 +14,7 @@
 A caller of HTTP or gRPC waits while its connection or stream is open. A cut can hold its hang-up back too, so a node trusts that for only 2 s. A Java caller waits until its future is done or cancelled.
 
 **What is left.** A try that is delayed before it reaches a node, and whose hang-up does not come with it, as through a proxy that keeps its connection open. In one history the `create` was sent before the deletion and held on the way. In another it is sent after the deletion, to use the name again.
-Every node gets the same bytes at the same times, on a connection that is open, so it must grant both or neither.
+Every node gets the same bytes at the same times, on a connection that is open, so it must grant both or neither. A second model read this argument and found no way round it.
 
 **Not built.** Granting neither, by requiring a key to reuse a name, would close that. It would also break every program that deletes and creates as the manual of 0.5.0 says, which names this limit and offers the key.
 The tombstone's horizon cannot date a deletion, since a Java client's stamps are not times.

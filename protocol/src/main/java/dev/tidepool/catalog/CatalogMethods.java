@@ -37,7 +37,7 @@ final class CatalogMethods {
     /** For how long, at least, the first name has had no volume. */
     static final Method<LookUp, Routed<Age>> FREE_FOR = new Method<>(
                     50, "catalog.free-for", LookUp::read, Routed.reader(in -> new Age(in.varint())))
-            .openTo(Role.READER);
+            .openTo(Role.SERVER);
 
     private CatalogMethods() {}
 

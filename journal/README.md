@@ -150,7 +150,7 @@ Each page says what was tried.
 | [stolen-credential-lives-on](bugs/stolen-credential-lives-on.md) | Expiry does not always end a stolen credential |
 | [unexplained-on-the-fleet](bugs/unexplained-on-the-fleet.md) | Three results on the fleet were never explained |
 
-### Fixed in part (33)
+### Fixed in part (30)
 
 Each page says what is left.
 
@@ -163,8 +163,6 @@ Each page says what is left.
 | [cell-counts-lag](bugs/cell-counts-lag.md) | The metrics' counts of cells can be late or wrong |
 | [cut-node-keeps-mended-cells-short](bugs/cut-node-keeps-mended-cells-short.md) | Beside a partly cut-off node, `status` went on calling mended cells short |
 | [dead-neighbours-fill-send-buffer](bugs/dead-neighbours-fill-send-buffer.md) | A dead rack on the same subnet filled an agent's send buffer |
-| [earlier-unbar-beats-later-bar](bugs/earlier-unbar-beats-later-bar.md) | A failed `unbar` from a fast clock undid a later `bar` |
-| [failed-bar-carries-lift-past-bar](bugs/failed-bar-carries-lift-past-bar.md) | One failed bar carries a counted lift past a later bar |
 | [far-attach-forgotten-at-first-try](bugs/far-attach-forgotten-at-first-try.md) | A far caller's keyed attach ends as `forgotten` at its first try |
 | [full-member-stops-growth](bugs/full-member-stops-growth.md) | One full member stopped the growth of all its volumes |
 | [key-marks-run-out](bugs/key-marks-run-out.md) | The marks of a volume's keys could be lost |
@@ -185,12 +183,11 @@ Each page says what is left.
 | [slow-machine-stalls-renewal](bugs/slow-machine-stalls-renewal.md) | A zone's renewal did not end beside one slow machine |
 | [slow-node-stays-swamped](bugs/slow-node-stays-swamped.md) | A slow node that quorums need stayed swamped |
 | [small-faults](bugs/small-faults.md) | Six small mismatches between the API and its manual |
-| [timed-out-unbar-undoes-later-bar](bugs/timed-out-unbar-undoes-later-bar.md) | An `unbar` that had timed out ran on, and undid a later `bar` |
 | [unreadable-state-blocks-recovery](bugs/unreadable-state-blocks-recovery.md) | One state that throws stopped every recovery |
 | [up-starts-removed-nodes](bugs/up-starts-removed-nodes.md) | Removed nodes that started first granted promotes |
 | [watch-misses-deletion](bugs/watch-misses-deletion.md) | A watch followed the next volume of its name |
 
-### Fixed (188)
+### Fixed (191)
 
 | page | bug |
 | --- | --- |
@@ -238,9 +235,11 @@ Each page says what is left.
 | [drain-stuck-after-lost-packet](bugs/drain-stuck-after-lost-packet.md) | One lost datagram held up a later drain |
 | [drain-stuck-on-deleted](bugs/drain-stuck-on-deleted.md) | A node that missed a deletion could not be drained |
 | [drain-stuck-on-leaked-follow-up](bugs/drain-stuck-on-leaked-follow-up.md) | A drain stayed at its last replicas after cuts had healed |
+| [earlier-unbar-beats-later-bar](bugs/earlier-unbar-beats-later-bar.md) | A failed `unbar` from a fast clock undid a later `bar` |
 | [eighth-machine-lets-barred-server-in](bugs/eighth-machine-lets-barred-server-in.md) | A barred server got copies after an eighth machine had joined in a cut |
 | [erase-deletes-other-clusters-key](bugs/erase-deletes-other-clusters-key.md) | `down --erase` deleted another cluster's key |
 | [error-in-sync-thread-hangs-disk](bugs/error-in-sync-thread-hangs-disk.md) | An unchecked error in the sync thread hung the disk for good |
+| [failed-bar-carries-lift-past-bar](bugs/failed-bar-carries-lift-past-bar.md) | One failed bar carries a counted lift past a later bar |
 | [failed-create-applies-later](bugs/failed-create-applies-later.md) | A creation that had failed took effect later |
 | [far-caller-gives-way-to-itself](bugs/far-caller-gives-way-to-itself.md) | A far promote or attach could still lose to near writers |
 | [fast-promote-denied-after-delete](bugs/fast-promote-denied-after-delete.md) | A granted promote from a fast clock got a 404 after a deletion |
@@ -348,13 +347,14 @@ Each page says what is left.
 | [stale-mark-voids-good-disks](bugs/stale-mark-voids-good-disks.md) | A stale mark voided a good log |
 | [stale-roster-issues-revoked](bugs/stale-roster-issues-revoked.md) | A credential was issued that had already been revoked |
 | [stale-shard-rows](bugs/stale-shard-rows.md) | A node that missed a shard's whole move kept its seat for good |
-| [stale-shortage-refuses-growth](bugs/stale-shortage-refuses-growth.md) | Callers say `full` for up to 10 s after the members have room |
+| [stale-shortage-refuses-growth](bugs/stale-shortage-refuses-growth.md) | Callers said `full` for up to 10 s after the members had room |
 | [stalled-note-makes-copy](bugs/stalled-note-makes-copy.md) | A stall while a note was made left a false sign of a copy |
 | [standing-vouch-shared-machines](bugs/standing-vouch-shared-machines.md) | The standing vouch did not apply to four members on two machines |
 | [stranger-spoils-keys](bugs/stranger-spoils-keys.md) | Any server's token could stop another volume's keyed writes |
 | [survivors-never-compare-rosters](bugs/survivors-never-compare-rosters.md) | Four rebooted members waited by chance for the standing vouch |
 | [take-over-forgets-volume](bugs/take-over-forgets-volume.md) | Two recoveries forgot a volume, and an epoch got two primaries |
 | [thread-limit-kills-agent](bugs/thread-limit-kills-agent.md) | Two seconds at a thread limit left an agent dead, but running |
+| [timed-out-unbar-undoes-later-bar](bugs/timed-out-unbar-undoes-later-bar.md) | An `unbar` that had timed out ran on, and undid a later `bar` |
 | [unannounced-fast-unbar-undoes-bar](bugs/unannounced-fast-unbar-undoes-bar.md) | An `unbar` that stalled while it announced itself undid a later bar |
 | [unclaimed-cells-make-what-if-unsafe](bugs/unclaimed-cells-make-what-if-unsafe.md) | After an interrupted `restore`, `what-if` called a harmless stop unsafe |
 | [unheard-node-defeats-bar](bugs/unheard-node-defeats-bar.md) | A node that nobody had heard of got a barred server attached |

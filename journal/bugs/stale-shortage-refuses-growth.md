@@ -1,11 +1,17 @@
-# Callers say `full` for up to 10 s after the members have room
+# Callers said `full` for up to 10 s after the members had room
 
-**Found by** a model that ran the soak with seed 2, after its fixes to retries. It is open.
+**Found by** a model that ran the soak with seed 2, after its fixes to retries.
 
-**How it shows.** Two disks of a rack had just been full when the rack died. 24 writes then ended as `full`, and the soak's judge counts that as a stall. Promotes are not refused.
+**How it showed.** Two disks of a rack had just been full when the rack died. 24 writes then ended as `full`, and the soak's judge counts that as a stall. Creation had the same fault.
 
-**Cause.** A node tells of a shortage only while it lasts, so a caller keeps the last word for 10 s. The manual says so, but the soak requires an answer while only one rack is down.
+**Cause.** A node tells of a shortage only while it lasts. A caller kept the last word for 10 s, and refused by it.
 
-**A fix that was not built.** A caller could forget a shortage at that node's next reply without one. A node that dies while it is full would still be remembered.
+**Fix.** A write is refused only by a notice that answers its own first phase. A remembered one only makes growth wait up to 100 ms for a new one, as the full member may be slower than the quorum. A creation that has no other nodes asks those that were full again.
 
-**Test.** `FullNodesTest.aVolumeGrowsOnceItsMembersHaveRoomAgain`, an expected failure.
+**A wrong guess.** A reply without a notice was first taken to mean room. But the two are separate messages, and the simulator delivered them out of order, so writes got past a full member.
+
+**Cost.** A caller's first growing write after a shortage takes 100 ms more. A full member that is over 100 ms slower than the quorum no longer stops growth, and past 90% it stays behind.
+
+**Left.** One creation asks about 21 nodes again. If over that many were full, and only others have room, it still ends as `full`.
+
+**Test.** `FullNodesTest.aVolumeGrowsOnceItsMembersHaveRoomAgain`, and the two after it.

@@ -299,12 +299,36 @@ class FullNodesTest {
         fill(pool, pool.running.keySet(), FULL);
         assertFull(pool.run(0, put(1, 4_001)));
         fill(pool, pool.running.keySet(), 10);
-        pool.clock.runFor(3 * SECOND);
-        Outcome soon = pool.run(0, put(1, 4_001));
-        pool.clock.runFor(10 * SECOND);
-        assertOk(pool, put(1, 4_002));
-        KnownBug.expect(
-                "stale-shortage-refuses-growth", "FULL", () -> assertThat(soon).isInstanceOf(Outcome.Answered.class));
+        assertOk(pool, put(1, 4_001));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {FULL, EXHAUSTED})
+    void andOnceItsFullMemberHasDied(int percent) {
+        var pool = new Pool(2, 7, 3, 1, 3);
+        int full = pool.members(0).get(0);
+        fill(pool, List.of(full), percent);
+        pool.run(0, put(1, 1));
+        pool.clock.runFor(SECOND);
+        // It is often slower than the quorum.
+        for (int i = 0; i < 20; i++) {
+            assertFull(pool.run(0, put(1, 4_000)));
+        }
+        pool.kill(full);
+        assertOk(pool, put(1, 4_000));
+    }
+
+    @Test
+    void aVolumeIsCreatedOnceSevenNodesHaveRoomAgain() {
+        var pool = new Pool(2, 10, 5, 1, 3);
+        var creator =
+                new Creator(pool.client, pool.at(pool.id(0)).node().roster().view());
+        var volume = new NewVolume("new", "s0", "s1");
+        fill(pool, pool.running.keySet(), FULL);
+        assertThat(pool.<Creation>await(done -> creator.create(volume, done))).isEqualTo(Creation.FULL);
+        fill(pool, pool.running.keySet().stream().skip(3).toList(), 10);
+        assertThat(pool.<Creation>await(done -> creator.create(volume, done)).status())
+                .isEqualTo(Creation.Status.CREATED);
     }
 
     @Test

@@ -6,12 +6,14 @@ import dev.tidepool.cell.Membership;
 import dev.tidepool.cell.Receipts;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.cell.VolumeRecord;
+import dev.tidepool.limits.Shortages;
 import dev.tidepool.topology.Site;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +28,8 @@ final class NewCell implements Courier.Recipient<Optional<Seat>> {
 
     private final Seeder seeder;
     private final Placer placer;
+    private final Shortages shortages;
+    private final long startNs;
     private final Plan plan;
     private final Consumer<@Nullable CellState> done;
     private final @Nullable Seat[] granted = new Seat[Seat.PER_CELL];
@@ -44,9 +48,11 @@ final class NewCell implements Courier.Recipient<Optional<Seat>> {
             @Nullable Site secondary) {}
 
     /** {@code done} hears the first state once every member has synced it, or else null. */
-    NewCell(Seeder seeder, Placer placer, Plan plan, Consumer<@Nullable CellState> done) {
-        this.seeder = seeder;
-        this.placer = placer;
+    NewCell(Workshop shop, Plan plan, Consumer<@Nullable CellState> done) {
+        this.seeder = shop.seeder();
+        this.placer = shop.placer();
+        this.shortages = shop.rpc().shortages();
+        this.startNs = shop.rpc().scheduler().nowNs();
         this.plan = plan;
         this.done = done;
     }
@@ -58,17 +64,29 @@ final class NewCell implements Courier.Recipient<Optional<Seat>> {
 
     private void askForSeats() {
         // An unfit node is among those chosen only if none can replace it.
-        if (!nodes.stream().allMatch(placer::isFit)) {
+        if (!nodes.stream().allMatch(this::mayBeFit)) {
             done.accept(null);
             return;
         }
         rounds++;
+        // Those that were full go first, so that a creation which they refuse leaves no rows on the others.
+        offerTo(node -> !placer.isFit(node));
+        if (awaited == 0) {
+            offerTo(node -> true);
+        }
+    }
+
+    private void offerTo(IntPredicate asked) {
         for (int i = 0; i < granted.length; i++) {
-            if (granted[i] == null) {
+            if (granted[i] == null && asked.test(nodes.get(i))) {
                 awaited++;
                 seeder.offer(nodes.get(i), plan.cell(), this);
             }
         }
+    }
+
+    private boolean mayBeFit(int node) {
+        return placer.mayBeFit(node, startNs);
     }
 
     @Override
@@ -77,6 +95,9 @@ final class NewCell implements Courier.Recipient<Optional<Seat>> {
         granted[nodes.indexOf(node)] = seat == null ? null : seat.orElse(null);
         if (seat != null && seat.isEmpty() && placer.isFit(node)) {
             placer.avoid(node); // It has room, so it may have begun to drain since the roster was fetched.
+        }
+        if (seat != null && seat.isPresent()) {
+            shortages.forgetUpTo(node, startNs);
         }
         if (--awaited > 0) {
             return;
@@ -91,7 +112,8 @@ final class NewCell implements Courier.Recipient<Optional<Seat>> {
             return;
         }
         List<Integer> before = nodes;
-        nodes = placer.replaceUnfit(plan.cell(), plan.primary(), plan.secondary(), before);
+        nodes = placer.replaceUnfit(plan.cell(), plan.primary(), plan.secondary(), before, placer::isFit);
+        nodes = placer.replaceUnfit(plan.cell(), plan.primary(), plan.secondary(), nodes, this::mayBeFit);
         for (int i = 0; i < granted.length; i++) {
             if (!nodes.get(i).equals(before.get(i))) {
                 granted[i] = null;

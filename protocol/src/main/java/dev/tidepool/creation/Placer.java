@@ -12,6 +12,7 @@ import dev.tidepool.topology.Site;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Placement by a copy of the roster, avoiding for a while the nodes that have not answered, refuse seats, are full or are outdated. */
@@ -47,22 +48,32 @@ final class Placer {
 
     /** Needs {@link #canPlace}. Unfit nodes remain only where there is no other. */
     List<Integer> place(long cell, @Nullable Site primary, @Nullable Site secondary) {
-        return replaceUnfit(cell, primary, secondary, ideal.place(cell, primary, secondary));
+        return replaceUnfit(cell, primary, secondary, ideal.place(cell, primary, secondary), this::isFit);
     }
 
     /** For a cell that has no copies to be near. */
     List<Integer> spread(long cell) {
-        return replaceUnfit(cell, null, null, ideal.spread(cell));
+        return replaceUnfit(cell, null, null, ideal.spread(cell), this::isFit);
     }
 
-    List<Integer> replaceUnfit(long cell, @Nullable Site primary, @Nullable Site secondary, List<Integer> nodes) {
-        List<Integer> mustGo = nodes.stream().filter(node -> !isFit(node)).toList();
-        return mustGo.isEmpty() ? nodes : available.replace(cell, primary, secondary, nodes, mustGo, this::isFit);
+    List<Integer> replaceUnfit(
+            long cell, @Nullable Site primary, @Nullable Site secondary, List<Integer> nodes, IntPredicate fit) {
+        List<Integer> mustGo = nodes.stream().filter(node -> !fit.test(node)).toList();
+        return mustGo.isEmpty() ? nodes : available.replace(cell, primary, secondary, nodes, mustGo, fit);
+    }
+
+    boolean isFit(int node) {
+        return isUp(node) && shortages.hasRoom(node);
+    }
+
+    /** A shortage from before that time may have ended. */
+    boolean mayBeFit(int node, long sinceNs) {
+        return isUp(node) && !shortages.saidFullAfter(node, sinceNs);
     }
 
     /** An outdated node answers offers, but the others count it as down. */
-    boolean isFit(int node) {
-        return !silent.contains(node) && shortages.hasRoom(node) && !roster.outdated(node);
+    private boolean isUp(int node) {
+        return !silent.contains(node) && !roster.outdated(node);
     }
 
     /** Whether so many nodes are full that no cell can be placed. */

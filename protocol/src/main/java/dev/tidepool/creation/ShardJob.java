@@ -218,7 +218,7 @@ final class ShardJob {
                 order.primary,
                 order.secondary);
         building++;
-        var newCell = new NewCell(shop.seeder(), shop.placer(), plan, first -> {
+        var newCell = new NewCell(shop, plan, first -> {
             if (first == null) {
                 lackedSeats = true;
                 open.add(order);

@@ -1,11 +1,16 @@
 package dev.tidepool.driver;
 
+import dev.tidepool.limits.Pressure;
+
 /** What a {@link QuorumCall} knows of one node of the route's location. */
 final class AskedMember extends MemberReply {
     /** Not asked so far. */
     boolean spared = true;
 
     long carriedSlot = -1;
+
+    /** What it has told this call. */
+    Pressure pressure = Pressure.NONE;
 
     /** It has said that it is overloaded. */
     boolean hinted;

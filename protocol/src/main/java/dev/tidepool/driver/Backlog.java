@@ -20,7 +20,6 @@ import dev.tidepool.limits.Shortages;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -262,22 +261,30 @@ final class Backlog {
 
     /** Ends the writes that members under this pressure have no room for. Returns whether any write is left. */
     boolean refuseGrowth(CellState before, Pressure pressure) {
+        for (Operation operation : growth(before, pressure)) {
+            giveUp(operation, Outcome.Reason.FULL);
+            waiting.remove(operation);
+        }
+        return lastEpochToWrite() > 0;
+    }
+
+    /** The writes that members under this pressure have no room for. */
+    List<Operation> growth(CellState before, Pressure pressure) {
+        var growth = new ArrayList<Operation>();
         CellState state = before;
-        for (Iterator<Operation> each = waiting.iterator(); each.hasNext(); ) {
-            Operation operation = each.next();
+        for (Operation operation : waiting) {
             if (operation.action.readOnly() || !operation.canUse(before)) {
                 continue;
             }
             Effect effect = operation.action.applyTo(state);
             // One that is proposed could end only in doubt.
             if (!operation.isProposed() && Growth.forbids(pressure, operation.action, state, effect)) {
-                giveUp(operation, Outcome.Reason.FULL);
-                each.remove();
+                growth.add(operation);
             } else {
                 state = effect.state();
             }
         }
-        return lastEpochToWrite() > 0;
+        return growth;
     }
 
     /** The first writes, as the value for the slot after this state. From now on they are in play. */

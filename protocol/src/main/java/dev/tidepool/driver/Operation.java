@@ -41,6 +41,9 @@ final class Operation {
     /** Whether the running first phase left it out, since its server had no copy in the known record. */
     boolean sidelined;
 
+    /** Whether it has waited in vain to hear if a member is still full. */
+    boolean awaitedRoom;
+
     boolean finished;
 
     private final long id;

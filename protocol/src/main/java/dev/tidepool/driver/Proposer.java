@@ -215,9 +215,9 @@ final class Proposer {
         if (!backlog.any(operation -> operation.prepared)) {
             nextRound();
         } else if (wantsSlot && tally.promised(ballot)) {
-            chooseValue(state, tally, ballot);
+            chooseValue(call, state, tally, ballot);
         } else if (wantsSlot && preparing.recordOnly() && tally.promised(ballot.lifted())) {
-            chooseValue(state, tally, ballot.lifted());
+            chooseValue(call, state, tally, ballot.lifted());
         } else if (!wantsSlot && backlog.any(each -> each.sidelined && !each.isOutsiderTo(route.record()))) {
             nextRound();
         } else if (ballot.isUrgent() && call.isOvertaken() && call.ageNs() > DuelBackoff.giveWayNs(ballot)) {
@@ -235,7 +235,7 @@ final class Proposer {
     }
 
     /** A quorum has promised the ballot. It must carry the highest vote that they show, or else may carry the backlog. */
-    private void chooseValue(CellState state, Tally tally, Ballot ballot) {
+    private void chooseValue(QuorumCall<?> call, CellState state, Tally tally, Ballot ballot) {
         Vote earlier = tally.highestVoteAmongPromises(ballot);
         if (earlier != null && vetoed.contains(earlier.value())) {
             // Any quorum of promises will do. If each has a voter for such a value, it may have been decided.
@@ -248,11 +248,31 @@ final class Proposer {
         }
         if (earlier != null) {
             acceptUnlessResumed(state, new Vote(ballot, earlier.value()), priorityToFinish(), false);
-        } else if (!pressure().atLeast(Pressure.FULL) || backlog.refuseGrowth(state, pressure())) {
-            acceptUnlessResumed(state, new Vote(ballot, backlog.propose(state)), priority, true);
-        } else {
+        } else if (call.pressure().atLeast(Pressure.FULL) && !backlog.refuseGrowth(state, call.pressure())) {
             nextRound();
+        } else if (!awaitWordOfRoom(call, state)) {
+            acceptUnlessResumed(state, new Vote(ballot, backlog.propose(state)), priority, true);
         }
+    }
+
+    /**
+     * A member that was full may be slower than the quorum, or dead, or have room. So growth waits for its notice, and only once.
+     * Returns whether it does.
+     */
+    private boolean awaitWordOfRoom(QuorumCall<?> call, CellState state) {
+        if (urgent || !pressure().atLeast(Pressure.FULL) || backlog.any(each -> each.awaitedRoom)) {
+            return false;
+        }
+        List<Operation> growth = backlog.growth(state, pressure());
+        if (!growth.isEmpty()) {
+            fallback.set(QuorumCall.LONGEST_GRACE_NS, () -> {
+                growth.forEach(each -> each.awaitedRoom = true);
+                call.forgetPastShortages();
+                backlog.refuseGrowth(state, call.pressure()); // A notice can follow the last reply.
+                nextRound();
+            });
+        }
+        return !growth.isEmpty();
     }
 
     /** Only after a round in which the slower members had time to promise. */

@@ -4,6 +4,8 @@ import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.AcceptorState;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.limits.Pressure;
+import dev.tidepool.limits.Shortage;
 import dev.tidepool.rpc.Denial;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.Pacing;
@@ -191,6 +193,22 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
         return member == null ? null : member.reply;
     }
 
+    /** The worst that members have told this call of. */
+    Pressure pressure() {
+        Pressure worst = Pressure.NONE;
+        for (AskedMember member : members) {
+            worst = worst.atLeast(member.pressure) ? worst : member.pressure;
+        }
+        return worst;
+    }
+
+    /** Forgets the members' shortages from before this call. */
+    void forgetPastShortages() {
+        for (AskedMember member : members) {
+            rpc.shortages().forgetUpTo(member.node, startNs);
+        }
+    }
+
     int silentAmong(List<Integer> nodes) {
         int silent = 0;
         for (AskedMember member : members) {
@@ -301,6 +319,14 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
             member.quietUntilNs = rpc.scheduler().nowNs() + retryAfterNs;
         }
         proposer.guard(this::askSpared);
+    }
+
+    @Override
+    public void toldOf(int node, Shortage shortage) {
+        AskedMember member = member(node);
+        if (member != null) {
+            member.pressure = shortage.pressure();
+        }
     }
 
     @Override

@@ -176,8 +176,9 @@ public final class Rpc implements Network.ReplyListener {
     /** Apart, so that the first such reply of a wave does not cost {@link #heard} its compiled code. */
     private @Nullable Runnable parseOther(@Nullable Exchange<?, ?> exchange, int node, int kind, WireReader in) {
         if (kind == Envelope.SHORTAGE) {
-            shortages.heard(node, in.whole(Shortage::read));
-            return null;
+            Shortage shortage = in.whole(Shortage::read);
+            shortages.heard(node, shortage);
+            return exchange == null ? null : () -> exchange.listener.toldOf(node, shortage);
         }
         Denial denial = kind == Envelope.DENIED ? in.oneOf(Denial.ALL) : null;
         if (denial != null && denial.isOfCredential()) {
@@ -213,6 +214,9 @@ public final class Rpc implements Network.ReplyListener {
 
         /** The node did nothing, as its release lacks the method or cannot read the request. */
         default void notUnderstood(int node) {}
+
+        /** The node was short of room when it served the request. Its reply comes apart from this. */
+        default void toldOf(int node, Shortage shortage) {}
 
         /** The node did not do what this party's credential asked. */
         default void denied(int node, Denial why) {}

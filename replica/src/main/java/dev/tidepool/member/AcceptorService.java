@@ -48,7 +48,7 @@ final class AcceptorService {
         }
         Answer answer = acceptor.prepare(prepare, isFailover(responder));
         if (!prepare.ballot().isNone()
-                && !isFailover(responder)
+                && !(isFailover(responder) && prepare.recordOnly())
                 && answer.fields().seat() != null) {
             responder.tellOf(replicas.limits().notice());
         }

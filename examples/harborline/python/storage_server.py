@@ -25,6 +25,8 @@ from typing import Any, NamedTuple
 
 BLOCKS, BLOCK_BYTES = 256, 4096
 TICK_S, CALL_TIMEOUT_S, PEER_LOST_S = 0.05, 0.5, 1.0
+# A secondary that has gone deaf can win a promote whose answer it never hears, so a living primary goes first.
+PRIMARY_LOST_S = 2 * PEER_LOST_S
 # The key in which a volume's first primary stores its epoch. No other volume of that name ever has that epoch.
 FIRST_EPOCH = "first-epoch"
 
@@ -106,8 +108,7 @@ class Server:
         while True:
             now = self.standing
             claim = {"volume": self.volume, "server": self.name, "epoch": now.epoch}
-            alone = now.primary == self.name and not mirror_of(now)
-            peer_lost = not alone and self.silence() > PEER_LOST_S
+            peer_lost = is_peer_lost(self.name, now, self.silence())
             current = self.whole and now.epoch >= latest and self.name in (now.primary, now.secondary)
             # A promote without an answer may have dropped the peer, so it is repeated even if the peer is back.
             if current and (peer_lost or promoting_from == now.epoch):
@@ -178,7 +179,7 @@ class Server:
                     continue
                 if request.volume == self.volume and request.kind == "OPEN":
                     threading.Thread(target=self.open_for_host, args=(port, caller), daemon=True).start()
-                elif request.volume == self.volume and request.kind in ("READ", "WRITE", "MIRROR", "COPIED"):
+                elif request.volume == self.volume and request.kind in ("READ", "WRITE", "MIRROR", "PROBE", "COPIED"):
                     port.sendto(encode(self.answer(request)), caller)
 
     def answer(self, request: Packet) -> Packet:
@@ -206,7 +207,8 @@ class Server:
         self.forget_unless_of(request.first_epoch)
         if block.epoch > self.standing.epoch:  # If this server is only a recruit, Tidepool will refuse its promote.
             self.adopt(Standing(block.epoch, request.sender, self.name))
-        self.heard = time.monotonic()
+        if request.kind != "PROBE":  # Its sender hears no answers, and may hear no host either.
+            self.heard = time.monotonic()
         if request.kind == "COPIED":  # The first blocks may have gone to a disk that was wiped since.
             same = block.data == self.digest().data
             if same:
@@ -244,7 +246,7 @@ class Server:
         with self.lock:
             if self.standing != standing or not self.whole:
                 return False
-            request = self.packet("MIRROR", self.read(number))
+            request = self.packet("PROBE" if self.silence() > CALL_TIMEOUT_S else "MIRROR", self.read(number))
         return self.call(peer, request) is not None
 
     def call(self, peer: str, request: Packet) -> bool | None:
@@ -285,7 +287,14 @@ class Server:
             return Block(*SLOT.unpack(os.pread(self.blocks, SLOT.size, number * SLOT.size)))._replace(number=number)
 
     def write(self, block: Block) -> None:
-        os.pwrite(self.blocks, SLOT.pack(*block), block.number * SLOT.size)
+        """The version goes last, so that a retry writes again what a full disk cut short."""
+        at, head = block.number * SLOT.size, SLOT.pack(*block)[:-BLOCK_BYTES]
+        self.store(block.data, at + len(head))
+        self.store(head, at)
+
+    def store(self, data: bytes, at: int) -> None:
+        if os.pwrite(self.blocks, data, at) != len(data):
+            raise OSError("the disk took only a part of a write, so it may be full")
 
     def adopt(self, standing: Standing) -> None:
         """On disk first: a forgotten epoch would let an old primary in, and a forgotten recruit would miss writes."""
@@ -300,7 +309,7 @@ class Server:
 
     def set_whole(self, first_epoch: int) -> None:
         if self.whole != first_epoch:
-            os.pwrite(self.blocks, first_epoch.to_bytes(8, "big"), WHOLE_AT)
+            self.store(first_epoch.to_bytes(8, "big"), WHOLE_AT)
             self.whole = first_epoch
 
     def save(self, standing: Standing) -> None:
@@ -316,6 +325,12 @@ class Server:
 
 def mirror_of(standing: Standing) -> str | None:
     return standing.recruit or standing.secondary
+
+
+def is_peer_lost(name: str, standing: Standing, silence_s: float) -> bool:
+    if standing.primary == name:
+        return bool(mirror_of(standing)) and silence_s > PEER_LOST_S
+    return silence_s > PRIMARY_LOST_S
 
 
 def first_epoch_in(reply: Any) -> int:

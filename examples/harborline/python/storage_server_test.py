@@ -1,9 +1,10 @@
-"""Wiped disks and reused names, with Tidepool's answers handed in by the test."""
+"""Wiped and full disks, cuts and reused names, with Tidepool's answers handed in by the test."""
 
 import os
 import tempfile
 import time
 import unittest
+from unittest import mock
 
 from storage_server import BLANK, BLOCKS, Agent, Packet, Server, Standing
 
@@ -84,3 +85,16 @@ class CopyTest(unittest.TestCase):
         self.assertFalse(self.acknowledges(3))
         self.primary.learn_volume(Standing(3, "a"), 1)
         self.assertTrue(self.acknowledges(1))
+
+    def test_the_heartbeats_of_a_deaf_primary_count_as_silence(self) -> None:
+        self.primary.heard = self.servers["b"].heard = time.monotonic() - 60
+        self.primary.tend("b")
+        self.assertGreaterEqual(self.servers["b"].silence(), 60)
+        self.assertLess(self.primary.silence(), 60, "it is still answered")
+
+    def test_half_a_block_is_confirmed_neither_at_once_nor_in_a_retry(self) -> None:
+        block = BLANK._replace(epoch=1, number=9, version=5, data=b"x" * len(BLANK.data))
+        mirror, secondary, pwrite = self.primary.packet("MIRROR", block), self.servers["b"], os.pwrite
+        with mock.patch("os.pwrite", lambda file, data, at: pwrite(file, data[:2048], at)):
+            self.assertRaises(OSError, secondary.answer, mirror)
+        self.assertEqual(secondary.answer(mirror).block, block)

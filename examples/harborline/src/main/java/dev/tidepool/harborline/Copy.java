@@ -54,7 +54,7 @@ final class Copy {
     synchronized Message serve(Message request) throws IOException {
         boolean done = switch (request.kind()) {
             case READ, WRITE -> serveHost(request);
-            case MIRROR, COPIED -> servePrimary(request);
+            case MIRROR, PROBE, COPIED -> servePrimary(request);
             case OPEN, DONE, NOT_DONE -> false;
         };
         Block held = block(request.block().index());
@@ -130,7 +130,7 @@ final class Copy {
             return false;
         }
         // Requests that each waited for a silent mirror would keep the steward from this lock. Heartbeats go on.
-        if (mirror != null && silence().toMillis() > Network.TIMEOUT_MS) {
+        if (mirror != null && isUnanswered()) {
             return false;
         }
         Block block = request.block();
@@ -154,7 +154,9 @@ final class Copy {
             // This server may be only a recruit. If so, Tidepool will refuse its promote.
             adopt(new Standing(new VolumeRecord(request.epoch(), request.sender(), self), null));
         }
-        heardNs = System.nanoTime();
+        if (request.kind() != Kind.PROBE) {
+            heardNs = System.nanoTime();
+        }
         if (request.kind() == Kind.COPIED) {
             // The first blocks may have gone to a disk that was wiped since.
             boolean same = disk.digest().equals(request.block());
@@ -178,9 +180,13 @@ final class Copy {
             if (!standing.equals(primary) || !isWhole()) {
                 return false;
             }
-            request = message(Kind.MIRROR, block(index));
+            request = message(isUnanswered() ? Kind.PROBE : Kind.MIRROR, block(index));
         }
         return call(server, request).isPresent();
+    }
+
+    private boolean isUnanswered() {
+        return silence().toMillis() > Network.TIMEOUT_MS;
     }
 
     /** Whether the server has every block, if it did as asked. */

@@ -25,6 +25,8 @@ public record Message(Kind kind, String volume, String sender, long firstEpoch, 
         WRITE,
         /** From a primary: store this block. It is the heartbeat too. */
         MIRROR,
+        /** The same from a primary that hears no answers. It may hear no host either, so this is no sign of life. */
+        PROBE,
         /** From a primary: the copying is over, and this block has the digest of all of mine. */
         COPIED,
         DONE,

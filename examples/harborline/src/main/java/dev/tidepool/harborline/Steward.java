@@ -17,6 +17,9 @@ final class Steward {
     /** It sets how long I/O stalls. A wrong guess costs a failover, and never data. */
     static final Duration PEER_LOST_AFTER = Duration.ofSeconds(1);
 
+    /** A secondary that has gone deaf can win a promote whose answer it never hears, so a living primary goes first. */
+    static final Duration PRIMARY_LOST_AFTER = PEER_LOST_AFTER.multipliedBy(2);
+
     private final String volume;
     private final String self;
     private final Copy copy;
@@ -68,8 +71,13 @@ final class Steward {
     }
 
     private boolean isPeerLost(Standing standing) {
-        boolean alone = standing.isLedBy(self) && standing.mirror() == null;
-        return !alone && copy.silence().compareTo(PEER_LOST_AFTER) > 0;
+        return isPeerLost(self, standing, copy.silence());
+    }
+
+    static boolean isPeerLost(String self, Standing standing, Duration silence) {
+        return standing.isLedBy(self)
+                ? standing.mirror() != null && silence.compareTo(PEER_LOST_AFTER) > 0
+                : silence.compareTo(PRIMARY_LOST_AFTER) > 0;
     }
 
     private boolean mayPromote(Standing standing) {

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -15,13 +16,14 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Wiped disks and reused names, with Tidepool's answers handed in by the test. */
+/** Wiped disks, cuts and reused names, with Tidepool's answers handed in by the test. */
 final class CopyTest {
     private static final VolumeRecord PAIR = new VolumeRecord(1, "a", "b");
     private static final VolumeRecord ALONE = new VolumeRecord(2, "a", null);
 
     private final Map<String, Copy> copies = new HashMap<>();
     private long version;
+    private boolean deaf;
     private int callsUntilWipe = -1;
 
     @TempDir
@@ -101,6 +103,26 @@ final class CopyTest {
         assertThat(acknowledges(1)).isTrue();
     }
 
+    @Test
+    void theHeartbeatsOfADeafPrimaryCountAsSilence() throws IOException, InterruptedException {
+        deaf = true;
+        Thread.sleep(Network.TIMEOUT_MS + 10);
+        Duration before = copies.get("b").silence();
+        primary.keepMirror(primary.standing(), "b");
+        assertThat(copies.get("b").silence()).isGreaterThanOrEqualTo(before);
+
+        deaf = false;
+        assertThat(acknowledges(1)).as("once the cut has healed").isTrue();
+    }
+
+    @Test
+    void aPrimaryGivesUpOnItsPeerWellBeforeASecondaryDoes() {
+        var pair = new Standing(PAIR, null);
+        Duration late = Steward.PEER_LOST_AFTER.plusMillis(Network.TIMEOUT_MS).plus(Steward.TICK);
+        assertThat(Steward.isPeerLost("a", pair, late)).isTrue();
+        assertThat(Steward.isPeerLost("b", pair, late)).isFalse();
+    }
+
     private boolean acknowledges(long firstEpoch) throws IOException {
         // The heartbeat keeps a slow run from looking like a silent mirror.
         Standing standing = primary.standing();
@@ -121,7 +143,7 @@ final class CopyTest {
             if (callsUntilWipe-- == 0) {
                 startEmpty(server).learn(ALONE, 1);
             }
-            return Optional.of(copies.get(server).serve(request)).filter(answer -> answer.kind() == Kind.DONE);
+            return Optional.of(copies.get(server).serve(request)).filter(answer -> !deaf && answer.kind() == Kind.DONE);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -150,7 +150,7 @@ Each page says what was tried.
 | [stolen-credential-lives-on](bugs/stolen-credential-lives-on.md) | Expiry does not always end a stolen credential |
 | [unexplained-on-the-fleet](bugs/unexplained-on-the-fleet.md) | Three results on the fleet were never explained |
 
-### Fixed in part (31)
+### Fixed in part (33)
 
 Each page says what is left.
 
@@ -174,6 +174,7 @@ Each page says what is left.
 | [overloaded-without-overload](bugs/overloaded-without-overload.md) | Callers were told of an overload that was not there |
 | [plain-link-with-token](bugs/plain-link-with-token.md) | `up` printed a link that sent a token in the clear |
 | [promote-unknown-on-healthy-cluster](bugs/promote-unknown-on-healthy-cluster.md) | A promote can end as unknown on a healthy cluster |
+| [queued-unbar-undoes-later-bar](bugs/queued-unbar-undoes-later-bar.md) | An `unbar` that waited in a paused node's socket undid a later bar |
 | [reader-needs-members-to-meet](bugs/reader-needs-members-to-meet.md) | A reader can need the members to reach each other |
 | [recover-prefers-unclaimed-cell](bugs/recover-prefers-unclaimed-cell.md) | `recover catalog` gave live names to the cells of a killed `restore` |
 | [recover-revives-barred-primary](bugs/recover-revives-barred-primary.md) | `recover catalog` made volumes whose primary was barred |
@@ -184,11 +185,12 @@ Each page says what is left.
 | [slow-machine-stalls-renewal](bugs/slow-machine-stalls-renewal.md) | A zone's renewal did not end beside one slow machine |
 | [slow-node-stays-swamped](bugs/slow-node-stays-swamped.md) | A slow node that quorums need stayed swamped |
 | [small-faults](bugs/small-faults.md) | Six small mismatches between the API and its manual |
+| [timed-out-bar-runs-on-after-unbar](bugs/timed-out-bar-runs-on-after-unbar.md) | A bar that had timed out ran on after an `unbar` |
 | [unreadable-state-blocks-recovery](bugs/unreadable-state-blocks-recovery.md) | One state that throws stopped every recovery |
 | [up-starts-removed-nodes](bugs/up-starts-removed-nodes.md) | Removed nodes that started first granted promotes |
 | [watch-misses-deletion](bugs/watch-misses-deletion.md) | A watch followed the next volume of its name |
 
-### Fixed (193)
+### Fixed (194)
 
 | page | bug |
 | --- | --- |
@@ -352,6 +354,7 @@ Each page says what is left.
 | [stale-shard-rows](bugs/stale-shard-rows.md) | A node that missed a shard's whole move kept its seat for good |
 | [stale-shortage-refuses-growth](bugs/stale-shortage-refuses-growth.md) | Callers said `full` for up to 10 s after the members had room |
 | [stalled-note-makes-copy](bugs/stalled-note-makes-copy.md) | A stall while a note was made left a false sign of a copy |
+| [stand-in-counted-as-other-copy](bugs/stand-in-counted-as-other-copy.md) | After an interrupted `unbar`, a sole copy was counted as handed to its other copy |
 | [standing-vouch-shared-machines](bugs/standing-vouch-shared-machines.md) | The standing vouch did not apply to four members on two machines |
 | [stranger-spoils-keys](bugs/stranger-spoils-keys.md) | Any server's token could stop another volume's keyed writes |
 | [survivors-never-compare-rosters](bugs/survivors-never-compare-rosters.md) | Four rebooted members waited by chance for the standing vouch |

@@ -6,10 +6,11 @@
 
 **Cause.** A member trusts any four rosters to include the bar, and the command used up all three exceptions for silent nodes.
 
-**Fix.** The command excuses two.
+**Fix.** Four rosters are enough only if none of their nodes can have forgotten a bar, and otherwise it takes five (`Sources`). A node can have from a reboot until it has pulled from four others, unless an operator vouches for it.
+The rule serves a member's own check, the words that a caller carries, and a newcomer's introduction.
 
-**Not built.** A rebooted node could count only once it has compared with four others. That would keep all three, but stop attaches in a cell of four members after a `vouch`.
+**A first fix** let the command excuse only two silent nodes. A minority of three then stopped `bar` and `remove-server`.
 
-**Cost.** `bar`, `unbar` and `remove-server` exit with 4 while three nodes are silent.
+**Cost.** A rebooted node needs four other nodes, not three, before it votes for an attach. Its seats need a quorum of five anyway. It stores one more row until then.
 
-**Tests.** `MissedBarTest.norDoTwoAndOneWithADiskFromBeforeTheBar`, and `silentNodesAreCountedSinglyWhateverTheirMachines`, which fails without the fix. The other tests there keep their three silent members, as the worst case that members must bear.
+**Tests.** In `MissedBarTest`: `nodesThatMissedItOrHaveOlderDisksGiveTheServerNoCopy`, `norDoesAMemberWithAnOlderDiskThatHearsOnlyThoseThatMissedIt` and `fourRebootedMembersAloneGrantAnAttachOnceTheyAreVouchedFor`.

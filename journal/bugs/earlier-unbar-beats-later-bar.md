@@ -10,9 +10,9 @@
 
 **Not chosen.** An `unbar` that only counts up from the bar needs no announcement. But a chain of failed changes on the small side could still climb past a later bar.
 
-**What is left.** The other direction still goes by the clocks: a failed `bar` from a fast clock can undo a later `unbar`. That refuses a server, and loses nothing.
+**The other direction** at first still went by the clocks, so a failed `bar` could undo a later `unbar`. Now [both reserve their versions](queued-unbar-undoes-later-bar.md).
 
 **Cost.** One more write of the roster for each `unbar`, and an entry for each server that was ever unbarred.
 
 **Test.** `MissedBarTest.norDoesOneFromAFastClock`.
-`anEarlierBarFromAFastClockDoesNotUndoAnUnbar` is an expected failure for the other direction.
+`anEarlierBarFromAFastClockDoesNotUndoAnUnbar` is for the other direction.

@@ -8,6 +8,6 @@
 
 **Fix.** The shortcut is deleted: everyone counts nodes.
 
-**Cost.** `bar`, `unbar` and `remove-server` exit with 4 while [three nodes](bar-leaves-no-room-for-old-disk.md) are silent, even on one machine.
+**Cost.** `bar`, `unbar` and `remove-server` exit with 4 while four nodes are silent, even on one machine.
 
 **Test.** `MissedBarTest.silentNodesAreCountedSinglyWhateverTheirMachines`.

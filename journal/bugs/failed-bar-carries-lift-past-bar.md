@@ -2,12 +2,12 @@
 
 **Found by** a model that tested [the lead of a bar over counted lifts](counted-lift-ties-later-bar.md).
 
-**How it shows.** A bar's version is ahead of the clock. Beyond a cut, a `bar` fails, and then an `unbar` of 0.5.0. A `bar` on the other side exits with 0. After the heal the server is let in. By reading, a failed `remove-server` and `add-servers` do the same to a removal.
+**How it showed.** A bar's version is ahead of the clock. Beyond a cut, a `bar` fails, and then an `unbar` of 0.5.0. A `bar` on the other side exits with 0. After the heal the server is let in. By reading, a failed `remove-server` and `add-servers` do the same to a removal.
 
 **Cause.** A bar leads the version that it can see, and the failed one has used that lead up where it cannot.
 
-**Fix.** With [finer versions](repeated-bars-outrun-clock.md), right clocks no longer lead there.
+**Fix.** A bar or removal writes nothing until four nodes have [reserved its version](queued-unbar-undoes-later-bar.md), so each later one leads that too. [Finer versions](repeated-bars-outrun-clock.md) had helped only while clocks were right.
 
-**Still open** after a change from a fast clock. Nodes could refuse a lift that was not announced. That was not built, and would stop the `unbar` of 0.5.0.
+**Cost.** As there.
 
-**Test.** `MissedBarTest.norOneThatFollowsAFailedBar`, an expected failure.
+**Test.** `MissedBarTest.norOneThatFollowsAFailedBar`.

@@ -8,7 +8,7 @@
 So it waited for three other rosters, and had no way to get them through the client.
 
 **Fix.** A proposer whose value is deferred carries them (`BarRelay`). It fetches a random challenge from each member, and then each one's signed entries for the servers in the value.
-A member that is shown three such words for its own challenge merges them, and votes on those servers as if its roster were current (`RelayedBars`).
+A member that is shown three such words for its own challenge, or [four after reboots](bar-leaves-no-room-for-old-disk.md), merges them, and votes on those servers as if its roster were current (`RelayedBars`).
 The same serves a member that [may have missed a bar](silent-node-blocks-bar.md). Its challenge changes each time that it falls behind.
 
 **Cost.** Such an attach takes about 0.2 s longer, or 0.5 s if a member is silent, and 21 more requests.

@@ -17,21 +17,21 @@ We reasoned about the first three, and built none.
 
 **Fix.** The command decides a `BarNotice` in each cell of a silent node. That is a write that changes nothing, and whose id shows in the receipts.
 A member defers attaches in a cell once it learns a notice, skips more receipts than the state keeps, or gets a seat. Its `BarCheck` ends that by pulling the rosters of three other nodes, and a row makes it outlast a restart.
-So three nodes may lack a bar. The command excuses two, and [leaves one for an old disk](bar-leaves-no-room-for-old-disk.md). Counting machines instead [was tried, and withdrawn](eighth-machine-lets-barred-server-in.md). Such a member also defers where it would veto, as it may have missed an `unbar`.
+So three nodes may lack a bar. A rebooted node [counts for less](bar-leaves-no-room-for-old-disk.md). Counting machines instead [was tried, and withdrawn](eighth-machine-lets-barred-server-in.md). Such a member also defers where it would veto, as it may have missed an `unbar`.
 
 Two more things were needed:
 
 - The silent node may hold the first state of a cell that no other node has yet. So the search drops the seats that have no state, and their creators start again.
-- It may hold an earlier `unbar` that ended as unknown. So these changes take the time as their version, once no command of 0.5.0 should be in use, and an `unbar` [announces its own](earlier-unbar-beats-later-bar.md).
+- It may hold an earlier `unbar` that ended as unknown. So these changes take the time as their version, once no command of 0.5.0 should be in use, and an `unbar` [lifts only the bar that it saw](queued-unbar-undoes-later-bar.md).
 
 **A form that failed.** The first checked at once after each new seat. That slowed repair on busy cores, which `CrowdingTest` showed. A check now waits a second for more seats, unless an attach needs it.
 
 **Cost.** Six small requests a second from a node that is getting seats, and up to 120 while volumes are created. A member that is behind in one of those ways, and reaches fewer than three nodes, needs [the caller's help](rebooted-members-defer-attaches.md) to vote for an attach in that cell.
 
-**What it rests on.** The silent nodes and the disks from before the bar are together no more than three. With four that hear only each other, the server gets a copy in simulation.
+**What it rests on.** The silent nodes and the disks from before the bar are together no more than four, and nobody vouches for such a disk. With five that hear only each other, the server gets a copy in simulation.
 
 **What is left.** The exit code is still 4 with more silent nodes, during an upgrade, or if a cell has no quorum. So it is while one node shares over 1,000 cells with silent ones, until repair has replaced them.
 `credential revoke server` succeeds with up to three silent nodes, as [members judge tokens](removed-server-token.md).
 
 **Tests.** `MissedBarTest` and `BarTest.aBarSucceedsWhileOneNodeIsDead`. Without the check, a barred server gets a copy in 12 of the 30 seeds of `BarRaceTest`.
-`MissedBarTest.norIfTwoHaveSuchDisks` is an expected failure, and the test before it passes with a true disk.
+`MissedBarTest.norIfThreeMissedItAndTwoHaveSuchDisks` is an expected failure, and the test before it passes with one fewer of either.

@@ -8,8 +8,8 @@
 
 **Fix.** It lifts nothing after its deadline, and writes just the version that it announced. If it meets a later bar, it ends as unknown.
 
-**What is left.** Until the upgrade is finished, an `unbar` that stalls between that check and its write still outbids a later bar.
+That held only once the upgrade was finished. [One rule for all such changes](queued-unbar-undoes-later-bar.md) has replaced it.
 
-**Cost.** An `unbar` that meets an earlier, failed bar from a fast clock must be run twice.
+**Cost.** As there.
 
 **Test.** `MissedBarTest.norDoesOneThatTimedOutAndRunsOn`.

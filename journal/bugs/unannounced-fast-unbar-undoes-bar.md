@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `MissedBarTest.norDoesOneThatTimedOutAndRunsOn`, whose node now has a fast clock.
+**Test.** `MissedBarTest.norDoesOneThatTimedOutAndRunsOn` was given a fast clock for this, but passed without the fix too. `norDoesOneFromAFastClock` cuts the network at the check, and needs the version to be [reserved](queued-unbar-undoes-later-bar.md) by then.

@@ -1,5 +1,6 @@
 package dev.tidepool.client;
 
+import dev.tidepool.creation.Requester;
 import dev.tidepool.env.Claims;
 import dev.tidepool.inventory.Inventory;
 import dev.tidepool.inventory.ServerChange;
@@ -11,6 +12,7 @@ import dev.tidepool.rpc.Rpc;
 import dev.tidepool.topology.Names;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -60,26 +62,30 @@ public final class InventoryClient {
     /** For a server that has lost its data: hands each of its volumes to the other copy, and grants it nothing more. */
     public CompletableFuture<ServerChange> bar(String server) {
         Names.check("server", server);
-        return change((made, done) -> made.bar(server, done));
+        return change(Inventory.Change.BAR, server);
     }
 
     public CompletableFuture<ServerChange> unbar(String server) {
         Names.check("server", server);
-        return change((made, done) -> made.unbar(server, done));
+        return change(Inventory.Change.UNBAR, server);
     }
 
     /** It also revokes the server's credentials and tokens. It is refused while any volume names the server. */
     public CompletableFuture<ServerChange> removeServer(String server) {
         Names.check("server", server);
-        return change((made, done) -> made.remove(server, done));
+        return change(Inventory.Change.REMOVE, server);
     }
 
-    private CompletableFuture<ServerChange> change(BiConsumer<Inventory, Consumer<ServerChange>> change) {
-        return run(
+    private CompletableFuture<ServerChange> change(Inventory.Change change, String server) {
+        var givenUp = new AtomicBoolean();
+        Requester requester = stillWaits -> stillWaits.accept(!givenUp.get());
+        CompletableFuture<ServerChange> result = run(
                 ServerChange.UNANSWERED,
                 ServerChange::explainedBy,
                 null,
-                (made, done) -> made.within(timeoutNs, then -> change.accept(made, then), done));
+                (made, done) -> made.make(change, server, requester, timeoutNs, done));
+        var unused = result.whenComplete((ended, cancellation) -> givenUp.set(true));
+        return result;
     }
 
     /** Of all credentials only that of {@code openTo} may ask. Nodes would refuse another, and report it to the operator. */

@@ -15,8 +15,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Fetches the bars that a node may have missed while it was silent, before it votes for an attach in a cell that says
- * so or is new to it. It pulls from more nodes than a bar may miss. See journal/bugs/silent-node-blocks-bar.md.
+ * Fetches the bars that a node may lack, before it votes for an attach: after a reboot, and in a cell that says so or is
+ * new to it. It pulls from more nodes than can lack a bar. See journal/bugs/silent-node-blocks-bar.md.
  */
 public final class BarCheck {
     private static final long TIMEOUT_NS = 300 * Scheduler.MS;
@@ -64,6 +64,13 @@ public final class BarCheck {
         }
     }
 
+    /** The check after a reboot waits for this, or each of its pulls would fetch all that the node has missed. */
+    void gossipHasCaughtUp() {
+        if (rows.uncheckedSinceReboot() && !running) {
+            wantWithin(0);
+        }
+    }
+
     public void fellBehindIn(CellState state) {
         rows.markBehind();
         wantWithin(state.slot() == 0 ? 0 : GATHER_NS);
@@ -77,7 +84,7 @@ public final class BarCheck {
             wantWithin(0);
             return true;
         }
-        return allBehind || covered.contains(cell);
+        return allBehind || rows.uncheckedSinceReboot() || covered.contains(cell);
     }
 
     private void wantWithin(long delayNs) {
@@ -106,11 +113,12 @@ public final class BarCheck {
     }
 
     private final class Check {
-        private final Set<Integer> level = new HashSet<>(Set.of(self));
+        private final Sources level = new Sources();
         private final List<Integer> untried = new ArrayList<>(fellows);
         private boolean ended;
 
         void attempt(long pauseNs) {
+            count(self, rows.forgotNothing()); // A vouch may have come.
             BoundedWork.over(nextToAsk(), ASKED_AT_ONCE, this::ask, () -> {
                 if (!ended) {
                     rpc.scheduler().after(pauseNs, () -> attempt(Math.min(2 * pauseNs, MAX_PAUSE_NS)));
@@ -135,8 +143,10 @@ public final class BarCheck {
                 asked.add(all.get(Math.floorMod((long) first + i, all.size())));
             }
             return asked.stream()
-                    .filter(node ->
-                            !level.contains(node) && view.node(node) != null && view.role(node) != NodeRole.REMOVED)
+                    .filter(node -> node != self
+                            && !level.countsInFull(node)
+                            && view.node(node) != null
+                            && view.role(node) != NodeRole.REMOVED)
                     .toList();
         }
 
@@ -156,22 +166,26 @@ public final class BarCheck {
                         if (known == null || ended) {
                             next.run();
                         } else {
-                            pullFrom(node, next);
+                            pullFrom(node, known.forgotNothing(), next);
                         }
                     },
-                    () -> pullFrom(node, next));
+                    () -> pullFrom(node, true, next));
         }
 
-        private void pullFrom(int node, Runnable next) {
+        private void pullFrom(int node, boolean forgotNothing, Runnable next) {
             pull.from(node, false, result -> {
-                if (result == Pull.Result.LEVEL
-                        && !ended
-                        && level.add(node)
-                        && level.size() > RosterEditor.MOST_MISSED) {
-                    end();
+                if (result == Pull.Result.LEVEL) {
+                    count(node, forgotNothing);
                 }
                 next.run();
             });
+        }
+
+        private void count(int node, boolean forgotNothing) {
+            level.add(node, forgotNothing);
+            if (!ended && level.haveEveryBar()) {
+                end();
+            }
         }
 
         private void end() {
@@ -180,9 +194,9 @@ public final class BarCheck {
             allBehind = false;
             running = false;
             endedNs = rpc.scheduler().nowNs();
+            rows.markChecked(!waiting.isEmpty());
             if (waiting.isEmpty()) {
                 fellows.clear();
-                rows.markCaughtUp();
             } else {
                 schedule();
             }

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class Introduction {
     /** Answered once the entries are synced. */
     static final Method<RosterMethods.Save, Held> METHOD =
-            new Method<>(36, "roster.introduce", RosterMethods.SAVE.request(), in -> new Held(in.bool()));
+            new Method<>(36, "roster.introduce", RosterMethods.SAVE.request(), in -> new Held(in.bool(), in.bool()));
 
     private static final long TIMEOUT_NS = Scheduler.SECOND;
     private static final long FIRST_PAUSE_NS = 20 * Scheduler.MS;
@@ -37,15 +37,15 @@ final class Introduction {
     private final Pull pull;
     private final Runnable done;
     private final Set<Integer> holders = new HashSet<>();
-    private final Set<Integer> knownHolders = new HashSet<>();
+    private final Sources knownHolders = new Sources();
     private long pauseNs = FIRST_PAUSE_NS;
     private boolean ended;
 
     /** @param known whether the node that saved the entry is past its own introduction */
-    record Held(boolean known) implements Writable {
+    record Held(boolean known, boolean forgotNothing) implements Writable {
         @Override
         public void write(WireWriter out) {
-            out.bool(known);
+            out.bool(known).bool(forgotNothing);
         }
     }
 
@@ -62,7 +62,7 @@ final class Introduction {
             return;
         }
         var others = new ArrayList<>(view.nodeIds());
-        others.removeIf(node -> node == self || knownHolders.contains(node));
+        others.removeIf(node -> node == self || knownHolders.countsInFull(node));
         var asked = new ArrayList<Integer>();
         while (view.node(self) != null && asked.size() < ASKED_AT_ONCE && !others.isEmpty()) {
             asked.add(others.remove(rpc.random().nextInt(others.size())));
@@ -83,7 +83,7 @@ final class Introduction {
                 Priority.BACKGROUND,
                 save,
                 TIMEOUT_NS,
-                saved -> pullFrom(node, saved == null ? null : new Held(true), next));
+                saved -> pullFrom(node, saved == null ? null : new Held(true, true), next));
         rpc.askOrElse(
                 node, METHOD, Priority.BACKGROUND, save, TIMEOUT_NS, held -> pullFrom(node, held, next), askOlder);
     }
@@ -97,7 +97,7 @@ final class Introduction {
             if (result == Pull.Result.LEVEL) {
                 holders.add(node);
                 if (held.known()) {
-                    knownHolders.add(node);
+                    knownHolders.add(node, held.forgotNothing());
                 }
                 endIfKnown();
             }
@@ -108,7 +108,7 @@ final class Introduction {
     /** After most disks are lost, fewer than four nodes may be known. It is then enough that all have the entry. */
     private void endIfKnown() {
         boolean allHold = view.nodeIds().stream().allMatch(node -> node == self || holders.contains(node));
-        if (!ended && (knownHolders.size() > RosterEditor.MOST_MISSED || allHold)) {
+        if (!ended && (knownHolders.haveEveryBar() || allHold)) {
             ended = true;
             done.run();
         }

@@ -62,24 +62,32 @@ public final class RelayedBars {
                 .filter(Objects::nonNull)
                 .toList();
         Bytes entries = Kind.encode(out -> out.list(own));
-        responder.answer(new BarWord(self, challenge, entries, signer.sign(question.signedBy(self, entries))));
+        boolean sure = roster.forgotNothing();
+        responder.answer(
+                new BarWord(self, challenge, sure, entries, signer.sign(question.signedBy(self, sure, entries))));
     }
 
     /** It takes as many peers as a comparison of its own would. */
     private void take(BarWord.Question question, boolean trusted) {
         int self = roster.self().id();
-        var nodes = new HashSet<>(Set.of(self));
+        var nodes = new HashSet<Integer>();
+        var sources = new Sources();
+        sources.add(self, roster.forgotNothing());
         for (BarWord word : question.words()) {
             if (view.node(word.node()) != null
                     && view.role(word.node()) != NodeRole.REMOVED
-                    && (trusted || signer.verifies(question.signedBy(word.node(), word.entries()), word.signature()))) {
+                    && (trusted
+                            || signer.verifies(
+                                    question.signedBy(word.node(), word.forgotNothing(), word.entries()),
+                                    word.signature()))) {
                 view.ledger.merge(word.entries().reader().whole(RosterMethods.TOPIC::readEntries));
                 nodes.add(word.node());
+                sources.add(word.node(), word.forgotNothing());
             }
         }
-        boolean spread = nodes.size() > RosterEditor.MOST_MISSED;
         nodes.remove(self);
-        if (spread && (roster.hasAllSaved() || roster.freshness().areEnough(nodes))) {
+        if (sources.haveEveryBar()
+                && (roster.hasAllSaved() || roster.freshness().areEnough(nodes))) {
             if (known.size() >= MAX_SERVERS) {
                 known.clear();
             }

@@ -64,13 +64,15 @@ public final class Roster {
         dispatcher.serve(RosterMethods.SAVE, (page, responder) -> save(page, responder, RosterMethods.Saved::new));
         dispatcher.serve(
                 Introduction.METHOD,
-                (page, responder) -> save(page, responder, newer -> new Introduction.Held(rows.known())));
+                (page, responder) ->
+                        save(page, responder, newer -> new Introduction.Held(rows.known(), rows.forgotNothing())));
         dispatcher.serve(RosterMethods.IS_KNOWN, (nothing, responder) -> {
             if (rows.known()) {
-                responder.answer(nothing);
+                responder.answer(new RosterMethods.Known(rows.forgotNothing()));
             }
         });
         barCheck = new BarCheck(self.id(), view, rows, rpc);
+        freshness.onCrossChecked(barCheck::gossipHasCaughtUp);
         introduction = new Introduction(self.id(), view, rpc, this::markKnown);
         Charter.serve(store, dispatcher);
         servers = new ServerLookUp(this, seeds, rpc, dispatcher);
@@ -141,6 +143,14 @@ public final class Roster {
     /** Whether the node is past its {@link Introduction}. */
     boolean isKnown() {
         return rows.known();
+    }
+
+    boolean forgotNothing() {
+        return rows.forgotNothing();
+    }
+
+    public void followStandingVouch(boolean given) {
+        rows.followStandingVouch(given);
     }
 
     public BarCheck barCheck() {

@@ -7,6 +7,7 @@ import dev.tidepool.store.Table;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps a node's ledger in its store, a row for each bucket. */
 final class RosterRows {
@@ -21,6 +22,10 @@ final class RosterRows {
 
     /** There while a {@link BarCheck} is due. Written before the state that calls for it, and removed after the buckets. */
     private static final long BEHIND_ROW = WHOLE_ROW + 3;
+
+    /** There from a reboot to the end of the next {@link BarCheck}. It has a run from before, which a vouch would prove. */
+    private static final long REBOOTED_ROW = WHOLE_ROW + 4;
+
     /** A burst of changes rewrites each bucket once. What a crash loses is pulled again. */
     private static final long SAVE_DELAY_NS = 200 * Scheduler.MS;
 
@@ -32,6 +37,8 @@ final class RosterRows {
     private boolean current;
     private boolean known;
     private boolean behind;
+    private byte @Nullable [] rebootedAfter;
+    private boolean standingVouch;
     private boolean saveDue;
 
     RosterRows(Store store, Scheduler scheduler) {
@@ -48,6 +55,11 @@ final class RosterRows {
         behind = store.get(Table.ROSTER, BEHIND_ROW) != null;
         byte[] since = store.get(Table.ROSTER, CURRENT_ROW);
         current = since != null && store.standing(new WireReader(since).int32()).isProven();
+        rebootedAfter = store.get(Table.ROSTER, REBOOTED_ROW);
+        if (known && !current && rebootedAfter == null) {
+            rebootedAfter = since != null ? since : new byte[Integer.BYTES];
+            store.put(Table.ROSTER, REBOOTED_ROW, rebootedAfter);
+        }
         if (since != null && !current) {
             store.remove(Table.ROSTER, CURRENT_ROW); // A later vouch would make it valid again.
         }
@@ -85,6 +97,21 @@ final class RosterRows {
         return behind;
     }
 
+    boolean uncheckedSinceReboot() {
+        return rebootedAfter != null;
+    }
+
+    /** Whether the copy is sure to have each bar that it once saved. */
+    boolean forgotNothing() {
+        return rebootedAfter == null
+                || standingVouch
+                || store.standing(new WireReader(rebootedAfter).int32()).isProven();
+    }
+
+    void followStandingVouch(boolean given) {
+        standingVouch = given;
+    }
+
     void markBehind() {
         behind = true;
         if (store.get(Table.ROSTER, BEHIND_ROW) == null) {
@@ -92,9 +119,12 @@ final class RosterRows {
         }
     }
 
-    void markCaughtUp() {
-        behind = false;
-        save();
+    void markChecked(boolean stillBehind) {
+        behind = stillBehind;
+        rebootedAfter = null;
+        if (!stillBehind) {
+            save();
+        }
     }
 
     void markCurrent() {
@@ -112,6 +142,9 @@ final class RosterRows {
         unsaved.clear();
         if (!behind && store.get(Table.ROSTER, BEHIND_ROW) != null) {
             store.remove(Table.ROSTER, BEHIND_ROW);
+        }
+        if (rebootedAfter == null && store.get(Table.ROSTER, REBOOTED_ROW) != null) {
+            store.remove(Table.ROSTER, REBOOTED_ROW);
         }
         boolean stranger = store.get(Table.ROSTER, STRANGER_ROW) != null;
         if (known && stranger) {

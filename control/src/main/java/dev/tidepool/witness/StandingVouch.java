@@ -50,6 +50,7 @@ public final class StandingVouch {
     private void review() {
         if (applies != (roster.freshness().isCrossChecked() && isGiven(roster.view()))) {
             applies = !applies;
+            roster.followStandingVouch(applies);
             follower.accept(applies);
         }
     }

@@ -3,7 +3,7 @@ package dev.tidepool.inspect;
 import dev.tidepool.env.Scheduler;
 
 /** Notices whether this party stood still during some work, as a stopped process or a frozen machine does. */
-final class PauseDetector {
+public final class PauseDetector {
     private static final long TICK_NS = 250 * Scheduler.MS;
 
     /** After a longer pause, a request's patience can end before its reply is read. */
@@ -13,11 +13,21 @@ final class PauseDetector {
     private Scheduler.Timer timer = () -> {};
     private long tickedNs;
     private boolean paused;
+    private long resumedNs;
 
-    PauseDetector(Scheduler scheduler) {
+    public PauseDetector(Scheduler scheduler) {
         this.scheduler = scheduler;
+    }
+
+    public void start() {
         tickedNs = scheduler.nowNs();
         tick();
+    }
+
+    /** Whether a pause has ended in the last so many nanoseconds. */
+    public boolean pausedWithin(long ns) {
+        tick();
+        return paused && tickedNs - resumedNs <= ns;
     }
 
     /** Returns whether there was a pause. */
@@ -28,8 +38,12 @@ final class PauseDetector {
     }
 
     private void tick() {
-        paused |= scheduler.nowNs() - tickedNs > LONGEST_GAP_NS;
-        tickedNs = scheduler.nowNs();
+        long nowNs = scheduler.nowNs();
+        if (nowNs - tickedNs > LONGEST_GAP_NS) {
+            paused = true;
+            resumedNs = nowNs;
+        }
+        tickedNs = nowNs;
         timer.cancel();
         timer = scheduler.after(TICK_NS, this::tick);
     }

@@ -194,6 +194,20 @@ class BarTest {
         assertThat(change(inventory::unbar, "s3").message()).endsWith("only copy: " + count);
     }
 
+    /** The unbar stopped between its attach and its promote. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aStandInIsNotCountedAsTheOtherCopyAfterAnInterruptedUnbar(boolean barsAgain) {
+        pool.answer(0, new Action.Promote("s0", 1));
+        assertThat(bar("s0")).isEqualTo(Status.IN_USE);
+        pool.change(new RosterChange().barServer("s0", false));
+        submit(new Action.Attach("barred:s0", record().epoch(), "s0"));
+        assertThat(record().secondary()).isEqualTo("s0");
+
+        assertThat(change(barsAgain ? inventory::bar : inventory::unbar, "s0").message())
+                .contains(barsAgain ? "their other copy: 0; volumes with no other copy: 1" : "their only copy: 1");
+    }
+
     @Test
     void aBarThatIsLiftedWhileItRunsDoesNotSayThatItHolds() {
         var ended = new ArrayList<ServerChange>();
@@ -211,7 +225,7 @@ class BarTest {
     void aBarThatCannotListTheSoleCopiesDoesNotSayThatThereAreNone() {
         pool.answer(0, new Action.Promote("s0", 1));
         assertThat(bar("s0")).isEqualTo(Status.IN_USE);
-        for (int step = 0; step < 40; step++) {
+        for (int step = 0; step < 80; step++) {
             var ended = new ArrayList<ServerChange>();
             inventory.bar("s0", ended::add);
             pool.clock.runFor(step * MS / 2);
@@ -230,22 +244,20 @@ class BarTest {
     /** They have no seat, but could get seats and be each other's peers before gossip reaches them. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aBarThatMissedFourNodesSucceedsOnlyOnceTwoAreBackOrRemoved(boolean removed) {
+    void aBarThatMissedFourNodesSucceedsOnlyOnceOneIsBackOrRemoved(boolean removed) {
         List<Integer> away = fourOutsiders();
         pool.network.isolate(away::contains);
         pool.clock.runFor(60 * SECOND);
-        for (int next = 0; next < 2; next++) {
-            assertThat(bar("s3")).isEqualTo(Status.UNKNOWN);
-            if (removed) {
-                pool.kill(away.get(next));
-                pool.change(new RosterChange()
-                        .setRole(requireNonNull(roster.node(away.get(next))).name(), NodeRole.REMOVED));
-            } else {
-                pool.network.heal();
-                pool.network.isolate(away.subList(next + 1, 4)::contains);
-            }
-            pool.clock.runFor(10 * SECOND);
+        assertThat(bar("s3")).isEqualTo(Status.UNKNOWN);
+        if (removed) {
+            pool.kill(away.get(0));
+            pool.change(new RosterChange()
+                    .setRole(requireNonNull(roster.node(away.get(0))).name(), NodeRole.REMOVED));
+        } else {
+            pool.network.heal();
+            pool.network.isolate(away.subList(1, 4)::contains);
         }
+        pool.clock.runFor(10 * SECOND);
         assertThat(bar("s3")).isEqualTo(Status.OK);
     }
 

@@ -21,10 +21,12 @@ import dev.tidepool.consensus.Consensus;
 import dev.tidepool.consensus.Install;
 import dev.tidepool.consensus.Offer;
 import dev.tidepool.consensus.Vote;
+import dev.tidepool.creation.Requester;
 import dev.tidepool.driver.Driver;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
+import dev.tidepool.inventory.Inventory.Change;
 import dev.tidepool.inventory.ServerChange.Status;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.roster.RosterChange;
@@ -35,6 +37,7 @@ import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.testing.KnownBug;
 import dev.tidepool.testing.SimHost;
+import dev.tidepool.witness.StandingVouch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -56,9 +59,8 @@ class MissedBarTest {
     private final List<Integer> away = members.subList(0, 3);
     private final int informed = members.get(3);
     private final RosterView roster = pool.at(informed).node().roster().view();
-    private final Inventory inventory = new Inventory(
-                    pool.client, new ShardMap(roster, null), roster::nodes, roster.nodeIds(), node -> {})
-            .allowingForNoOldDisk();
+    private final Inventory inventory =
+            new Inventory(pool.client, new ShardMap(roster, null), roster::nodes, roster.nodeIds(), node -> {});
 
     /** After 100 writes the notice's receipt is gone. */
     @ParameterizedTest
@@ -103,10 +105,7 @@ class MissedBarTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void norDoesANodeThatIsSeatedInANewCell(boolean early) {
-        List<Integer> outsiders = roster.nodeIds().stream()
-                .filter(node -> !members.contains(node))
-                .limit(7)
-                .toList();
+        List<Integer> outsiders = outsiders(7);
         int silent = outsiders.get(0);
         CellState first = early ? seat(outsiders) : null;
         if (first != null) {
@@ -167,23 +166,7 @@ class MissedBarTest {
         reachedOnlyByCallers(away);
         assertThat(pool.answer(0, new Action.Promote("s1", 0)).result().record())
                 .isEqualTo(FIRST);
-        CellState state = pool.newest(cell);
-        var value = new Batch(List.of(new Command(1, state.receipts().nextStamp(), ATTACH)));
-        var accept = new Accept(cell, state.slot() + 1, new Vote(new Ballot(1 << 21, 2), value), state);
-        var denials = new ArrayList<Denial>();
-        pool.client
-                .open(Consensus.ACCEPT, Priority.CLIENT, new Rpc.Listener<>() {
-                    @Override
-                    public void answered(int node, AcceptorState reply) {}
-
-                    @Override
-                    public void denied(int node, Denial why) {
-                        denials.add(why);
-                    }
-                })
-                .send(away, accept);
-        pool.clock.runFor(10 * MS);
-        assertThat(denials).containsExactly(Denial.DEFERRED, Denial.DEFERRED, Denial.DEFERRED);
+        assertThat(denialsOfAnAttachBy(away)).containsExactly(Denial.DEFERRED, Denial.DEFERRED, Denial.DEFERRED);
         pool.network.heal();
         members.subList(4, 7).forEach(pool::kill);
         assertThat(pool.answer(0, ATTACH).result().verdict()).isEqualTo(Verdict.OK);
@@ -208,13 +191,10 @@ class MissedBarTest {
     /** As by the command of 0.5.0, which only counts. */
     @Test
     void norDoesOneThatCountsUpFromAFastClocksBar() {
-        pool.change(new RosterChange().barServer("s3", true).madeAt(1L << 50));
+        SimHost host = fastHost();
+        assertThat(change(callerOn(host)::bar)).isEqualTo(Status.OK);
         pool.network.isolate(party -> party == -9 || away.contains(party));
-        SimHost host = pool.network.start(-9);
-        new RosterEditor(new Rpc(host, host, new SplittableRandom(2)), away, node -> {})
-                .apply(new RosterChange().barServer("s3", false), problem -> {});
-        pool.clock.runFor(5 * SECOND);
-        host.kill();
+        countedUnbar(host);
         assertThat(away).noneMatch(this::shutsOut);
         assertThat(change(inventory::bar)).isEqualTo(Status.OK);
         pool.network.heal();
@@ -222,27 +202,19 @@ class MissedBarTest {
         assertThat(roster.nodeIds()).allMatch(this::shutsOut);
     }
 
-    /** The failed bar uses up the lead that the later one has over counted lifts. */
-    @Test
-    void norOneThatFollowsAFailedBar() {
-        pool.change(new RosterChange().barServer("s3", true).madeAt(1L << 50));
-        List<Integer> two = away.subList(0, 2);
-        pool.network.isolate(party -> party == -9 || two.contains(party));
-        SimHost host = pool.network.start(-9);
-        var beyond = new RosterEditor(new Rpc(host, host, new SplittableRandom(2)), two, node -> {});
-        for (RosterChange failing : List.of(
-                new RosterChange().barServer("s3", true).madeAt(1), new RosterChange().barServer("s3", false))) {
-            beyond.apply(failing, problem -> {});
-            pool.clock.runFor(30 * SECOND);
-        }
-        host.kill();
+    /** The failed bar must not use up the lead that the later one has over counted lifts. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norOneThatFollowsAFailedBar(boolean reserved) {
+        SimHost host = fastHost();
+        assertThat(change(callerOn(host)::bar)).isEqualTo(Status.OK);
+        failBeyondACut(host, Change.BAR, reserved);
+        countedUnbar(host);
+        assertThat(away).noneMatch(this::shutsOut);
         assertThat(change(inventory::bar)).isEqualTo(Status.OK);
         pool.network.heal();
         pool.clock.runFor(30 * SECOND);
-        KnownBug.expect(
-                "failed-bar-carries-lift-past-bar",
-                "let in",
-                () -> assertThat(shutsOut(informed)).as("let in").isTrue());
+        assertThat(roster.nodeIds()).allMatch(this::shutsOut);
     }
 
     @Test
@@ -266,15 +238,8 @@ class MissedBarTest {
     @ValueSource(ints = {0, 1, 2, 3, 4, 6, 8, 10, 12, 14, 16, 20, 24, 28})
     void norDoesOneThatTimedOutAndRunsOn(int stallAfterMs) {
         assertThat(change(inventory::bar)).isEqualTo(Status.OK);
-        SimHost host = pool.network.start(-9);
-        host.stepWallClock(3_600 * SECOND);
-        var gateway = new Inventory(
-                new Rpc(host, host, new SplittableRandom(1)),
-                new ShardMap(roster, null),
-                roster::nodes,
-                away,
-                node -> {});
-        gateway.within(SECOND, then -> gateway.unbar("s3", then), ended -> {});
+        SimHost host = fastHost();
+        callerOn(host).make(Change.UNBAR, "s3", Requester.PRESENT, SECOND, ended -> {});
         pool.clock.runFor(stallAfterMs * MS);
         host.pause();
         pool.clock.runFor(2 * SECOND);
@@ -284,100 +249,159 @@ class MissedBarTest {
         assertThat(roster.nodeIds()).allMatch(this::shutsOut);
     }
 
-    /** The cut comes before the unbar, or as soon as four nodes know which version it will take. */
+    @Test
+    void norDoesOneThatANodeTookBeforeItKnewOfTheBar() {
+        assertThat(change(inventory::bar)).isEqualTo(Status.OK);
+        int node = away.get(0);
+        pool.network.isolate(party -> party == -9);
+        pool.network.isolate(party -> party == node);
+        var ended = new ArrayList<ServerChange>();
+        callerOn(pool.network.start(-9))
+                .atNodeWith(pool.at(node).node().roster().view())
+                .make(Change.UNBAR, "s3", Requester.PRESENT, 60 * SECOND, ended::add);
+        assertThat(change(inventory::bar)).isEqualTo(Status.OK);
+        pool.network.heal();
+        pool.clock.runFor(30 * SECOND);
+        assertThat(ended).containsExactly(ServerChange.HELD_UP);
+        assertThat(roster.nodeIds()).allMatch(this::shutsOut);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void norDoesOneFromAFastClock(boolean announced) {
+    void norDoesOneFromAFastClock(boolean reserved) {
         assertThat(change(inventory::bar)).isEqualTo(Status.OK);
-        SimHost host = pool.network.start(-9);
-        host.stepWallClock(3_600 * SECOND);
-        var fast = new Inventory(
-                new Rpc(host, host, new SplittableRandom(1)),
-                new ShardMap(roster, null),
-                roster::nodes,
-                away,
-                node -> {});
-        if (announced) {
-            long version = (host.nowNs() + host.wallOffsetNs()) / 1_000;
-            pool.change(new RosterChange().announceUnbar("s3", version));
-            pool.network.isolate(party -> party == -9 || away.contains(party));
-            var editor = new RosterEditor(new Rpc(host, host, new SplittableRandom(2)), away, node -> {});
-            editor.apply(new RosterChange().barServer("s3", false).madeAt(version), problem -> {});
-            pool.clock.runFor(5 * SECOND);
-            assertThat(away).noneMatch(this::shutsOut);
-            host.kill();
-        } else {
-            pool.network.isolate(party -> party == -9 || away.contains(party));
-            assertThat(change(fast::unbar)).isEqualTo(Status.UNKNOWN);
-        }
+        failBeyondACut(fastHost(), Change.UNBAR, reserved);
+        assertThat(away).allMatch(node -> shutsOut(node) != reserved);
         assertThat(change(inventory::bar)).isEqualTo(Status.OK);
         pool.network.heal();
         pool.clock.runFor(30 * SECOND);
         assertThat(roster.nodeIds()).allMatch(this::shutsOut);
     }
 
-    @Test
-    void anEarlierBarFromAFastClockDoesNotUndoAnUnbar() {
-        SimHost host = pool.network.start(-9);
-        host.stepWallClock(3_600 * SECOND);
-        var fast = new Inventory(
-                new Rpc(host, host, new SplittableRandom(1)),
-                new ShardMap(roster, null),
-                roster::nodes,
-                away,
-                node -> {});
-        pool.network.isolate(party -> party == -9 || away.contains(party));
-        assertThat(change(fast::bar)).isEqualTo(Status.UNKNOWN);
-        host.kill();
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anEarlierBarFromAFastClockDoesNotUndoAnUnbar(boolean reserved) {
+        failBeyondACut(fastHost(), Change.BAR, reserved);
+        assertThat(away).allMatch(node -> shutsOut(node) == reserved);
         assertThat(change(inventory::unbar)).isEqualTo(Status.OK);
-        assertThat(shutsOut(informed)).isFalse();
         pool.network.heal();
         pool.clock.runFor(30 * SECOND);
+        assertThat(roster.nodeIds()).noneMatch(this::shutsOut);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2, 4, 6, 8, 10, 12, 14, 16, 20, 24, 28})
+    void norDoesABarThatTimedOutAndRunsOnOrTakeTheServersNewCopy(int stallAfterMs) {
+        SimHost host = fastHost();
+        callerOn(host).make(Change.BAR, "s3", Requester.PRESENT, SECOND, ended -> {});
+        pool.clock.runFor(stallAfterMs * MS);
+        host.pause();
+        pool.clock.runFor(2 * SECOND);
+        assertThat(change(inventory::unbar)).isEqualTo(Status.OK);
+        assertThat(pool.answer(0, ATTACH).result().verdict()).isEqualTo(Verdict.OK);
+        host.resume();
+        pool.clock.runFor(30 * SECOND);
+        assertThat(roster.nodeIds()).noneMatch(this::shutsOut);
+        assertThat(record().secondary()).isEqualTo("s3");
+    }
+
+    /** It stalls at each moment in turn. */
+    @Test
+    void norDoesItLeaveASoleCopyWithTheStandIn() {
+        pool.answer(0, ATTACH);
+        pool.answer(0, new Action.Promote("s3", 2));
+        SimHost host = pool.network.start(-9);
+        Inventory caller = callerOn(host);
+        for (int step = 0; step < 30 && record().primary().equals("s3"); step++) {
+            caller.make(Change.BAR, "s3", Requester.PRESENT, SECOND, ended -> {});
+            pool.clock.runFor(step * MS);
+            host.pause();
+            pool.clock.runFor(2 * SECOND);
+            assertThat(change(inventory::unbar)).isEqualTo(Status.OK);
+            host.resume();
+            pool.clock.runFor(2 * SECOND);
+        }
         KnownBug.expect(
-                "earlier-unbar-beats-later-bar",
-                "barred again",
-                () -> assertThat(shutsOut(informed)).as("barred again").isFalse());
+                "timed-out-bar-runs-on-after-unbar",
+                "barred:s3",
+                () -> assertThat(record().primary()).isEqualTo("s3"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 1, 0", "2, 1, 1", "3, 1, 1", "2, 2, 2"})
+    void nodesThatMissedItOrHaveOlderDisksGiveTheServerNoCopy(int silent, int rebooted, int oldDisks) {
+        assertThat(attachBesideRebootedNodes(away.subList(0, silent), rebooted, oldDisks))
+                .isEqualTo(FIRST);
     }
 
     @Test
-    void threeNodesThatMissedItAndARebootedOneGiveTheServerNoCopy() {
-        assertThat(attachBesideARebootedNode(away, false)).isEqualTo(FIRST);
-    }
-
-    @Test
-    void norDoTwoAndOneWithADiskFromBeforeTheBar() {
-        assertThat(attachBesideARebootedNode(away.subList(0, 2), true)).isEqualTo(FIRST);
-    }
-
-    /** The third silent node stands for a second old disk. */
-    @Test
-    void norIfTwoHaveSuchDisks() {
-        VolumeRecord record = attachBesideARebootedNode(away, true);
+    void norIfThreeMissedItAndTwoHaveSuchDisks() {
+        VolumeRecord record = attachBesideRebootedNodes(away, 2, 2);
         KnownBug.expect(
                 "silent-node-blocks-bar",
                 "secondary=s3",
                 () -> assertThat(record).isEqualTo(FIRST));
     }
 
-    /** The rebooted node is no member. It and those that missed the bar hear only each other, and callers. */
-    private VolumeRecord attachBesideARebootedNode(List<Integer> silent, boolean oldDisk) {
+    /** No notice warns it, as the silent nodes are no members. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norDoesAMemberWithAnOlderDiskThatHearsOnlyThoseThatMissedIt(boolean thenRestartsWithItsMark) {
+        int restored = members.get(0);
         pool.change(new RosterChange().stopRepair(true));
         pool.clock.runFor(5 * SECOND);
-        int rebooted = roster.nodeIds().stream()
-                .filter(node -> !members.contains(node))
-                .findFirst()
-                .orElseThrow();
-        var image = pool.storage(rebooted).disk().snapshot();
+        var image = pool.storage(restored).disk().snapshot();
+        var apart = new ArrayList<>(outsiders(3));
+        pool.network.isolate(List.copyOf(apart)::contains);
+        assertThat(change(inventory::bar)).isEqualTo(Status.OK);
+        pool.losePower(restored);
+        pool.storage(restored).disk().restore(image);
+        apart.add(restored);
+        reachedOnlyByCallers(apart);
+        pool.start(restored);
+        pool.clock.runFor(30 * SECOND);
+        if (thenRestartsWithItsMark) {
+            pool.kill(restored);
+            pool.start(restored);
+            pool.clock.runFor(30 * SECOND);
+        }
+        assertThat(denialsOfAnAttachBy(List.of(restored))).containsExactly(Denial.DEFERRED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void fourRebootedMembersAloneGrantAnAttachOnceTheyAreVouchedFor(boolean standing) {
+        pool.change(StandingVouch.change(standing).stopRepair(true));
+        pool.clock.runFor(5 * SECOND);
+        List<Integer> four = members.subList(0, 4);
+        four.forEach(pool::losePower);
+        pool.network.isolate(party -> party < 0 || four.contains(party));
+        four.forEach(pool::start);
+        pool.clock.runFor(10 * SECOND);
+        if (!standing) {
+            four.forEach(node -> pool.at(node).node().diskCheck().vouch(false));
+        }
+        assertThat(pool.answer(0, ATTACH).result().verdict()).isEqualTo(Verdict.OK);
+    }
+
+    /** The rebooted nodes are no members. They and those that missed the bar hear only each other, and callers. */
+    private VolumeRecord attachBesideRebootedNodes(List<Integer> silent, int count, int oldDisks) {
+        pool.change(new RosterChange().stopRepair(true));
+        pool.clock.runFor(5 * SECOND);
+        List<Integer> rebooted = outsiders(count);
+        var images = rebooted.stream()
+                .map(node -> pool.storage(node).disk().snapshot())
+                .toList();
         pool.network.isolate(silent::contains);
         assertThat(change(inventory::bar)).isEqualTo(Status.OK);
-        pool.losePower(rebooted);
-        if (oldDisk) {
-            pool.storage(rebooted).disk().restore(image);
+        rebooted.forEach(pool::losePower);
+        for (int i = 0; i < oldDisks; i++) {
+            pool.storage(rebooted.get(i)).disk().restore(images.get(i));
         }
         var apart = new ArrayList<>(silent);
-        apart.add(rebooted);
+        apart.addAll(rebooted);
         reachedOnlyByCallers(apart);
-        pool.start(rebooted);
+        rebooted.forEach(pool::start);
         members.subList(4, 7).forEach(pool::kill);
         // The write brings them the bar's notice, so they compare rosters before the attach comes.
         assertThat(submit(pool.newest(cell), Request.closingSlotAfter(pool.newest(cell), SECOND, 1)))
@@ -388,7 +412,7 @@ class MissedBarTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"2, 2, OK", "3, 3, UNKNOWN", "2, 6, UNKNOWN", "1, 4, UNKNOWN", "3, 7, UNKNOWN"})
+    @CsvSource({"2, 2, OK", "3, 3, OK", "2, 6, UNKNOWN", "1, 4, UNKNOWN", "3, 7, UNKNOWN"})
     void silentNodesAreCountedSinglyWhateverTheirMachines(int perMachine, int dead, Status status) {
         Pool shared = Pool.sharingMachines(24, perMachine);
         for (int node = 24 - dead; node < 24; node++) {
@@ -401,6 +425,65 @@ class MissedBarTest {
         shared.change(new RosterChange().addServer("s3", shared.infos.get(0).site()));
         assertThat(shared.<ServerChange>await(done -> caller.bar("s3", done)).status())
                 .isEqualTo(status);
+    }
+
+    private List<Integer> outsiders(int count) {
+        return roster.nodeIds().stream()
+                .filter(node -> !members.contains(node))
+                .limit(count)
+                .toList();
+    }
+
+    private SimHost fastHost() {
+        SimHost host = pool.network.start(-9);
+        host.stepWallClock(3_600 * SECOND);
+        return host;
+    }
+
+    private Inventory callerOn(SimHost host) {
+        var rpc = new Rpc(host, host, new SplittableRandom(pool.clock.nowNs()));
+        return new Inventory(rpc, new ShardMap(roster, null), roster::nodes, away, node -> {});
+    }
+
+    /** The cut comes before the change, or as soon as its version is reserved. */
+    private void failBeyondACut(SimHost host, Change change, boolean reserved) {
+        Runnable cut = () -> pool.network.isolate(party -> party == -9 || away.contains(party));
+        if (!reserved) {
+            cut.run();
+        }
+        Requester requester = stillWaits -> {
+            cut.run();
+            stillWaits.accept(true);
+        };
+        ServerChange ended = pool.await(done -> callerOn(host).make(change, "s3", requester, 600 * SECOND, done));
+        assertThat(ended.status()).isEqualTo(Status.UNKNOWN);
+    }
+
+    private void countedUnbar(SimHost host) {
+        new RosterEditor(new Rpc(host, host, new SplittableRandom(2)), away, node -> {})
+                .apply(new RosterChange().barServer("s3", false), problem -> {});
+        pool.clock.runFor(5 * SECOND);
+        host.kill();
+    }
+
+    private List<Denial> denialsOfAnAttachBy(List<Integer> nodes) {
+        CellState state = pool.newest(cell);
+        var value = new Batch(List.of(new Command(1, state.receipts().nextStamp(), ATTACH)));
+        var accept = new Accept(cell, state.slot() + 1, new Vote(new Ballot(1 << 21, 2), value), state);
+        var denials = new ArrayList<Denial>();
+        pool.client
+                .open(Consensus.ACCEPT, Priority.CLIENT, new Rpc.Listener<>() {
+                    @Override
+                    public void answered(int node, AcceptorState reply) {}
+
+                    @Override
+                    public void denied(int node, Denial why) {
+                        denials.add(why);
+                    }
+                })
+                .send(nodes, accept);
+        pool.clock.runFor(10 * MS);
+        return denials;
     }
 
     private void reachedOnlyByCallers(List<Integer> nodes) {

@@ -40,6 +40,16 @@ class ShutOutsTest {
     }
 
     @Test
+    void anUnbarWithTheVersionOfTheBackupsBarStays() {
+        apply(live, new RosterChange().barServer("s1", true));
+        ShutOuts saved = ShutOuts.of(live);
+        apply(live, new RosterChange().barServer("s1", false).at(Reservation.ofUnbar(live, "s1")));
+        apply(live, saved.missedBy(live, true, true));
+
+        assertThat(live.barred("s1")).isFalse();
+    }
+
+    @Test
     void aBarWithNoVersionWinsInARecovery() {
         apply(live, new RosterChange().barServer("s1", true));
         var old = new ShutOuts(ShutOuts.of(live).settings(), Map.of(), Map.of());

@@ -18,9 +18,11 @@ import java.util.List;
  * One node's signed word on whether some servers are barred, which a caller takes to the members that cannot ask it.
  *
  * @param challenge a word counts for this node only if its question had this number, and so came later than its doubt
+ * @param forgotNothing false while its disk may be an old one
  * @param entries of its roster. The caller need not read them
  */
-public record BarWord(int node, long challenge, Bytes entries, Bytes signature) implements Writable {
+public record BarWord(int node, long challenge, boolean forgotNothing, Bytes entries, Bytes signature)
+        implements Writable {
     public static final Method<Question, BarWord> METHOD =
             new Method<Question, BarWord>(15, "bar.relay", Question::read, BarWord::read).openTo(Role.SERVER);
 
@@ -42,11 +44,12 @@ public record BarWord(int node, long challenge, Bytes entries, Bytes signature) 
         }
 
         /** What a node signs. It starts unlike any {@link Attestation}, which has the same key. */
-        public byte[] signedBy(int node, Bytes entries) {
+        public byte[] signedBy(int node, boolean forgotNothing, Bytes entries) {
             return new WireWriter()
                     .int64(Attestation.NO_CELL)
                     .value(new Question(servers, challenges, List.of()))
                     .int32(node)
+                    .bool(forgotNothing)
                     .bytes(entries)
                     .toArray();
         }
@@ -73,11 +76,11 @@ public record BarWord(int node, long challenge, Bytes entries, Bytes signature) 
     }
 
     private static BarWord read(WireReader in) {
-        return new BarWord(in.int32(), in.int64(), in.bytes(), in.bytes());
+        return new BarWord(in.int32(), in.int64(), in.bool(), in.bytes(), in.bytes());
     }
 
     @Override
     public void write(WireWriter out) {
-        out.int32(node).int64(challenge).bytes(entries).bytes(signature);
+        out.int32(node).int64(challenge).bool(forgotNothing).bytes(entries).bytes(signature);
     }
 }

@@ -1,10 +1,12 @@
 package dev.tidepool.inventory;
 
 import dev.tidepool.catalog.Contacts;
+import dev.tidepool.creation.Requester;
 import dev.tidepool.driver.ProtocolMode;
 import dev.tidepool.env.Deadline;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.roster.Protocol;
+import dev.tidepool.roster.Reservation;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterEditor;
 import dev.tidepool.roster.RosterView;
@@ -16,8 +18,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Lists volumes and storage servers, and bars and removes servers, for any party. Each callback runs once, later. */
 public final class Inventory {
@@ -29,9 +33,17 @@ public final class Inventory {
     private final RosterEditor editor;
     private final Volumes volumes;
     private final Set<Integer> silent = new TreeSet<>();
+    private @Nullable RosterView ofOwnNode;
 
-    /** One more node may lose the bar later, by going back to an old disk. */
-    private int mostSilent = RosterEditor.MOST_MISSED - 1;
+    /** What can be done to a server. */
+    public enum Change {
+        BAR,
+        UNBAR,
+        REMOVE
+    }
+
+    /** One change under way. It is {@code informed} if it has read each one that was reserved before it began. */
+    private record Call(String server, Requester requester, boolean informed, Consumer<ServerChange> done) {}
 
     /** {@code nodes} is empty until the party knows them. {@code addressBook} hears of those that the roster names. */
     public Inventory(
@@ -50,9 +62,9 @@ public final class Inventory {
         volumes.admitStandIns();
     }
 
-    /** For tests of the worst case, in which a third silent node stands for the old disk. */
-    Inventory allowingForNoOldDisk() {
-        mostSilent = RosterEditor.MOST_MISSED;
+    /** For a node that acts for remote callers. A cut that hides a bar from it can also hide that a caller has gone. */
+    public Inventory atNodeWith(RosterView roster) {
+        ofOwnNode = roster;
         return this;
     }
 
@@ -73,17 +85,36 @@ public final class Inventory {
         fetch(timeoutNs, fetched -> done.accept(fetched ? ServerPage.of(roster(), after) : ServerPage.UNANSWERED));
     }
 
-    /** Gives a bar, unbar or removal a deadline. It begins only if a node answers in time, and once it has written it runs on. */
-    public void within(long timeoutNs, Consumer<Consumer<ServerChange>> change, Consumer<ServerChange> done) {
+    /** It writes only if the requester still waits, and in time. Once it has written it runs on. */
+    public void make(Change change, String server, Requester requester, long timeoutNs, Consumer<ServerChange> done) {
         long deadlineNs = rpc.scheduler().nowNs() + timeoutNs;
+        BooleanSupplier overtaken = change == Change.UNBAR ? barredAfterNow(server) : () -> false;
         fetch(timeoutNs, fetched -> {
-            if (fetched) {
-                long leftNs = Math.max(0, deadlineNs - rpc.scheduler().nowNs());
-                change.accept(new Deadline<>(rpc.scheduler(), leftNs, ServerChange.LATE, done));
-            } else {
+            if (!fetched) {
                 done.accept(ServerChange.UNANSWERED);
+                return;
+            }
+            long leftNs = Math.max(0, deadlineNs - rpc.scheduler().nowNs());
+            var deadline = new Deadline<>(rpc.scheduler(), leftNs, ServerChange.LATE, done);
+            Requester inTime = stillWaits -> requester.confirm(
+                    waits -> stillWaits.accept(waits && deadline.leftNs() > 0 && !overtaken.getAsBoolean()));
+            switch (change) {
+                case BAR -> bar(server, inTime, deadline);
+                case UNBAR -> unbar(server, inTime, deadline);
+                case REMOVE -> remove(server, inTime, deadline);
             }
         });
+    }
+
+    /** Tells whether a bar has come to light of which the own node knows nothing now. */
+    private BooleanSupplier barredAfterNow(String server) {
+        if (ofOwnNode == null) {
+            return () -> false;
+        }
+        long written = ofOwnNode.barVersion(server);
+        long reserved = Reservation.ofUnbar(ofOwnNode, server).version();
+        return () -> roster().barVersion(server) > written
+                || Reservation.ofUnbar(roster(), server).version() > reserved;
     }
 
     private void fetch(long timeoutNs, Consumer<Boolean> done) {
@@ -95,57 +126,47 @@ public final class Inventory {
      * status is unknown, the server is granted nothing from then on, and all volumes of the stand-in are listed.
      */
     public void bar(String server, Consumer<ServerChange> done) {
-        Runnable bar = () -> shutOut(
-                server,
-                new RosterChange().barServer(server, true).madeAt(nextVersion(server)),
-                done,
+        bar(server, Requester.PRESENT, done);
+    }
+
+    private void bar(String server, Requester requester, Consumer<ServerChange> done) {
+        Consumer<Call> bar = call -> shutOut(
+                call,
+                new RosterChange().barServer(server, true),
+                Reservation.ofBar(roster(), server, nowUs()),
+                () -> roster().barred(server),
                 ended -> done.accept(ended.asBar()));
-        ifKnown(server, done, bar, bar);
+        ifKnown(server, requester, done, bar, bar);
     }
 
     /** Also gives the server back the volumes that its stand-in has. */
     public void unbar(String server, Consumer<ServerChange> done) {
-        Consumer<RosterChange> unbar = lifting -> change(lifting, done, unreached -> {
-            if (roster().barred(server)) {
-                done.accept(ServerChange.of(
-                        ServerChange.Status.UNKNOWN, server + " was barred again while this ran, and stays so"));
-                return;
-            }
-            evict(
-                    Names.standInFor(server),
-                    server,
-                    !unreached.isEmpty() && unexcused(unreached).isEmpty(),
-                    unreached,
-                    report -> done.accept(unbarred(server, unexcused(unreached), report)));
-        });
-        ifKnown(server, done, () -> announceUnbar(server, done, unbar), () -> done.accept(noSuchServer(server)));
+        unbar(server, Requester.PRESENT, done);
     }
 
-    /** An unbar may end on nodes that a later bar cannot hear. That bar must know which version to beat, whatever the clocks. */
-    private void announceUnbar(String server, Consumer<ServerChange> failed, Consumer<RosterChange> then) {
-        long version = nextVersion(server);
-        if (roster().protocol() < Protocol.V4) {
-            // A bar then succeeds only if it reaches every node.
-            unlessLate(failed, () -> then.accept(new RosterChange().barServer(server, false)));
-        } else {
-            change(
-                    new RosterChange().announceUnbar(server, version),
-                    failed,
-                    unreached -> unlessLate(failed, () -> then.accept(new RosterChange().unbarAt(server, version))));
-        }
+    private void unbar(String server, Requester requester, Consumer<ServerChange> done) {
+        ifKnown(server, requester, done, this::lift, call -> done.accept(noSuchServer(server)));
     }
 
-    /** A caller that has gone may have barred the server since, before it could see the announcement. */
-    private static void unlessLate(Consumer<ServerChange> caller, Runnable then) {
-        if (caller instanceof Deadline<?> deadline && deadline.leftNs() == 0) {
-            caller.accept(ServerChange.LATE);
-        } else {
-            then.run();
-        }
-    }
-
-    private long nextVersion(String server) {
-        return Math.max(nowUs(), Math.max(roster().barVersion(server), roster().announcedUnbar(server)) + 1);
+    private void lift(Call call) {
+        String server = call.server();
+        BooleanSupplier stands = () -> !roster().barred(server);
+        change(
+                call,
+                new RosterChange().barServer(server, false),
+                Reservation.ofUnbar(roster(), server),
+                stands,
+                unreached -> evict(
+                        Names.standInFor(server),
+                        server,
+                        !unreached.isEmpty() && unexcused(unreached).isEmpty(),
+                        unreached,
+                        stands,
+                        report -> call.done()
+                                .accept(
+                                        stands.getAsBoolean()
+                                                ? unbarred(server, unexcused(unreached), report)
+                                                : undone(server))));
     }
 
     private static ServerChange unbarred(String server, Set<Integer> unreached, Eviction.Report report) {
@@ -168,33 +189,36 @@ public final class Inventory {
      * comes to name it meanwhile is handed over as by a bar, and the status is then in use.
      */
     public void remove(String server, Consumer<ServerChange> done) {
-        Runnable remove = () -> shutOut(server, removal(server), done, ended -> done.accept(ended.asRemoval()));
+        remove(server, Requester.PRESENT, done);
+    }
+
+    private void remove(String server, Requester requester, Consumer<ServerChange> done) {
+        // The time ends even a generation that the roster has lost, as in a restore from files.
+        Consumer<Call> remove = call -> shutOut(
+                call,
+                new RosterChange().removeServer(server).revoke(server, nowUs() / 1_000_000),
+                Reservation.ofRemoval(roster(), server, nowUs()),
+                () -> roster().removed(server),
+                ended -> done.accept(ended.asRemoval()));
         // A stale copy may show a removal of a server that is back, and has volumes.
-        Runnable finish = () -> editor.reader().fetchFresh(TIMEOUT_NS, fresh -> {
+        Consumer<Call> finish = call -> editor.reader().fetchFresh(TIMEOUT_NS, fresh -> {
             if (!fresh) {
                 done.accept(ServerChange.UNANSWERED);
             } else if (roster().removed(server)) {
-                remove.run();
+                remove.accept(call);
             } else {
-                remove(server, done);
+                remove(server, requester, done);
             }
         });
         ifKnown(
                 server,
+                requester,
                 done,
-                () -> ifUnused(server, done, () -> ifUnused(Names.standInFor(server), done, remove)),
+                call -> ifUnused(
+                        server, done, () -> ifUnused(Names.standInFor(server), done, () -> remove.accept(call))),
                 finish);
     }
 
-    /** The time ends even a generation that the roster has lost, as in a restore from files. */
-    private RosterChange removal(String server) {
-        return new RosterChange()
-                .removeServer(server)
-                .revoke(server, nowUs() / 1_000_000)
-                .madeAt(nowUs());
-    }
-
-    /** Fine enough that repeated bars, each with its lead over the last, stay behind the clock. */
     private long nowUs() {
         return (rpc.scheduler().nowNs() + rpc.scheduler().wallOffsetNs()) / 1_000;
     }
@@ -202,61 +226,69 @@ public final class Inventory {
     /** None of the nodes that missed a change, if each is sure to fetch it before its vote could matter. Otherwise all. */
     private Set<Integer> unexcused(Set<Integer> unreached) {
         boolean fetch = roster().protocol() >= Protocol.V4 && unreached.stream().noneMatch(roster()::outdated);
-        return fetch && unreached.size() <= mostSilent ? Set.of() : unreached;
+        return fetch && unreached.size() <= RosterEditor.MOST_MISSED ? Set.of() : unreached;
     }
 
     /** Has the members veto the server, and then takes it out of every record. */
-    private void shutOut(String server, RosterChange mark, Consumer<ServerChange> failed, Consumer<ShutOut> then) {
+    private void shutOut(
+            Call call, RosterChange mark, Reservation reserved, BooleanSupplier stands, Consumer<ShutOut> then) {
         // Below this level any node may run 0.4.0, or go back to it, and would then vote for the server.
         boolean enforced = roster().protocol() >= Protocol.V3;
+        String server = call.server();
         String standIn = Names.standInFor(server);
-        change(
-                mark,
-                failed,
-                unreached -> evict(
-                        server,
-                        standIn,
-                        true,
-                        unreached,
-                        report -> allNaming(
-                                standIn,
-                                "",
-                                new ArrayList<>(),
-                                sole -> unlessLifted(
-                                        server,
-                                        unexcused(unreached),
-                                        failed,
-                                        () -> then.accept(
-                                                new ShutOut(server, enforced, unexcused(unreached), report, sole))))));
-    }
-
-    /** An unbar that came meanwhile may have looked for the stand-in's volumes before it had them. */
-    private void unlessLifted(String server, Set<Integer> unreached, Consumer<ServerChange> lifted, Runnable then) {
-        if (!unreached.isEmpty()) {
-            then.run(); // The outcome is unknown already.
-            return;
-        }
-        editor.reader().fetchFresh(TIMEOUT_NS, fresh -> {
-            boolean outlastsUnbars =
-                    roster().removed(server) || roster().barVersion(server) > roster().announcedUnbar(server);
-            if (fresh && roster().shutOut(server) && outlastsUnbars) {
-                then.run();
-            } else {
-                String doubt = fresh ? " was let back in while this ran" : " may have been let back in while this ran";
-                lifted.accept(ServerChange.of(
-                        ServerChange.Status.UNKNOWN, server + doubt + "; run it again, or unbar it again"));
-            }
+        change(call, mark, reserved, stands, unreached -> {
+            Consumer<Eviction.Report> conclude = report -> allNaming(standIn, "", new ArrayList<>(), sole -> {
+                var ended = new ShutOut(server, enforced, unexcused(unreached), report, sole);
+                ifItStands(call, stands, ended.unreached().isEmpty(), () -> then.accept(ended));
+            });
+            evict(server, standIn, true, unreached, stands, conclude);
         });
     }
 
+    /** An unbar that came meanwhile may have looked for the stand-in's volumes before it had them. */
+    private void ifItStands(Call call, BooleanSupplier stands, boolean maySucceed, Runnable then) {
+        Consumer<Boolean> judge = fresh -> {
+            if (!stands.getAsBoolean()) {
+                call.done().accept(undone(call.server()));
+            } else if (maySucceed && !fresh) {
+                call.done().accept(ServerChange.TOO_FEW);
+            } else {
+                then.run();
+            }
+        };
+        if (maySucceed) {
+            editor.reader().fetchFresh(TIMEOUT_NS, judge);
+        } else {
+            judge.accept(false);
+        }
+    }
+
+    private static ServerChange undone(String server) {
+        return ServerChange.of(
+                ServerChange.Status.UNKNOWN,
+                "another change of " + server + " undid this one while it ran; run the one that is wanted again");
+    }
+
     private void evict(
-            String evicted, String heir, boolean everyVote, Set<Integer> unreached, Consumer<Eviction.Report> done) {
+            String evicted,
+            String heir,
+            boolean everyVote,
+            Set<Integer> unreached,
+            BooleanSupplier stands,
+            Consumer<Eviction.Report> done) {
         // An unknown outcome still hands over all that it can, and counts on whoever answers for that.
         Set<Integer> excused = unexcused(unreached).isEmpty() ? unreached : Set.of();
         Set<Integer> unheard = new TreeSet<>(excused);
         Eviction.Lister lister = (query, then) -> {
-            Listing listing =
-                    new Listing(rpc, volumes, roster().nodes(), unheard, query, TIMEOUT_NS, then).discounting(excused);
+            Listing listing = new Listing(
+                            rpc,
+                            volumes,
+                            roster().nodes(),
+                            unheard,
+                            query,
+                            TIMEOUT_NS,
+                            page -> whileItStands(stands, page, then))
+                    .discounting(excused);
             return everyVote ? listing.seekingEveryVote() : listing;
         };
         new Eviction(
@@ -266,6 +298,15 @@ public final class Inventory {
                         new Eviction.Plan(evicted, heir, roster()::shutOut, !excused.isEmpty()),
                         done)
                 .start();
+    }
+
+    /** A change that runs on must not hand over what a server was given after that change was undone. */
+    private void whileItStands(BooleanSupplier stands, VolumePage page, Consumer<VolumePage> then) {
+        if (page.volumes().isEmpty()) {
+            then.accept(page);
+        } else {
+            editor.reader().fetchConfirmed(() -> then.accept(stands.getAsBoolean() ? page : VolumePage.UNANSWERED));
+        }
     }
 
     private void ifUnused(String server, Consumer<ServerChange> refused, Runnable then) {
@@ -309,18 +350,24 @@ public final class Inventory {
         });
     }
 
-    private void ifKnown(String server, Consumer<ServerChange> done, Runnable ifListed, Runnable ifRemoved) {
+    private void ifKnown(
+            String server,
+            Requester requester,
+            Consumer<ServerChange> done,
+            Consumer<Call> ifListed,
+            Consumer<Call> ifRemoved) {
         editor.reader().fetch(TIMEOUT_NS, fetched -> {
             if (!fetched) {
                 done.accept(ServerChange.UNANSWERED);
                 return;
             }
-            // One round. Where too few answer it, the change itself ends as unknown.
-            editor.reader().fetchFresh(0, fresh -> {
+            // Where too few answer, the change still does what it can, and ends as unknown.
+            editor.reader().fetchFresh(Scheduler.SECOND, fresh -> {
+                var call = new Call(server, requester, fresh, done);
                 if (roster().server(server) != null) {
-                    ifListed.run();
+                    ifListed.accept(call);
                 } else if (roster().removed(server)) {
-                    ifRemoved.run();
+                    ifRemoved.accept(call);
                 } else {
                     done.accept(fresh ? noSuchServer(server) : ServerChange.UNANSWERED);
                 }
@@ -332,15 +379,37 @@ public final class Inventory {
         return ServerChange.of(ServerChange.Status.NO_SUCH_SERVER, "there is no storage server named " + server);
     }
 
-    /** {@code then} hears which nodes have yet to learn of it. */
-    private void change(RosterChange change, Consumer<ServerChange> failed, Consumer<Set<Integer>> then) {
-        editor.applyAndReport(change, applied -> {
+    /**
+     * A requester that waits once the version is reserved can begin no later change that misses it. {@code then} hears
+     * which nodes have yet to learn of this one.
+     */
+    private void change(
+            Call call, RosterChange change, Reservation reserved, BooleanSupplier stands, Consumer<Set<Integer>> then) {
+        Runnable write = () -> editor.applyAndReport(change.at(reserved), applied -> {
             String problem = applied.problem();
-            if (problem == null) {
-                then.accept(applied.unreached());
+            if (problem != null) {
+                call.done().accept(ServerChange.of(ServerChange.Status.UNKNOWN, problem));
+            } else if (!stands.getAsBoolean()) {
+                call.done().accept(undone(call.server()));
+            } else if (!call.informed() && unexcused(applied.unreached()).isEmpty()) {
+                call.done()
+                        .accept(ServerChange.TOO_FEW); // They are back, so nothing else would keep it from succeeding.
             } else {
-                failed.accept(ServerChange.of(ServerChange.Status.UNKNOWN, problem));
+                then.accept(applied.unreached());
             }
+        });
+        editor.reserve(reserved, saved -> {
+            if (!saved) {
+                call.done().accept(ServerChange.TOO_FEW);
+                return;
+            }
+            call.requester().confirm(waits -> {
+                if (waits) {
+                    write.run();
+                } else {
+                    call.done().accept(ServerChange.HELD_UP);
+                }
+            });
         });
     }
 

@@ -15,6 +15,12 @@ public record ServerChange(Status status, String message, List<VolumePage.Volume
 
     static final ServerChange LATE = of(Status.UNKNOWN, "its time ran out, and it may still take effect; run it again");
 
+    static final ServerChange HELD_UP = of(
+            Status.UNKNOWN,
+            "it was held up, and dropped so as not to undo a later change; run it again if it is still wanted");
+
+    static final ServerChange TOO_FEW = of(Status.UNKNOWN, "too few nodes answered; run it again");
+
     /** What became of it. */
     public enum Status {
         OK,

@@ -66,7 +66,9 @@ public final class Succession {
         boolean isPrimary = evicted.equals(record.primary());
         String other = isPrimary ? record.secondary() : record.primary();
         if (other != null && !shutOut.test(other)) {
-            promote(name, other, record.epoch(), Taker.OTHER_COPY, then);
+            // A bar or unbar that was interrupted leaves the server beside its stand-in, which is no copy.
+            boolean inherits = other.equals(heir) || Names.isStandIn(other);
+            promote(name, other, record.epoch(), inherits ? Taker.HEIR : Taker.OTHER_COPY, then);
             return;
         }
         // Only the primary can attach. If that is another barred server, the volume goes to its stand-in.

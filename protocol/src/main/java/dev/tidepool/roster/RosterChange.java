@@ -23,9 +23,6 @@ import org.jspecify.annotations.Nullable;
 
 /** What an operator wants changed. Bad names are refused at once, with {@link IllegalArgumentException}. */
 public final class RosterChange {
-    /** Changes that let a server back in may only count up, and silent nodes may hold some that failed. */
-    private static final long LEAD_OVER_COUNTERS = 1_024;
-
     private static final int MAX_SETTING_BYTES = 1_024;
 
     /** Left for later revocations, however wrong a clock is. */
@@ -41,7 +38,7 @@ public final class RosterChange {
     private final Set<Long> enforced = new HashSet<>();
     private final List<Entry> adopted = new ArrayList<>();
     private boolean keepsKnownServers;
-    private long leastVersion;
+    private @Nullable Reservation reserved;
     private int protocol = Protocol.V1;
 
     /** Also relabels a node. A removed one stays removed. A running node has the last word on its own labels. */
@@ -104,23 +101,9 @@ public final class RosterChange {
         return enforce(RosterView.barSetting(Names.check("server", name)), Boolean.toString(barred));
     }
 
-    /** With just that version, so that it lifts no bar that came after it was announced. */
-    public RosterChange unbarAt(String server, long version) {
-        String name = RosterView.barSetting(server);
-        enforced.add(Kind.SETTING.key(name));
-        adopted.add(new Entry(Kind.SETTING.key(name), version, Kind.encode(new Setting(name, "false"))));
-        return this;
-    }
-
-    public RosterChange announceUnbar(String server, long version) {
-        String name = RosterView.unbarSetting(server);
-        adopted.add(new Entry(Kind.SETTING.key(name), version, Kind.encode(new Setting(name, ""))));
-        return this;
-    }
-
-    /** The change then beats each earlier one of what it enforces, also one that only silent nodes have. */
-    public RosterChange madeAt(long timeUs) {
-        leastVersion = timeUs;
+    /** That entry gets just the reserved version, and has no effect if a later one is known. */
+    public RosterChange at(Reservation reservation) {
+        reserved = reservation;
         return this;
     }
 
@@ -231,10 +214,12 @@ public final class RosterChange {
     List<Entry> entries(RosterView view) {
         var entries = new TreeMap<Long, Entry>();
         BiConsumer<Long, Writable> put = (key, value) -> {
-            long held = view.ledger.version(key);
-            boolean timed = leastVersion > 0 && enforced.contains(key) && !mixed(view);
-            long version = timed ? Math.max(held + LEAD_OVER_COUNTERS, leastVersion) : held + 1;
-            entries.put(key, new Entry(key, version, Kind.encode(value)));
+            long version =
+                    reserved != null && reserved.key() == key ? reserved.version() : view.ledger.version(key) + 1;
+            var entry = new Entry(key, version, Kind.encode(value));
+            if (entry.beats(view.ledger.get(key))) {
+                entries.put(key, entry);
+            }
         };
         for (NodeInfo node : nodes) {
             put.accept(Kind.NODE.key(node.id()), node);
@@ -284,7 +269,7 @@ public final class RosterChange {
     }
 
     /** Commands of 0.5.0 count versions, so a later change of theirs would lose to a time that they have not seen. */
-    private static boolean mixed(RosterView view) {
+    static boolean mixed(RosterView view) {
         return view.protocol() < Protocol.V4;
     }
 

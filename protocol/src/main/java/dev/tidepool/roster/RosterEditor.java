@@ -78,6 +78,14 @@ public final class RosterEditor {
         });
     }
 
+    /** {@code done} hears whether every later {@link RosterReader#fetchFresh} will find it. */
+    public void reserve(Reservation reservation, Consumer<Boolean> done) {
+        var keepers = new ArrayList<>(Keepers.of(reader.view().nodes()));
+        keepers.sort(Comparator.comparing(reader::lastFetchFailed));
+        var upload = new Upload(rpc, List.of(reservation.entry()), false, keepers).onlyToKnownNodes();
+        upload.start(() -> done.accept(upload.shortfall() == null));
+    }
+
     private void writeEverywhere(RosterChange change, Set<Long> enforced, int round, Consumer<Applied> done) {
         writeInTurn(change, problem -> {
             if (problem != null || enforced.isEmpty()) {

@@ -30,9 +30,20 @@ final class RosterMethods {
             new Method<>(39, "roster.deny-server", FIND_SERVER.request(), ServerReply::read).openTo(Role.SERVER);
 
     /** Answered only by a node that four others are sure to know of, and that has had their rosters. */
-    static final Method<Nothing, Nothing> IS_KNOWN = new Method<>(38, "roster.is-known", Nothing::read, Nothing::read);
+    static final Method<Nothing, Known> IS_KNOWN =
+            new Method<>(38, "roster.is-known", Nothing::read, in -> new Known(!in.hasMore() || in.bool()));
 
     private RosterMethods() {}
+
+    /** @param forgotNothing false while the node's disk may be an old one, that lacks a bar which it had saved */
+    record Known(boolean forgotNothing) implements Writable {
+        @Override
+        public void write(WireWriter out) {
+            if (!forgotNothing) {
+                out.bool(false); // Repair asks often, so the usual answer is empty.
+            }
+        }
+    }
 
     record ServerName(String name) implements Writable {
         @Override

@@ -28,6 +28,7 @@ public final class RosterReader {
     private final RosterView view = new RosterView(new Ledger(Kind.GROUPS));
     private final Pull pull;
     private final Pull pullOfNothing;
+    private final Set<Integer> failed = new HashSet<>();
     private Supplier<List<Integer>> others = List::of;
 
     /**
@@ -80,7 +81,7 @@ public final class RosterReader {
     }
 
     /** One round of {@link #fetchFresh}, which ends as soon as it has each confirmed change and waits for no other node. */
-    void fetchConfirmed(Runnable done) {
+    public void fetchConfirmed(Runnable done) {
         var merged = new HashSet<Integer>();
         var awaited = new HashSet<>(holdersBut(merged));
         if (awaited.isEmpty()) {
@@ -105,7 +106,18 @@ public final class RosterReader {
 
     /** Asks one node, once. {@code DECLINED} says that it runs but is not ready, as before the cluster is founded. */
     public void fetchFrom(int node, Consumer<Pull.Result> done) {
-        pull.from(node, false, done);
+        pull.from(node, false, result -> {
+            if (result == Pull.Result.LEVEL) {
+                failed.remove(node);
+            } else {
+                failed.add(node);
+            }
+            done.accept(result);
+        });
+    }
+
+    boolean lastFetchFailed(int node) {
+        return failed.contains(node);
     }
 
     /**

@@ -241,18 +241,13 @@ public final class RosterView {
         return BAR_PREFIX + Long.toHexString(Names.hash(server));
     }
 
-    static String unbarSetting(String server) {
-        return "unbarring." + Long.toHexString(Names.hash(server));
+    static long barKey(String server) {
+        return Kind.SETTING.key(barSetting(server));
     }
 
     /** Of the server's last bar or unbar, or 0. */
     public long barVersion(String server) {
-        return ledger.version(Kind.SETTING.key(barSetting(server)));
-    }
-
-    /** The highest version that an unbar of the server has said it would take, or 0. */
-    public long announcedUnbar(String server) {
-        return ledger.version(Kind.SETTING.key(unbarSetting(server)));
+        return ledger.version(barKey(server));
     }
 
     /** The name of the server whose {@link Names#hash} this is. */

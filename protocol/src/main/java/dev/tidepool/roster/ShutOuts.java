@@ -72,8 +72,11 @@ public record ShutOuts(Map<String, String> settings, Map<String, Long> barVersio
                     return;
                 }
             } else {
-                version = barVersions.getOrDefault(name, rosterMayBeOlder ? own : 0);
-                if (!Boolean.parseBoolean(value) || value.equals(view.setting(name)) || version < own) {
+                Long saved = barVersions.get(name);
+                // An unbar has the version of the last bar that it lifts.
+                boolean lifted = view.setting(name) != null && (saved == null ? !rosterMayBeOlder : saved <= own);
+                version = Objects.requireNonNullElse(saved, 0L);
+                if (!Boolean.parseBoolean(value) || value.equals(view.setting(name)) || lifted) {
                     return;
                 }
             }

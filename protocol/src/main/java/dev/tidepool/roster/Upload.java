@@ -125,7 +125,7 @@ final class Upload {
                 sendMore();
                 return;
             }
-            Consumer<@Nullable Nothing> heard = known -> {
+            Consumer<RosterMethods.@Nullable Known> heard = known -> {
                 if (known == null) {
                     ended(false);
                 } else {

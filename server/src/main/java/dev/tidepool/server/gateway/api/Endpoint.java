@@ -65,10 +65,13 @@ record Endpoint<M extends Message>(String name, M empty, Function<M, Order> mean
             WATCH,
             LIST,
             SERVERS,
-            new Endpoint<>("Bar", ServerRequest.getDefaultInstance(), InventoryOrder.changing(Inventory::bar)),
-            new Endpoint<>("Unbar", ServerRequest.getDefaultInstance(), InventoryOrder.changing(Inventory::unbar)),
+            new Endpoint<>("Bar", ServerRequest.getDefaultInstance(), InventoryOrder.changing(Inventory.Change.BAR)),
             new Endpoint<>(
-                    "RemoveServer", ServerRequest.getDefaultInstance(), InventoryOrder.changing(Inventory::remove)));
+                    "Unbar", ServerRequest.getDefaultInstance(), InventoryOrder.changing(Inventory.Change.UNBAR)),
+            new Endpoint<>(
+                    "RemoveServer",
+                    ServerRequest.getDefaultInstance(),
+                    InventoryOrder.changing(Inventory.Change.REMOVE)));
 
     String httpPath() {
         return "/v1/" + operation();

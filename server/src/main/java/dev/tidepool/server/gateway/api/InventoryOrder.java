@@ -1,8 +1,8 @@
 package dev.tidepool.server.gateway.api;
 
 import dev.tidepool.cell.VolumeRecord;
+import dev.tidepool.creation.Requester;
 import dev.tidepool.inventory.Inventory;
-import dev.tidepool.inventory.ServerChange;
 import dev.tidepool.inventory.VolumePage;
 import dev.tidepool.inventory.VolumeQuery;
 import dev.tidepool.server.gateway.access.Caller;
@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** A request about many volumes, or about storage servers. */
 sealed interface InventoryOrder extends Order {
     /** Only on the backend's loop. */
-    void run(Inventory inventory, long timeoutNs, Consumer<Answer> done);
+    void run(Inventory inventory, Requester requester, long timeoutNs, Consumer<Answer> done);
 
     /** The answer in the form that the caller asked for, even if the order never ran. */
     default Answer asAsked(Answer answer) {
@@ -52,7 +52,7 @@ sealed interface InventoryOrder extends Order {
         return new ListServers(in.getAfter());
     }
 
-    static Function<ServerRequest, Order> changing(Change change) {
+    static Function<ServerRequest, Order> changing(Inventory.Change change) {
         return in -> new ChangeServer(Names.check("server", in.getServer()), change);
     }
 
@@ -73,7 +73,7 @@ sealed interface InventoryOrder extends Order {
         }
 
         @Override
-        public void run(Inventory inventory, long timeoutNs, Consumer<Answer> done) {
+        public void run(Inventory inventory, Requester requester, long timeoutNs, Consumer<Answer> done) {
             inventory.list(query, timeoutNs, page -> {
                 if (!page.complete() && !partial) {
                     done.accept(Answer.plain(
@@ -92,7 +92,7 @@ sealed interface InventoryOrder extends Order {
     /** One page of the storage servers. */
     record ListServers(String after) implements InventoryOrder {
         @Override
-        public void run(Inventory inventory, long timeoutNs, Consumer<Answer> done) {
+        public void run(Inventory inventory, Requester requester, long timeoutNs, Consumer<Answer> done) {
             inventory.servers(after, timeoutNs, page -> {
                 Reply.Builder reply = Answer.reply(Code.OK);
                 page.servers()
@@ -106,19 +106,14 @@ sealed interface InventoryOrder extends Order {
         }
     }
 
-    /** One of {@link Inventory}'s changes to a server. */
-    interface Change {
-        void make(Inventory inventory, String server, Consumer<ServerChange> done);
-    }
-
     /** A bar, its end, or a removal. */
-    record ChangeServer(String server, Change change) implements InventoryOrder {
+    record ChangeServer(String server, Inventory.Change change) implements InventoryOrder {
         /** A gRPC failure has to fit its trailers. */
         private static final int MAX_EXAMPLES = 10;
 
         @Override
-        public void run(Inventory inventory, long timeoutNs, Consumer<Answer> done) {
-            inventory.within(timeoutNs, then -> change.make(inventory, server, then), ended -> {
+        public void run(Inventory inventory, Requester requester, long timeoutNs, Consumer<Answer> done) {
+            inventory.make(change, server, requester, timeoutNs, ended -> {
                 Answer answer = switch (ended.status()) {
                     case OK ->
                         new Answer(

@@ -9,6 +9,7 @@ import dev.tidepool.clock.ClusterClock;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.inspect.PauseDetector;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.server.gateway.access.Caller;
 import dev.tidepool.server.gateway.access.Tokens;
@@ -49,6 +50,7 @@ public final class VolumeApi {
     private final TokenGate gate;
     private final ClusterClock clock;
     private final Quota quota;
+    private final PauseDetector pauses;
 
     public VolumeApi(Backend backend, Quota quota) {
         this.quota = quota;
@@ -56,6 +58,10 @@ public final class VolumeApi {
         loop = backend.loop();
         desk = new Desk(backend);
         gate = new TokenGate(backend);
+        pauses = new PauseDetector(loop);
+        if (backend.isGateway()) {
+            loop.execute(pauses::start);
+        }
         rehearse();
     }
 
@@ -151,6 +157,7 @@ public final class VolumeApi {
                         reply.accept(answer);
                     });
         } else if (order instanceof InventoryOrder inventory) {
+            var requester = new RemoteRequester(exchange, loop, pauses);
             long timeoutNs = timeoutOf(exchange).toNanos();
             onLoop(
                     loop,
@@ -161,7 +168,7 @@ public final class VolumeApi {
                             null,
                             Priority.CLIENT,
                             timeoutNs,
-                            (leftNs, done) -> desk.run(inventory, leftNs, done)),
+                            (leftNs, done) -> desk.run(inventory, requester, leftNs, done)),
                     answer -> reply.accept(inventory.asAsked(answer)));
         }
     }

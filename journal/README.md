@@ -139,13 +139,10 @@ Each page says what was tried.
 | [slow-after-flood](bugs/slow-after-flood.md) | Some operations still wait for seconds after a flood |
 | [storm-repair-slows-clients](bugs/storm-repair-slows-clients.md) | The repair of two deaths in a storm slows clients too much |
 
-### Open, with no fix tried (6)
+### Open, with no fix tried (3)
 
 | page | bug |
 | --- | --- |
-| [far-reader-outlives-ticket](bugs/far-reader-outlives-ticket.md) | A far reader gets no answer while members cannot reach each other |
-| [hoarded-tickets-hold-off-writer](bugs/hoarded-tickets-hold-off-writer.md) | A reader that hoards tickets can hold off a writer |
-| [one-address-drops-large-packets](bugs/one-address-drops-large-packets.md) | An address that drops only large packets stays in use |
 | [operator-token-not-revocable](bugs/operator-token-not-revocable.md) | An operator's or monitor's token cannot be revoked |
 | [stolen-credential-lives-on](bugs/stolen-credential-lives-on.md) | Expiry does not always end a stolen credential |
 | [unexplained-on-the-fleet](bugs/unexplained-on-the-fleet.md) | Three results on the fleet were never explained |
@@ -190,7 +187,7 @@ Each page says what is left.
 | [up-starts-removed-nodes](bugs/up-starts-removed-nodes.md) | Removed nodes that started first granted promotes |
 | [watch-misses-deletion](bugs/watch-misses-deletion.md) | A watch followed the next volume of its name |
 
-### Fixed (194)
+### Fixed (200)
 
 | page | bug |
 | --- | --- |
@@ -246,6 +243,7 @@ Each page says what is left.
 | [failed-bar-carries-lift-past-bar](bugs/failed-bar-carries-lift-past-bar.md) | One failed bar carries a counted lift past a later bar |
 | [failed-create-applies-later](bugs/failed-create-applies-later.md) | A creation that had failed took effect later |
 | [far-caller-gives-way-to-itself](bugs/far-caller-gives-way-to-itself.md) | A far promote or attach could still lose to near writers |
+| [far-reader-outlives-ticket](bugs/far-reader-outlives-ticket.md) | A far reader gets no answer while members cannot reach each other |
 | [fast-promote-denied-after-delete](bugs/fast-promote-denied-after-delete.md) | A granted promote from a fast clock got a 404 after a deletion |
 | [flapping-holds-lone-death](bugs/flapping-holds-lone-death.md) | A lone death was held while another zone's uplink flapped |
 | [flapping-starves-repair](bugs/flapping-starves-repair.md) | Links that flapped in one zone stopped repair in another |
@@ -257,6 +255,7 @@ Each page says what is left.
 | [half-deleted-blocks-safe](bugs/half-deleted-blocks-safe.md) | Deletions that stopped halfway blocked every rollout |
 | [handshakes-share-a-thread](bugs/handshakes-share-a-thread.md) | TLS handshakes shared the gateway's one thread |
 | [hint-hides-moved-cell](bugs/hint-hides-moved-cell.md) | A former member with a failed disk hid a moved cell |
+| [hoarded-tickets-hold-off-writer](bugs/hoarded-tickets-hold-off-writer.md) | A reader that hoards tickets can hold off a writer |
 | [init-again-adds-removed-server](bugs/init-again-adds-removed-server.md) | A repeated `init` brought a removed server back |
 | [keyed-attach-404-not-binding](bugs/keyed-attach-404-not-binding.md) | A keyed attach's 404 did not bind its other tries |
 | [keyed-create-fails-on-half-deleted](bugs/keyed-create-fails-on-half-deleted.md) | A keyed creation of a half-deleted name ended as unknown |
@@ -288,6 +287,7 @@ Each page says what is left.
 | [old-copy-voids-real-folder](bugs/old-copy-voids-real-folder.md) | One start on an old copy voided the real folder |
 | [old-remove-fails-on-new-nodes](bugs/old-remove-fails-on-new-nodes.md) | `remove` of 0.5.0 reported a failure against nodes of 0.6.0 |
 | [once-a-copy-refuses-vouch](bugs/once-a-copy-refuses-vouch.md) | A node that was once a copy refused a plain vouch for ever |
+| [one-address-drops-large-packets](bugs/one-address-drops-large-packets.md) | An address that drops only large packets stays in use |
 | [overwritten-segment-unnoticed](bugs/overwritten-segment-unnoticed.md) | A segment that was overwritten in place went unnoticed |
 | [own-stand-in-attached](bugs/own-stand-in-attached.md) | A primary could attach its own stand-in |
 | [paused-gateway-applies-twice](bugs/paused-gateway-applies-twice.md) | A paused node applied a keyed write twice |
@@ -339,6 +339,7 @@ Each page says what is left.
 | [revoked-token-blocks-retire](bugs/revoked-token-blocks-retire.md) | A revoked token held up `keys retire` |
 | [revoked-watch-goes-on](bugs/revoked-watch-goes-on.md) | A watch outlived the revocation of its credential or token |
 | [running-client-needs-first-seeds](bugs/running-client-needs-first-seeds.md) | A running client could not create or bar once its first seeds were gone |
+| [sample-confirms-torn-block-after-restart](bugs/sample-confirms-torn-block-after-restart.md) | The Java sample confirmed a torn block after a restart |
 | [sealed-cell-loses-to-older-unclaimed](bugs/sealed-cell-loses-to-older-unclaimed.md) | After a second loss, `recover catalog` gave names to older cells of a killed `restore` |
 | [seeds-locks-nodes-out-of-file](bugs/seeds-locks-nodes-out-of-file.md) | `seeds` took the group's access from the cluster file |
 | [server-404-turns-into-409](bugs/server-404-turns-into-409.md) | A server's 404 turns into a refusal once the name is used again |
@@ -358,6 +359,7 @@ Each page says what is left.
 | [standing-vouch-shared-machines](bugs/standing-vouch-shared-machines.md) | The standing vouch did not apply to four members on two machines |
 | [stranger-spoils-keys](bugs/stranger-spoils-keys.md) | Any server's token could stop another volume's keyed writes |
 | [survivors-never-compare-rosters](bugs/survivors-never-compare-rosters.md) | Four rebooted members waited by chance for the standing vouch |
+| [suspect-node-takes-seats-unrenewed](bugs/suspect-node-takes-seats-unrenewed.md) | Repair moved good seats to a suspect node, and nothing renewed them |
 | [take-over-forgets-volume](bugs/take-over-forgets-volume.md) | Two recoveries forgot a volume, and an epoch got two primaries |
 | [thread-limit-kills-agent](bugs/thread-limit-kills-agent.md) | Two seconds at a thread limit left an agent dead, but running |
 | [timed-out-unbar-undoes-later-bar](bugs/timed-out-unbar-undoes-later-bar.md) | An `unbar` that had timed out ran on, and undid a later `bar` |
@@ -382,6 +384,7 @@ Each page says what is left.
 | [what-if-counts-wiped-node](bugs/what-if-counts-wiped-node.md) | `what-if` counted a wiped node as a voter |
 | [what-if-misses-sole-copy](bugs/what-if-misses-sole-copy.md) | `what-if` called it safe to stop a volume's only copy |
 | [whole-outlives-blocks](bugs/whole-outlives-blocks.md) | A copy's mark of being whole outlived its blocks |
+| [wiped-full-node-keeps-cells-short](bugs/wiped-full-node-keeps-cells-short.md) | A wiped node with too little room kept its cells short |
 | [wiped-recruit-is-attached](bugs/wiped-recruit-is-attached.md) | The manual's re-mirroring attached a wiped server |
 | [wiped-server-unfences-old-primary](bugs/wiped-server-unfences-old-primary.md) | A wiped server let a deposed primary serve again |
 | [writer-starves-create](bugs/writer-starves-create.md) | Writes to a missing name made its creation fail |

@@ -121,6 +121,7 @@ public final class DiskCheck {
             waitedEnough = true;
             review();
         });
+        rpc.scheduler().after(BOOT_SPREAD_NS, this::review);
         health.onChange(node -> {
             if (evidence.awaited().contains(node)) {
                 rpc.scheduler().soon(this::review);
@@ -154,10 +155,9 @@ public final class DiskCheck {
         if (finding == Finding.ASKING || !trust.awaitsProof()) {
             return finding == Finding.ASKING || (finding == Finding.SUSPECT && catchUpsUnderWay > 0);
         }
-        boolean early = rpc.scheduler().nowNs() - startedNs < BOOT_SPREAD_NS;
         long starting = evidence.awaited().stream()
                 .filter(witness ->
-                        isAlive(witness) && (early || !evidence.unheard().contains(witness)))
+                        isAlive(witness) && (isEarly() || !evidence.unheard().contains(witness)))
                 .count();
         return finding != Finding.TRUSTED && (proving || evidence.couldBeConfirmedBy(starting));
     }
@@ -228,7 +228,7 @@ public final class DiskCheck {
             beginVoting();
             advance();
             // A renewed seat needs ticks, and those move the end that the witnesses are asked about.
-            if (!trust.awaitsProof() || (!proving && !couldBeConfirmed())) {
+            if (!trust.awaitsProof() || (!proving && !(isEarly() && couldBeConfirmed()))) {
                 trust.askForRenewalUnlessProven();
             }
             Standing standing = trust.ofOldSeats();
@@ -284,6 +284,10 @@ public final class DiskCheck {
         }
         // Witnesses that started with this node need a moment to become credible.
         return proving || (!waitedEnough && couldBeConfirmed());
+    }
+
+    private boolean isEarly() {
+        return rpc.scheduler().nowNs() - startedNs < BOOT_SPREAD_NS;
     }
 
     private boolean couldBeConfirmed() {

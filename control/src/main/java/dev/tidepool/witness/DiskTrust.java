@@ -162,6 +162,11 @@ public final class DiskTrust implements Trust {
         return withholding ? standing.orWorse(Standing.WITHHELD) : standing;
     }
 
+    @Override
+    public boolean grantsProvenSeats() {
+        return standingOf(serving()).isProven();
+    }
+
     private Standing standingOf(Incarnation incarnation) {
         Standing stored = incarnation.standing;
         if (stored.isProven() || !stored.votes()) {

@@ -121,7 +121,7 @@ final class Scanner implements Replicas.Listener {
         return voted.generation() == decided.generation() ? voted : decided;
     }
 
-    /** New seats are all of the running incarnation, so once there are no old ones this never scans again. */
+    /** New seats are all of the running incarnation, so once that is proven and there are no old ones, this never scans again. */
     void countOldSeats(Consumer<List<OldSeats>> done) {
         if (oldSeatsCountedAt == seatChanges()
                 || (countedIn == trust.incarnation() && oldSeats().isEmpty())) {
@@ -133,9 +133,10 @@ final class Scanner implements Replicas.Listener {
             return;
         }
         long startedAt = seatChanges();
+        int provenIn = trust.grantsProvenSeats() ? trust.incarnation() : 0;
         var counts = new TreeMap<Integer, Long>();
         pass((state, seat) -> counts.merge(seat.incarnation(), 1L, Long::sum), deleted -> {}, () -> {
-            countedIn = trust.incarnation();
+            countedIn = provenIn;
             seatsByIncarnation = counts;
             oldSeatsCountedAt = startedAt;
             var waiters = List.copyOf(oldSeatWaiters);

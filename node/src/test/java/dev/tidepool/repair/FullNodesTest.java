@@ -278,6 +278,16 @@ class FullNodesTest {
     }
 
     @Test
+    void theSeatsThatAWipedNodeHasNoRoomForGoToOthers() {
+        var pool = new Pool(9, 10, 5, 1, 20);
+        int wiped = pool.members(0).get(0);
+        pool.losePower(wiped);
+        pool.startEmpty(wiped);
+        pool.at(wiped).node().limits().measured(new Gauges(1L << 30, 1L << 40, FULL, 100));
+        pool.within(15 * SECOND, pool::whole);
+    }
+
+    @Test
     void aSurveyShowsWhoIsShort() {
         var pool = new Pool(10, 7, 3, 1, 3);
         fill(pool, List.of(pool.id(1)), 75);

@@ -76,7 +76,8 @@ public final class Seating {
     private Optional<Seat> offerExisting(CellState state, boolean hasNoSlack, int serial) {
         Replica replica = held(state.cell());
         // A former member may still have the row, but would again keep the volume from growing.
-        boolean turnsAway = draining.getAsBoolean() || (replicas.limits().refusesGrowth() && !hasNoSlack);
+        boolean unfit = replicas.limits().refusesGrowth() || !trust.grantsProvenSeats();
+        boolean turnsAway = draining.getAsBoolean() || (unfit && !hasNoSlack);
         boolean welcome = !turnsAway || state.membership().seatOf(replicas.node()) != null;
         return welcome && hasRoomFor(replica, state, hasNoSlack)
                 ? grant(state.cell(), replicas.learn(replica, state), state.generation() + 1, serial)

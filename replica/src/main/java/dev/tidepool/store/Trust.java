@@ -14,6 +14,11 @@ public interface Trust {
         return standing(incarnation);
     }
 
+    /** False from a reboot until the next incarnation is drawn. */
+    default boolean grantsProvenSeats() {
+        return true;
+    }
+
     /** Takes an operator's word that the disk was not restored: every seat that is not void counts in full. */
     void vouch();
 }

@@ -1,6 +1,7 @@
 package dev.tidepool.repair.detect;
 
 import dev.tidepool.cell.Seat;
+import dev.tidepool.consensus.Standing;
 import dev.tidepool.health.NodeState;
 import dev.tidepool.health.Presence;
 import dev.tidepool.health.Returns;
@@ -135,6 +136,14 @@ public final class ClusterView {
     public boolean isUsable(int node) {
         Belief belief = beliefIn(node);
         return belief != null && belief.usable();
+    }
+
+    /** Whether the node has rebooted and not yet asked for renewal, so that a new seat would share the doubt. */
+    public boolean grantsUnprovenSeats(int node) {
+        Belief belief = beliefIn(node);
+        Standing standing =
+                belief == null ? null : belief.standings().byIncarnation().get(belief.incarnation());
+        return standing != null && !standing.isProven();
     }
 
     public boolean isDraining(int node) {

@@ -21,8 +21,16 @@ public final class Planner {
         this.roster = roster;
     }
 
-    /** Replaces dead seats and renews stale ones. A draining seat goes too, if the cell has slack and is then whole. */
     public @Nullable Plan mend(CellState state, ClusterView view, IntPredicate welcome) {
+        return mend(state, view, welcome, welcome);
+    }
+
+    /**
+     * Replaces dead seats and renews stale ones. A draining seat goes too, if the cell has slack and is then whole.
+     *
+     * @param welcomeBack a wiped member that is not is replaced like a dead one
+     */
+    public @Nullable Plan mend(CellState state, ClusterView view, IntPredicate welcome, IntPredicate welcomeBack) {
         var needs = new RepairNeed(state, view);
         RepairTask need = needs.task();
         if (need == null) {
@@ -30,9 +38,12 @@ public final class Planner {
         }
         // The dead come first, so they get the replacements if there are too few.
         List<Integer> mustGo = needs.nodes(SeatHealth.DOWN);
+        needs.wiped().stream().filter(node -> !welcomeBack.test(node)).forEach(mustGo::add);
         int dead = mustGo.size();
         if (needs.nodes(SeatHealth.HELD).isEmpty() && !need.endangered()) {
-            needs.answering().stream().filter(node -> !view.isUsable(node)).forEach(mustGo::add);
+            needs.answering().stream()
+                    .filter(node -> !view.isUsable(node) && !mustGo.contains(node))
+                    .forEach(mustGo::add);
         }
         List<Integer> nodes = mustGo.isEmpty()
                 ? state.membership().nodes()

@@ -155,6 +155,14 @@ public final class RepairNeed {
         return nodes;
     }
 
+    /** The members that run, and have lost their seats for good. */
+    List<Integer> wiped() {
+        return IntStream.range(0, seats.size())
+                .filter(i -> conditions[i] == SeatHealth.STALE && presences[i] == Presence.LOST)
+                .mapToObj(i -> seats.get(i).node())
+                .toList();
+    }
+
     public List<Integer> answering() {
         return nodes(SeatHealth.HEALTHY, SeatHealth.DRAINING, SeatHealth.STALE);
     }

@@ -89,11 +89,11 @@ public final class Reconfigurer {
     private @Nullable Plan planMending(CellState state, RepairTask need) {
         Plan best = planner.mend(state, cluster.now(), node -> true);
         Plan plan = best;
-        if (best == null || best.asksOnly(node -> hasRoom(node) && !links.isSlow(node))) {
+        if (best == null || best.asksOnly(node -> isWelcome(node) && !links.isSlow(node))) {
             return best;
         }
-        if (!best.asksOnly(this::hasRoom)) {
-            plan = planner.mend(state, cluster.now(), this::hasRoom);
+        if (!best.asksOnly(this::isWelcome)) {
+            plan = planner.mend(state, cluster.now(), this::isWelcome);
             if (need.endangered()
                     && (plan == null || plan.asked().size() < best.asked().size())) {
                 plan = planner.mend(
@@ -104,15 +104,16 @@ public final class Reconfigurer {
             return null;
         }
         // A second-best newcomer now is worth more than the best one later. The cell moves to its place afterwards.
-        Plan other = planner.mend(state, cluster.now(), node -> hasRoom(node) && !links.isSlow(node));
+        Plan other =
+                planner.mend(state, cluster.now(), node -> isWelcome(node) && !links.isSlow(node), this::isWelcome);
         return other != null && other.asked().size() == plan.asked().size() ? other : plan;
     }
 
     /** Takes the cell to where a new one would be placed. */
     public boolean move(CellState state, Runnable done) {
-        Plan plan = planner.move(state, cluster.now(), this::hasRoom);
+        Plan plan = planner.move(state, cluster.now(), this::isWelcome);
         Runnable again = () -> {
-            if (plan == null || plan.asksOnly(this::hasRoom)) {
+            if (plan == null || plan.asksOnly(this::isWelcome)) {
                 queue.add(RepairTask.FOLLOW, state.cell());
             } else {
                 // Later the notice has run out, and it would ask the same full node.
@@ -138,8 +139,8 @@ public final class Reconfigurer {
         return swap(state, new RepairNeed(state, cluster.now()), Plan.sameSeats(state), done, again);
     }
 
-    private boolean hasRoom(int node) {
-        return rpc.shortages().hasRoom(node);
+    private boolean isWelcome(int node) {
+        return rpc.shortages().hasRoom(node) && !cluster.now().grantsUnprovenSeats(node);
     }
 
     private boolean swap(CellState state, RepairNeed needs, @Nullable Plan whole, Runnable done, Runnable again) {

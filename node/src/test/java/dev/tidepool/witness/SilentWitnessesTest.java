@@ -1,0 +1,66 @@
+package dev.tidepool.witness;
+
+import static dev.tidepool.env.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidepool.consensus.Standing;
+import dev.tidepool.repair.Pool;
+import dev.tidepool.store.Trust;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A node reboots out of touch, and cannot reach three living witnesses that might yet speak for it. */
+class SilentWitnessesTest extends DiskStories {
+    private static final int VOLUMES = 60;
+
+    private int suspect;
+    private List<Integer> silent;
+
+    @BeforeEach
+    void losePower() {
+        pool = new Pool(3, 36, 12, 3, VOLUMES);
+        suspect = pool.members(0).get(0);
+        pool.clock.runFor(5 * SECOND);
+        var trust = (DiskTrust) pool.at(suspect).node().replicas().trust();
+        silent = List.copyOf(trust.lineage.witnesses).subList(6, 9);
+        pool.losePowerOutOfTouch(List.of(suspect));
+    }
+
+    @Test
+    void itsSeatsAreRenewedWithoutThem() {
+        startSuspect();
+        pool.within(150 * SECOND, () -> standingOfSeat(suspect).isProven());
+    }
+
+    @Test
+    void noGoodSeatMovesToItMeanwhile() {
+        pool.within(60 * SECOND, () -> seats() == 0);
+        startSuspect();
+        for (int second = 0; second < 55; second++) {
+            pool.clock.runFor(SECOND);
+            assertThat(seats()).isZero();
+        }
+        pool.within(120 * SECOND, () -> seats() > 0);
+        assertThat(standingOfNewSeats().isProven()).isTrue();
+    }
+
+    private void startSuspect() {
+        pool.network.cut(silent::contains, node -> node == suspect);
+        pool.start(suspect);
+        pool.clock.runFor(2 * SECOND);
+        assertThat(standingOfNewSeats()).isEqualTo(Standing.SUSPECT);
+    }
+
+    private Standing standingOfNewSeats() {
+        Trust trust = pool.at(suspect).node().replicas().trust();
+        return trust.standing(trust.incarnation());
+    }
+
+    private long seats() {
+        return IntStream.range(0, VOLUMES)
+                .filter(volume -> pool.members(volume).contains(suspect))
+                .count();
+    }
+}

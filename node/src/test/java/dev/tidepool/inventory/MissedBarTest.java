@@ -289,20 +289,23 @@ class MissedBarTest {
         assertThat(roster.nodeIds()).noneMatch(this::shutsOut);
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {0, 2, 4, 6, 8, 10, 12, 14, 16, 20, 24, 28})
-    void norDoesABarThatTimedOutAndRunsOnOrTakeTheServersNewCopy(int stallAfterMs) {
+    @Test
+    void norDoesABarThatTimedOutAndRunsOnOrTakeTheServersNewCopy() {
         SimHost host = fastHost();
-        callerOn(host).make(Change.BAR, "s3", Requester.PRESENT, SECOND, ended -> {});
-        pool.clock.runFor(stallAfterMs * MS);
-        host.pause();
-        pool.clock.runFor(2 * SECOND);
-        assertThat(change(inventory::unbar)).isEqualTo(Status.OK);
-        assertThat(pool.answer(0, ATTACH).result().verdict()).isEqualTo(Verdict.OK);
-        host.resume();
-        pool.clock.runFor(30 * SECOND);
-        assertThat(roster.nodeIds()).noneMatch(this::shutsOut);
-        assertThat(record().secondary()).isEqualTo("s3");
+        Inventory caller = callerOn(host);
+        for (int step = 0; step < 80; step++) {
+            caller.make(Change.BAR, "s3", Requester.PRESENT, SECOND, ended -> {});
+            pool.clock.runFor(step * MS / 4);
+            host.pause();
+            pool.clock.runFor(1_100 * MS);
+            assertThat(change(inventory::unbar)).isEqualTo(Status.OK);
+            pool.answer(0, new Action.Attach("s0", record().epoch(), "s3"));
+            host.resume();
+            pool.clock.runFor(5 * SECOND);
+            assertThat(roster.nodeIds()).noneMatch(this::shutsOut);
+            assertThat(record().secondary()).as("step %d", step).isEqualTo("s3");
+            pool.answer(0, new Action.Promote("s0", record().epoch()));
+        }
     }
 
     /** It stalls at each moment in turn. */

@@ -127,6 +127,42 @@ class RebootTest extends DiskStories {
                 () -> assertThat(commits(0)).as("commits with four").isTrue());
     }
 
+    /** The three may have voted with the dead member during their cut, and come back on older images. */
+    @Test
+    void sixMembersCommitThoughThreeLostTheirNetworkBeforeTheirPower() {
+        pool = new Pool(25, 7, 7, 1, 1);
+        pool.clock.runFor(5 * SECOND);
+        pool.losePowerOutOfTouch(all().subList(0, 3));
+        pool.kill(pool.id(6));
+        all().subList(0, 3).forEach(pool::start);
+        pool.clock.runFor(70 * SECOND);
+        KnownBug.expect(
+                "cut-before-power-loss-stalls-six-members",
+                "commits with six",
+                () -> assertThat(commits(0)).as("commits with six").isTrue());
+    }
+
+    /** To the six nodes this is the story above. */
+    @Test
+    void countingThoseThreeWouldLoseAWrite() {
+        pool = new Pool(25, 7, 7, 1, 1);
+        pool.clock.runFor(5 * SECOND);
+        List<Integer> three = all().subList(0, 3);
+        three.forEach(node -> pool.network.cut(from -> from == node, to -> to > 0));
+        pool.network.cut(from -> from < 0, all().subList(3, 6)::contains);
+        pool.clock.runFor(2 * SECOND);
+        image(three);
+        write(0);
+        pool.kill(pool.id(6));
+        three.forEach(pool::losePower);
+        pool.clock.runFor(30 * SECOND);
+        pool.network.heal();
+        three.forEach(node -> pool.storage(node).disk().restore(images.get(node)));
+        three.forEach(pool::start);
+        assertNeverStaleFor(20 * SECOND);
+        assertThat(three).allMatch(node -> finding(node) == Finding.SUSPECT);
+    }
+
     /** They lost only ticks, but no witness knows that. */
     @Test
     void anIdleZoneOutlivesDisksThatLoseTheirLastSyncs() {

@@ -14,6 +14,7 @@ import java.util.regex.Pattern;
 final class AccessFields {
     private static final String VERSION = "1";
     private static final String SEED = "seed.";
+    private static final String REMOVED = "removed.";
     private static final Pattern SPECIAL = Pattern.compile("[\\\\=:\\s]");
 
     private final Properties fields = new Properties();
@@ -31,6 +32,7 @@ final class AccessFields {
                 .append("version=" + VERSION + "\n")
                 .append("cluster=" + Long.toHexString(content.clusterId()) + "\n")
                 .append(own);
+        content.removed().forEach(name -> text.append(REMOVED + escaped(name) + "=true\n"));
         for (Seed seed : content.seeds()) {
             text.append(SEED + escaped(seed.name()) + "=" + seed.address() + "\n");
         }
@@ -70,6 +72,10 @@ final class AccessFields {
 
     long clusterId() {
         return Long.parseUnsignedLong(get("cluster"), 16);
+    }
+
+    List<String> removed() {
+        return List.copyOf(under(REMOVED).keySet());
     }
 
     List<Seed> seeds() {

@@ -12,6 +12,9 @@ public sealed interface AccessFile permits ClusterFile, CredentialFile {
     /** Some nodes from which to learn the others. */
     List<Seed> seeds();
 
+    /** The nodes that had been removed when the file was made. They may still hold cells that were since recovered. */
+    List<String> removed();
+
     AccessFile withSeeds(List<Seed> newSeeds);
 
     /** The key ring or the credential, whose text shows no secret. */

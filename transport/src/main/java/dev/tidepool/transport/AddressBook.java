@@ -84,9 +84,7 @@ public final class AddressBook implements AutoCloseable {
         var book = new AddressBook();
         book.remember(lastFound);
         cluster.seeds().forEach(seed -> book.put(seed.id(), seed.address()));
-        if (cluster instanceof ClusterFile file) {
-            file.removed().forEach(name -> book.ban(NodeInfo.idOf(name)));
-        }
+        cluster.removed().forEach(name -> book.ban(NodeInfo.idOf(name)));
         return book;
     }
 

@@ -22,7 +22,6 @@ public record ClusterFile(
         long clusterId, KeyRing keys, int catalogShards, boolean testing, List<Seed> seeds, List<String> removed)
         implements AccessFile {
     private static final String KEY = "key.";
-    private static final String REMOVED = "removed.";
     private static final SecureRandom RANDOM = new SecureRandom();
 
     public ClusterFile {
@@ -82,7 +81,6 @@ public record ClusterFile(
         keys.keys()
                 .forEach((id, key) ->
                         own.append(KEY + id + "=" + Base64.getEncoder().encodeToString(key.toArray()) + "\n"));
-        removed.forEach(name -> own.append(REMOVED + AccessFields.escaped(name) + "=true\n"));
         PrivateFile.rewrite(
                 file,
                 AccessFields.encode(
@@ -100,7 +98,7 @@ public record ClusterFile(
                 Integer.parseInt(fields.get("catalog-shards")),
                 Boolean.parseBoolean(fields.get("testing")),
                 fields.seeds(),
-                List.copyOf(fields.under(REMOVED).keySet()));
+                fields.removed());
     }
 
     /** A node's name and its {@code host:port}. */

@@ -13,7 +13,8 @@ import java.util.Base64;
 import java.util.List;
 
 /** What a storage server or host has in place of the cluster file. */
-public record CredentialFile(long clusterId, Credential credential, List<Seed> seeds) implements AccessFile {
+public record CredentialFile(long clusterId, Credential credential, List<Seed> seeds, List<String> removed)
+        implements AccessFile {
     static final String ROLE = "role";
     private static final String RENEWAL = "renewal";
 
@@ -22,10 +23,11 @@ public record CredentialFile(long clusterId, Credential credential, List<Seed> s
             throw new IllegalArgumentException("a credential needs at least one seed node");
         }
         seeds = List.copyOf(seeds);
+        removed = List.copyOf(removed);
     }
 
     public static CredentialFile of(ClusterFile cluster, Credential credential) {
-        return new CredentialFile(cluster.clusterId(), credential, cluster.seeds());
+        return new CredentialFile(cluster.clusterId(), credential, cluster.seeds(), cluster.removed());
     }
 
     /** The storage server's name, or the reader's label. */
@@ -34,12 +36,12 @@ public record CredentialFile(long clusterId, Credential credential, List<Seed> s
     }
 
     public CredentialFile with(Credential other) {
-        return new CredentialFile(clusterId, other, seeds);
+        return new CredentialFile(clusterId, other, seeds, removed);
     }
 
     @Override
     public CredentialFile withSeeds(List<Seed> newSeeds) {
-        return new CredentialFile(clusterId, credential, newSeeds);
+        return new CredentialFile(clusterId, credential, newSeeds, removed);
     }
 
     @Override
@@ -85,6 +87,6 @@ public record CredentialFile(long clusterId, Credential credential, List<Seed> s
                 Integer.parseInt(fields.get("key")),
                 Bytes.wrap(Base64.getDecoder().decode(fields.get("secret"))),
                 fields.has(RENEWAL) ? RenewalPermit.parse(fields.get(RENEWAL)) : RenewalPermit.NONE);
-        return new CredentialFile(fields.clusterId(), credential, fields.seeds());
+        return new CredentialFile(fields.clusterId(), credential, fields.seeds(), fields.removed());
     }
 }

@@ -2,11 +2,16 @@ package dev.tidepool.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidepool.env.Role;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.PathProbe;
+import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.transport.system.Endpoint;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +21,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -43,6 +49,23 @@ class AddressBookTest {
             nowNs.addAndGet(Scheduler.SECOND);
             awaitPortOfFirst(book, 2);
             assertThat(lookUpsOfFirst).hasValue(2);
+        }
+    }
+
+    @Test
+    void aCredentialKeepsItsHolderFromRemovedNodes(@TempDir Path folder) throws IOException {
+        ClusterFile cluster = ClusterFile.generate(1, true, List.of(new ClusterFile.Seed("n1", "127.0.0.1:7400")))
+                .withRemoved(List.of("lost"));
+        Credential credential = Credential.issue(cluster, Role.SERVER, "s1", 0, Instant.now());
+        Path file = folder.resolve("s1.credential");
+        CredentialFile.of(cluster, credential)
+                .with(credential)
+                .withSeeds(cluster.seeds())
+                .write(file);
+        try (var book = AddressBook.of(AccessFile.read(file))) {
+            book.put(NodeInfo.idOf("lost"), "127.0.0.2:7400");
+            assertThat(book.get(NodeInfo.idOf("lost"))).isNull();
+            assertThat(book.get(NodeInfo.idOf("n1"))).isNotNull();
         }
     }
 

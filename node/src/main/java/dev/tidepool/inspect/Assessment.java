@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 
 /** Judges one node's cells in one {@link Scenario}, a cell at a time. */
 final class Assessment {
@@ -38,8 +39,11 @@ final class Assessment {
     /** The volumes that the stop would harm by this member's row, and that it may not have counted so. */
     final List<Long> endangered = new ArrayList<>();
 
-    /** The unused cells that the stop would harm, which this member counts unless another cell has won their name. */
+    /** The unused cells that the stop would harm, which this member counts unless the catalog does not name them. */
     final List<CellState> harmed = new ArrayList<>();
+
+    /** The cells that another member counts, by which of {@link MissedSlack#MARGINS} this member's row shows. */
+    final Map<Count, List<Long>> thin = new EnumMap<>(Count.class);
 
     private final int self;
     private final RosterView roster;
@@ -77,6 +81,7 @@ final class Assessment {
             endangered.add(state.cell());
         }
         if (!counts) {
+            noteIfThin(state, now);
             return;
         }
         // This member may be behind, or the cell may be one that a creator gave up.
@@ -87,6 +92,46 @@ final class Assessment {
             harmed.add(state);
         } else {
             count(state);
+        }
+    }
+
+    private void noteIfThin(CellState state, CellHealth now) {
+        if (isOfAStop() && now.commits()) {
+            Count margin = marginOf(state, afterStop(state.membership().seats(), now));
+            if (MissedSlack.MARGINS.contains(margin)) {
+                thin.computeIfAbsent(margin, first -> new ArrayList<>()).add(state.cell());
+            }
+        }
+    }
+
+    private static Count marginOf(CellState state, CellHealth health) {
+        if (health.commits()) {
+            return Count.BY_SLACK.get(health.slack());
+        }
+        return state.isSystem() ? Count.SHARDS_LOSE_QUORUM : Count.LOSE_QUORUM;
+    }
+
+    boolean isOfAStop() {
+        return !stopping.isEmpty();
+    }
+
+    /** Adds what {@link #count} misses by taking these members for voters. A stop that takes no voter costs no slack. */
+    void countWithout(IntPredicate quarantined, CellState state) {
+        List<Seat> seats = state.membership().seats();
+        CellHealth supposed = healthOf(seats, List.of());
+        if (!afterStop(seats, supposed).commits()) {
+            return;
+        }
+        CellHealth now = without(quarantined, seats, supposed);
+        CellHealth then = afterStop(seats, now);
+        if (!now.commits()) {
+            impact.count(Count.STUCK_ALREADY);
+        } else if (!then.equals(now)) {
+            Count margin = marginOf(state, then);
+            impact.count(margin);
+            if (margin == Count.LOSE_QUORUM) {
+                impact.example(state.name());
+            }
         }
     }
 
@@ -170,9 +215,13 @@ final class Assessment {
     }
 
     private CellHealth afterStop(List<Seat> seats, CellHealth now) {
+        return without(this::stops, seats, now);
+    }
+
+    private static CellHealth without(IntPredicate gone, List<Seat> seats, CellHealth now) {
         var members = new ArrayList<>(now.members());
         for (int i = 0; i < seats.size(); i++) {
-            if (members.get(i) != Presence.LOST && stops(seats.get(i).node())) {
+            if (members.get(i) != Presence.LOST && gone.test(seats.get(i).node())) {
                 members.set(i, Presence.ABSENT);
             }
         }

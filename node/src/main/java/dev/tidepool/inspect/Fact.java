@@ -32,6 +32,8 @@ public enum Fact {
     QUARANTINED(70),
     /** The name of one of them. */
     QUARANTINED_EXAMPLE(71),
+    /** 1 if it judges a stop for those cells itself, so that its other seats can count. */
+    JUDGES_QUARANTINED(74),
     /** How many bugs the node has contained since it started. */
     FAULTS(72),
     /** When the process started by its own clock, in milliseconds since 1970. */

@@ -6,6 +6,7 @@ import dev.tidepool.topology.Words;
 import dev.tidepool.witness.DiskCheck.Finding;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
 /**
  * What stopping a part of the fleet would do, on top of all that is down already. The four counts of volumes do not
@@ -13,6 +14,7 @@ import java.util.List;
  *
  * @param safe whether every volume keeps a copy, every cell keeps a quorum, and most nodes were heard, and every
  *     volume was counted
+ * @param addsNoHarm the same, but for the cells that a quarantine has cost their quorum already
  * @param uncountedVolumes those of the catalog that no member counted
  * @param failOver volumes that lose one of two copies, and carry on with the other
  * @param cannotFailOver volumes that lose one of two copies, and stall because their cell has no quorum
@@ -24,6 +26,7 @@ import java.util.List;
  */
 public record Forecast(
         boolean safe,
+        boolean addsNoHarm,
         List<String> stoppedNodes,
         long volumes,
         long uncountedVolumes,
@@ -45,8 +48,9 @@ public record Forecast(
                 + impact.get(Count.LOSE_ALL_COPIES)
                 + impact.get(Count.LOSE_QUORUM)
                 + impact.get(Count.SHARDS_LOSE_QUORUM);
+        var question = new Question(stopping, Set.of());
         List<Integer> unproven = sighting.vitals().stream()
-                .filter(own -> Question.provesNothing(own, true))
+                .filter(own -> question.provesNothing(own, true))
                 .map(Vitals::node)
                 .toList();
         boolean seenEnough = sighting.uncounted().isEmpty()
@@ -76,6 +80,7 @@ public record Forecast(
                 .sorted()
                 .toList();
         return new Forecast(
+                harmed == 0 && seenEnough && impact.get(Count.STUCK_ALREADY) == 0,
                 harmed == 0 && seenEnough,
                 stopped,
                 sighting.volumes(),

@@ -102,6 +102,7 @@ public final class InspectService {
         report(
                 Fact.SYNC_WAIT,
                 () -> store.syncLagNs() < Scheduler.SECOND ? null : store.syncLagNs() / Scheduler.SECOND);
+        report(Fact.JUDGES_QUARANTINED, () -> replicas.quarantine().holdsOnlyKnownCells() ? 1 : null);
         report(Fact.HOLD_LEFT, this::holdLeftSeconds);
         report(Fact.TWIN, roster.own()::recentTwin);
         report(Fact.ASKED, () -> clientRounds(RequestCount::received));
@@ -225,7 +226,7 @@ public final class InspectService {
 
     private Recheck recheck(Assessment assessment) {
         var seats = new SeatSearch(rpc, roster.view(), health);
-        return new Recheck(replicas, catalog, roster.view(), seats, driver, assessment);
+        return new Recheck(replicas, rpc, catalog, roster.view(), seats, driver, assessment);
     }
 
     private Holding holding(long cell) {

@@ -1,16 +1,12 @@
 package dev.tidepool.inspect;
 
-import dev.tidepool.catalog.CatalogClient;
-import dev.tidepool.catalog.Entries;
 import dev.tidepool.catalog.Page;
 import dev.tidepool.cell.CellState;
-import dev.tidepool.env.Scheduler;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.recovery.SeatSearch;
 import dev.tidepool.recovery.SeatSearch.Rows;
 import dev.tidepool.repair.reconfigure.CellDriver;
 import dev.tidepool.rpc.BoundedWork;
-import dev.tidepool.rpc.Priority;
 import java.util.List;
 import java.util.Objects;
 
@@ -24,14 +20,14 @@ final class MissedHarm {
 
     private final Replicas replicas;
     private final SeatSearch seats;
-    private final CatalogClient catalog;
+    private final Listings listings;
     private final CellDriver driver;
     private final Assessment assessment;
 
-    MissedHarm(Replicas replicas, SeatSearch seats, CatalogClient catalog, CellDriver driver, Assessment assessment) {
+    MissedHarm(Replicas replicas, SeatSearch seats, Listings listings, CellDriver driver, Assessment assessment) {
         this.replicas = replicas;
         this.seats = seats;
-        this.catalog = catalog;
+        this.listings = listings;
         this.driver = driver;
         this.assessment = assessment;
     }
@@ -98,18 +94,17 @@ final class MissedHarm {
             done.run();
             return;
         }
-        catalog.lookUp(List.of(own.name()), true, Priority.BACKGROUND, Scheduler.SECOND, reply -> {
-            Entries entries = reply.answer();
-            if (entries == null || !Recheck.isLeftOver(own, entries.first().location(), replicas.node())) {
-                assessment.impact.example(own.name());
-                if (counts && lacksRow) {
-                    assessment.count(own);
-                } else if (counts) {
-                    assessment.impact.count(Impact.Count.LOSE_ALL_COPIES);
-                }
-            }
-            done.run();
-        });
+        listings.unlessLeftOver(
+                own,
+                () -> {
+                    assessment.impact.example(own.name());
+                    if (counts && lacksRow) {
+                        assessment.count(own);
+                    } else if (counts) {
+                        assessment.impact.count(Impact.Count.LOSE_ALL_COPIES);
+                    }
+                },
+                done);
     }
 
     private boolean isFirstToSee(CellState own, Rows rows) {

@@ -42,9 +42,10 @@ record Question(List<Scope> stopping, Set<Integer> lost) {
     }
 
     /** One that is cut off may have missed swaps. If most are, their counts are the best there is. */
-    static boolean provesNothing(Vitals own, boolean mostInTouch) {
+    boolean provesNothing(Vitals own, boolean mostInTouch) {
+        boolean judgedByCell = lost.isEmpty() && own.facts().number(Fact.JUDGES_QUARANTINED, 0) > 0;
         return own.disk() == Finding.ASKING
-                || own.facts().number(Fact.QUARANTINED, 0) > 0
+                || (own.facts().number(Fact.QUARANTINED, 0) > 0 && !judgedByCell)
                 || own.facts().number(Fact.SYNC_WAIT, 0) > 0
                 || (own.cutOff() && mostInTouch);
     }

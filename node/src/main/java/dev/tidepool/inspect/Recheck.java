@@ -6,8 +6,6 @@ import dev.tidepool.catalog.Page;
 import dev.tidepool.catalog.Shards;
 import dev.tidepool.cell.CatalogEntry;
 import dev.tidepool.cell.CellState;
-import dev.tidepool.cell.Location;
-import dev.tidepool.env.Scheduler;
 import dev.tidepool.health.Prognosis;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.recovery.SeatSearch;
@@ -16,6 +14,7 @@ import dev.tidepool.repair.reconfigure.CellDriver;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.BoundedWork;
 import dev.tidepool.rpc.Priority;
+import dev.tidepool.rpc.Rpc;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -23,7 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
 
 /**
  * Asks others before a cell is called lost or stuck. This member may have missed the renewal of the other seats, its own
@@ -43,11 +42,14 @@ final class Recheck {
     private final SeatSearch seats;
     private final CellDriver driver;
     private final Assessment assessment;
+    private final Listings listings;
+    private final QuarantinedCells quarantined;
     private final Map<Prognosis, Integer> confirmed = new EnumMap<>(Prognosis.class);
     private int confirmedHarm;
 
     Recheck(
             Replicas replicas,
+            Rpc rpc,
             CatalogClient catalog,
             RosterView roster,
             SeatSearch seats,
@@ -59,16 +61,25 @@ final class Recheck {
         this.catalog = catalog;
         this.seats = seats;
         this.assessment = assessment;
+        listings = new Listings(catalog, roster, replicas.node());
+        quarantined = new QuarantinedCells(replicas, rpc, assessment);
     }
 
     /** Counts each of the assessment's doubtful cells as what it turns out to be. */
     void run(Runnable done) {
-        var missed = new MissedHarm(replicas, seats, catalog, driver, assessment);
+        List<Consumer<Runnable>> steps = List.of(
+                this::checkDoubtful,
+                next -> countHarmed(0, next),
+                quarantined::count,
+                this::countHalfDeleted,
+                new MissedHarm(replicas, seats, listings, driver, assessment)::count,
+                new MissedSlack(replicas, seats, listings, assessment)::count);
+        BoundedWork.over(steps, 1, Consumer::accept, done);
+    }
+
+    private void checkDoubtful(Runnable done) {
         BoundedWork.over(
-                List.copyOf(assessment.doubtful.keySet()),
-                1,
-                (seeming, next) -> check(seeming, 0, next),
-                () -> countHarmed(0, () -> countHalfDeleted(() -> missed.count(done))));
+                List.copyOf(assessment.doubtful.keySet()), 1, (seeming, next) -> check(seeming, 0, next), done);
     }
 
     private void countHarmed(int from, Runnable done) {
@@ -83,17 +94,14 @@ final class Recheck {
                 batch, CELLS_AT_ONCE, this::countUnlessUnclaimed, () -> countHarmed(from + batch.size(), done));
     }
 
-    /** Neither silence nor a missing entry clears a cell: a recovered shard may lack the names of living volumes. */
     private void countUnlessUnclaimed(CellState state, Runnable done) {
-        catalog.lookUp(List.of(state.name()), true, Priority.BACKGROUND, Scheduler.SECOND, reply -> {
-            Entries entries = reply.answer();
-            Location listed = entries == null ? null : entries.first().location();
-            if (listed == null || listed.cell() == state.cell()) {
-                confirmedHarm++;
-                assessment.count(state);
-            }
-            done.run();
-        });
+        listings.unlessLeftOver(
+                state,
+                () -> {
+                    confirmedHarm++;
+                    assessment.count(state);
+                },
+                done);
     }
 
     /** A deletion that stopped halfway leaves its name in the catalog's total, where it would pass for a missed volume. */
@@ -171,22 +179,8 @@ final class Recheck {
         } else if (truth == Prognosis.NEEDS_PROOF || isBelieved(seeming)) {
             confirm(seeming, own);
             done.run();
-        } else if (own.isSystem()) {
-            Location listed = roster.shard(Shards.numberOf(own));
-            if (listed == null
-                    || listed.generation() <= own.generation()
-                    || !isLeftOver(own, listed, replicas.node())) {
-                confirm(seeming, own);
-            }
-            done.run();
         } else {
-            catalog.lookUp(List.of(own.name()), true, Priority.BACKGROUND, Scheduler.SECOND, reply -> {
-                Entries entries = reply.answer();
-                if (entries == null || !isLeftOver(own, entries.first().location(), replicas.node())) {
-                    confirm(seeming, own);
-                }
-                done.run();
-            });
+            listings.unlessLeftOver(own, () -> confirm(seeming, own), done);
         }
     }
 
@@ -197,11 +191,5 @@ final class Recheck {
 
     private boolean isBelieved(Prognosis seeming) {
         return confirmed.getOrDefault(seeming, 0) >= MOST_CONFIRMED;
-    }
-
-    static boolean isLeftOver(CellState state, @Nullable Location listed, int holder) {
-        return listed == null
-                || listed.cell() != state.cell()
-                || (listed.generation() > state.generation() && !listed.nodes().contains(holder));
     }
 }

@@ -14,8 +14,9 @@ import java.util.stream.IntStream;
  *
  * @param volumes those whose cells would keep fewer than 4 seats, or that no answering node holds
  * @param exact false if more may be lost than could be counted
+ * @param mayBeFewer whether the nodes counted more cells than there are volumes, as after a stopped creation
  */
-public record RemovalCost(long volumes, long catalogShards, boolean exact) {
+public record RemovalCost(long volumes, long catalogShards, boolean exact, boolean mayBeFewer) {
     static RemovalCost of(Set<Integer> lost, RosterView roster, Sighting sighting) {
         long unseatedShards = IntStream.range(0, Shards.count(roster))
                 .mapToObj(roster::shard)
@@ -36,7 +37,11 @@ public record RemovalCost(long volumes, long catalogShards, boolean exact) {
                 && (mayHoldCells || missed == 0)
                 // Only the nodes that would be removed may have what a rebooted disk lacks.
                 && impact.get(Count.NEEDS_PROOF) == 0;
-        return new RemovalCost(Math.max(0, cells - shards) + (mayHoldCells ? missed : 0), shards, exact);
+        long volumes = Math.max(0, cells - shards) + (mayHoldCells ? missed : 0);
+        // The total may lack the newest volumes, so it never makes a removal free.
+        long most = Math.max(1, sighting.volumes());
+        return new RemovalCost(
+                Math.min(volumes, most), shards, exact, volumes > 0 && impact.get(Count.VOLUMES) > sighting.volumes());
     }
 
     public boolean isNothing() {

@@ -99,7 +99,11 @@ final class Scanner implements Replicas.Listener {
             scans.put(scenario, waiters);
             var assessment = new Assessment(self, roster, scenario);
             pass(
-                    (state, seat) -> assessment.judge(state, asVotedFor(replicas, state)),
+                    (state, seat) -> {
+                        if (!assessment.isOfAStop() || !replicas.quarantine().holds(state.cell())) {
+                            assessment.judge(state, asVotedFor(replicas, state));
+                        }
+                    },
                     assessment::judgeDeleted,
                     () -> rechecks.apply(assessment).run(() -> {
                         scans.remove(scenario);

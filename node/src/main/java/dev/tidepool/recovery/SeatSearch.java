@@ -45,10 +45,19 @@ public final class SeatSearch {
      * What each node has of one cell.
      *
      * @param held by node, with its pending vote applied
+     * @param generations by node that has its seat, of its decided state
      * @param newest of the decided states
      */
     public record Rows(
-            Map<Integer, CellState> held, @Nullable CellState newest, List<Integer> answered) {}
+            Map<Integer, CellState> held,
+            Map<Integer, Long> generations,
+            @Nullable CellState newest,
+            List<Integer> answered) {
+        /** Whether the node knows the same members to be decided. */
+        public boolean isLevelWith(CellState state, int node) {
+            return generations.getOrDefault(node, -1L) == state.generation();
+        }
+    }
 
     public SeatSearch(Rpc rpc, RosterView roster, Health health) {
         this.nodes = new RollCall(rpc, roster, PATIENCE_NS);
@@ -68,7 +77,11 @@ public final class SeatSearch {
 
     /** The same, but it keeps the nodes' answers apart. */
     public void compare(List<Page.Volume> cells, IntPredicate worthAsking, Consumer<Map<Long, Rows>> done) {
-        exhaust(cells, worthAsking, trail -> new Rows(trail.held, trail.wreck.newest(), trail.answered), done);
+        exhaust(
+                cells,
+                worthAsking,
+                trail -> new Rows(trail.held, trail.generations, trail.wreck.newest(), trail.answered),
+                done);
     }
 
     private <T> void exhaust(
@@ -117,6 +130,7 @@ public final class SeatSearch {
         final Wreck wreck;
         final List<Integer> answered = new ArrayList<>();
         final Map<Integer, CellState> held = new TreeMap<>();
+        final Map<Integer, Long> generations = new TreeMap<>();
         private final IntPredicate worthAsking;
         private final boolean exhaustive;
         private boolean begun;
@@ -132,6 +146,9 @@ public final class SeatSearch {
             CellState state = remnant.replica().state();
             Vote vote = remnant.vote();
             if (exhaustive && state != null) {
+                if (remnant.replica().seat(remnant.node()) != null) {
+                    generations.put(remnant.node(), state.generation());
+                }
                 held.put(remnant.node(), vote == null ? state : vote.value().applyTo(state));
             }
         }

@@ -12,7 +12,6 @@ import dev.tidepool.consensus.Offer;
 import dev.tidepool.node.Node;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.roster.RosterChange;
-import dev.tidepool.testing.KnownBug;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
@@ -47,6 +46,23 @@ class UnclaimedCellsTest {
         hideTheVolume();
         RemovalCost cost = pool.await(done -> operator.costOfRemoving(Set.copyOf(hidden), done));
         assertThat(cost.volumes()).isEqualTo(1);
+    }
+
+    /** The catalog has lost its majority too, so nobody can be asked about them. */
+    @Test
+    void norMoreVolumesLostThanThereAre() {
+        var small = new Pool(1, 7, 7, 1, 3);
+        install(
+                small,
+                small.members(0),
+                seats -> CellState.first(UNCLAIMED, seats, "w", new VolumeRecord(1, "s5", null)));
+        Node node = small.at(small.members(0).get(6)).node();
+        Set<Integer> lost = Set.copyOf(small.members(0).subList(0, 4));
+        lost.forEach(small::kill);
+        var inspector = new Inspector(small.client, node.roster().view(), node.volumes());
+        RemovalCost cost = small.await(done -> inspector.costOfRemoving(lost, done));
+        assertThat(cost.volumes()).isEqualTo(3);
+        assertThat(cost.mayBeFewer()).isTrue();
     }
 
     /** The member that would count it has no row, as when it missed the creation. */
@@ -103,10 +119,8 @@ class UnclaimedCellsTest {
     void oneWhoseNameHasNoEntryIsNoVolumeInTrouble() {
         leaveAnUnclaimedCell("w", new VolumeRecord(1, "s5", null));
         Forecast forecast = forecast("server:s5");
-        KnownBug.expect(
-                "unclaimed-cells-make-what-if-unsafe",
-                "[\"w\"]",
-                () -> assertThat(forecast.examples()).isEmpty());
+        assertThat(forecast.examples()).isEmpty();
+        assertThat(forecast.safe()).isTrue();
     }
 
     @Test
@@ -150,7 +164,10 @@ class UnclaimedCellsTest {
     }
 
     private void install(Function<List<Seat>, CellState> state) {
-        List<Integer> nodes = others.subList(0, Seat.PER_CELL);
+        install(pool, others.subList(0, Seat.PER_CELL), state);
+    }
+
+    private static void install(Pool pool, List<Integer> nodes, Function<List<Seat>, CellState> state) {
         var offer = new Offer(List.of(UNCLAIMED), List.of());
         List<Seat> seats = nodes.stream()
                 .map(node ->

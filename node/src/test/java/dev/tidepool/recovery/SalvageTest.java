@@ -37,7 +37,7 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
-class SalvageTest {
+public class SalvageTest {
     private final Pool pool = new Pool(1, 14, 7, 1, 1);
     private final List<Integer> members = pool.members(0);
     private final List<Integer> majority = members.subList(0, Seat.MAJORITY);
@@ -255,7 +255,7 @@ class SalvageTest {
     }
 
     /** Cuts the last byte off each member's row. The members restart first, so as to contain faults. */
-    static void makeUnreadable(Pool pool, CellState state) {
+    public static void makeUnreadable(Pool pool, CellState state) {
         pool.faults = (consequence, fault) -> {};
         List<Integer> holders = state.membership().nodes();
         holders.forEach(pool::kill);

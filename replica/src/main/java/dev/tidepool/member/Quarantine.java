@@ -3,9 +3,12 @@ package dev.tidepool.member;
 import dev.tidepool.env.FaultHandler;
 import dev.tidepool.env.Scheduler;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
@@ -25,6 +28,7 @@ public final class Quarantine {
     private final LongConsumer probe;
     private final LongFunction<@Nullable String> names;
     private final Map<Long, String> held = new HashMap<>();
+    private final Set<Long> nameless = new HashSet<>();
     private FaultHandler faults = FaultHandler.RETHROW;
     private @Nullable Scheduler scheduler;
 
@@ -46,6 +50,15 @@ public final class Quarantine {
 
     public int size() {
         return held.size();
+    }
+
+    public List<Long> cells() {
+        return List.copyOf(held.keySet());
+    }
+
+    /** Whether it holds cells, and each has a row whose head says what it is. */
+    public boolean holdsOnlyKnownCells() {
+        return !held.isEmpty() && nameless.isEmpty();
     }
 
     /** The name of one of the cells, or null if there is none. */
@@ -88,6 +101,9 @@ public final class Quarantine {
         (held.size() < MAX_CELLS ? faults : FaultHandler.RETHROW)
                 .contain("the replica of " + name + " is quarantined", fault);
         held.put(cell, name);
+        if (readableName(cell) == null) {
+            nameless.add(cell);
+        }
         releaseLater(cell);
     }
 
@@ -97,6 +113,7 @@ public final class Quarantine {
                 try {
                     probe.accept(cell);
                     held.remove(cell);
+                    nameless.remove(cell);
                 } catch (RuntimeException | AssertionError stillUnreadable) {
                     releaseLater(cell);
                 }
@@ -113,7 +130,8 @@ public final class Quarantine {
         }
     }
 
-    private String nameOf(long cell) {
+    /** Its name, or else its id. */
+    public String nameOf(long cell) {
         String name = readableName(cell);
         return name != null ? name : "cell " + HexFormat.of().toHexDigits(cell);
     }

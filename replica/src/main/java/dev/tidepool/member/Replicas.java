@@ -138,6 +138,16 @@ public final class Replicas {
         return row == null ? null : row.name();
     }
 
+    /** A state without its slot, keys and receipts, even in quarantine. Null if not even that can be read. */
+    public @Nullable CellState head(long cell) {
+        try {
+            ReplicaRow row = row(cell);
+            return row == null ? null : row.headOnly().state();
+        } catch (RuntimeException | AssertionError unreadable) {
+            return null;
+        }
+    }
+
     /** The newest decided state of the cell that this node has, as a member or a former one. */
     public @Nullable CellState state(long cell) {
         Replica replica = get(cell);

@@ -26,6 +26,7 @@ final class SlackCheck {
             readAllVolumes.run();
             forecast = whatIf.apply(stopping);
         }
-        return forecast.safe() && forecast.cellsCanLose().stream().limit(slack).allMatch(cells -> cells == 0);
+        return forecast.addsNoHarm()
+                && forecast.cellsCanLose().stream().limit(slack).allMatch(cells -> cells == 0);
     }
 }

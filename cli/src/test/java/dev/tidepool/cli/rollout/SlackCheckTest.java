@@ -27,6 +27,20 @@ class SlackCheckTest {
     private Forecast forecast() {
         List<String> none = List.of();
         return new Forecast(
-                uncounted == 0, none, 9, uncounted, 0, 0, 0, 0, 0, 0, List.of(0L, 0L, 7L, 0L), none, none, none);
+                uncounted == 0,
+                uncounted == 0,
+                none,
+                9,
+                uncounted,
+                0,
+                0,
+                0,
+                0,
+                0,
+                0,
+                List.of(0L, 0L, 7L, 0L),
+                none,
+                none,
+                none);
     }
 }

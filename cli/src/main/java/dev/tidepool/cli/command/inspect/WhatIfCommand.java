@@ -57,8 +57,8 @@ public final class WhatIfCommand extends LookoutCommand {
                     + " would have no quorum, which stops creating and deleting some names.");
         }
         if (forecast.cellsWithoutQuorumAlready() > 0) {
-            text.line("The counts include " + Words.count(forecast.cellsWithoutQuorumAlready(), "cell")
-                    + " with no quorum even now; see `tidepool status`.");
+            text.line("Even now there is no quorum in " + Words.count(forecast.cellsWithoutQuorumAlready(), "cell")
+                    + "; see `tidepool status`.");
         }
         text.line("\nOf the cells that would still commit:").slack(forecast.cellsCanLose());
         if (!forecast.onReturn().isEmpty()) {

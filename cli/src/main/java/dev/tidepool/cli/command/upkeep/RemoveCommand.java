@@ -96,8 +96,8 @@ public final class RemoveCommand extends ClusterCommand {
         if (cost.isNothing()) {
             return;
         }
-        String loss =
-                Words.count(cost.volumes(), "volume") + " and " + Words.count(cost.catalogShards(), "catalog shard");
+        String loss = (cost.mayBeFewer() ? "up to " : "") + Words.count(cost.volumes(), "volume") + " and "
+                + Words.count(cost.catalogShards(), "catalog shard");
         String doubt =
                 cost.exact() ? "" : ", and perhaps more, as other nodes are silent too, or cannot prove their seats";
         if (!acceptLoss) {

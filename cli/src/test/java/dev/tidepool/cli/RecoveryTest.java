@@ -27,6 +27,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
@@ -485,7 +486,7 @@ class RecoveryTest {
                 assertThat(yard.ok("recover catalog --accept-loss --take-over")).startsWith("63 catalog shards");
                 yard.ok("create fresh s1 s2");
             };
-            assertThatThrownBy(() -> slow.rebuild(slow.lostShards(), NewEra.Past.UNKNOWN, afterItsFirstShard))
+            assertThatThrownBy(() -> slow.rebuild(slow.lostShards(), Set.of(), NewEra.Past.UNKNOWN, afterItsFirstShard))
                     .hasMessageContaining("stopped midway");
         }
         yard.run("create fresh s1 s2").exitsWith(Exit.REFUSED);

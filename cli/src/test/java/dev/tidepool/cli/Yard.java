@@ -84,10 +84,14 @@ final class Yard implements AutoCloseable {
 
     /** The first 7 nodes, which are stopped, lose their marks. */
     void reboot() throws IOException {
-        long cluster = ClusterFile.read(file).clusterId();
         for (int n = 1; n <= 7; n++) {
-            Files.delete(DiskStore.markPath(DiskStore.defaultMarkDir(), cluster, NodeInfo.idOf("n" + n)));
+            reboot(n);
         }
+    }
+
+    void reboot(int number) throws IOException {
+        long cluster = ClusterFile.read(file).clusterId();
+        Files.delete(DiskStore.markPath(DiskStore.defaultMarkDir(), cluster, NodeInfo.idOf("n" + number)));
     }
 
     /** Creates v0, v1 and so on, with s1 as the primary and s2 as the secondary. */

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,9 +21,11 @@ final class Rivals {
     private final List<CellState> candidates = new ArrayList<>();
     private final CatalogEntry old;
     private final boolean namedLeftNoTrace;
+    private List<CellState> tied = List.of();
     private boolean contested;
 
-    Rivals(CatalogEntry old, List<Wreck> cells) {
+    /** {@code kept} are the cells that had their names by the operator's word, which settles only a tie. */
+    Rivals(CatalogEntry old, List<Wreck> cells, Set<Long> kept) {
         this.old = old;
         namedLeftNoTrace = old.location() != null && cells.stream().noneMatch(cell -> old.names(cell.cell()));
         Wreck holder = cells.stream()
@@ -45,6 +48,18 @@ final class Rivals {
                 .toList();
         List<CellState> heirs =
                 later.stream().filter(cell -> canFollow(cell, holder)).toList();
+        List<CellState> open =
+                heirs.stream().filter(cell -> !cell.membership().isSealed()).toList();
+        if (open.stream().map(Rivals::contents).distinct().count() > 1) {
+            List<CellState> chosen =
+                    open.stream().filter(cell -> kept.contains(cell.cell())).toList();
+            if (chosen.size() == 1) {
+                candidates.addAll(chosen);
+            } else {
+                tied = open;
+            }
+            return;
+        }
         candidates.addAll(heirs);
         long kinds = heirs.stream()
                 .map(cell -> List.of(cell.record(), cell.keys()))
@@ -61,6 +76,18 @@ final class Rivals {
     /** Whether only the lost members knew which cell had the name. */
     boolean isContested() {
         return contested;
+    }
+
+    /** The unwritten cells, with different copies or keys, of which any can have had the name. */
+    List<CellState> tied() {
+        return tied;
+    }
+
+    private static List<Object> contents(CellState cell) {
+        return List.of(
+                cell.record().primary(),
+                Objects.requireNonNullElse(cell.record().secondary(), ""),
+                cell.keys());
     }
 
     private boolean hadTheName(Wreck cell) {

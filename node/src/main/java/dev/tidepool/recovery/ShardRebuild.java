@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** Works out a lost catalog shard's entries from its last surviving state and from the volumes' own cells. */
@@ -21,11 +22,16 @@ public final class ShardRebuild {
     private final List<Wreck> living = new ArrayList<>();
     private final List<String> contested = new ArrayList<>();
     private final List<String> crowdedOut = new ArrayList<>();
+    private final List<CellState> tied = new ArrayList<>();
     private final long generation;
     private int sizeBytes;
 
-    /** {@code volumes} are all cells that bear a name of this shard. */
-    public ShardRebuild(Wreck shard, List<Wreck> volumes) {
+    ShardRebuild(Wreck shard, List<Wreck> volumes) {
+        this(shard, volumes, Set.of());
+    }
+
+    /** {@code volumes} are all cells that bear a name of this shard, and {@code chosen} the operator's among the {@link #tied}. */
+    public ShardRebuild(Wreck shard, List<Wreck> volumes, Set<Long> chosen) {
         generation = shard.sealed().generation();
         toSeal.add(shard);
         // A pending vote may have lost, and the cells themselves show whatever it would add.
@@ -38,7 +44,7 @@ public final class ShardRebuild {
                 byName.computeIfAbsent(cell.name(), name -> new ArrayList<>()).add(cell));
         byName.values().stream()
                 .sorted(Comparator.comparing(cells -> cells.stream().noneMatch(Wreck::wasUsed)))
-                .forEach(this::enter);
+                .forEach(cells -> enter(cells, chosen));
     }
 
     public Keys keys() {
@@ -53,6 +59,11 @@ public final class ShardRebuild {
     /** The cells that get their names and have their majority, so that no recovery of volumes will replace them. */
     public List<Wreck> living() {
         return living;
+    }
+
+    /** The cells between which only an operator can choose. While there are any, the rebuild must not be carried out. */
+    public List<CellState> tied() {
+        return tied;
     }
 
     /** The names whose cell had to be guessed. */
@@ -70,12 +81,13 @@ public final class ShardRebuild {
         return generation;
     }
 
-    private void enter(List<Wreck> cells) {
+    private void enter(List<Wreck> cells, Set<Long> chosen) {
         String name = cells.get(0).name();
         Bytes key = Bytes.utf8(name);
         Bytes before = entries.getOrDefault(key, Bytes.EMPTY);
         CatalogEntry old = CatalogEntry.decode(before);
-        var rivals = new Rivals(old, cells);
+        var rivals = new Rivals(old, cells, chosen);
+        tied.addAll(rivals.tied());
         if (rivals.isContested()) {
             contested.add(name);
         }

@@ -18,10 +18,10 @@ import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.consensus.Ballot;
 import dev.tidepool.consensus.Vote;
 import dev.tidepool.member.Replica;
-import dev.tidepool.testing.KnownBug;
 import dev.tidepool.wire.Bytes;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -60,24 +60,29 @@ class ShardRebuildTest {
     }
 
     @Test
-    void aChoiceBetweenTwoUnwrittenCellsOfOneEpochIsReported() {
-        var elsewhere = CellState.first(2, SEATS, "v", new VolumeRecord(1, "s3", null));
-        var rebuild = new ShardRebuild(wreck(emptyShard), List.of(wreck(live), wreck(elsewhere)));
-        assertThat(rebuild.contested()).containsExactly("v");
-        KnownBug.expect(
-                "recover-tie-goes-to-killed-restore",
-                "the cell that had the name",
-                () -> assertThat(named(rebuild))
-                        .as("the cell that had the name")
-                        .isEqualTo(live.cell()));
+    void aChoiceBetweenTwoUnwrittenCellsIsTheOperators() {
+        for (long epoch : List.of(1L, ERA)) {
+            var elsewhere = CellState.first(2, SEATS, "v", new VolumeRecord(epoch, "s3", null));
+            List<Wreck> cells = List.of(wreck(live), wreck(elsewhere));
+            for (Set<Long> noChoice : List.of(Set.<Long>of(), Set.of(3L), Set.of(1L, 2L))) {
+                var rebuild = new ShardRebuild(wreck(emptyShard), cells, noChoice);
+                assertThat(rebuild.tied()).containsExactly(live, elsewhere);
+                assertThat(named(rebuild)).isZero();
+            }
+            for (long cell : List.of(1L, 2L)) {
+                var rebuild = new ShardRebuild(wreck(emptyShard), cells, Set.of(cell));
+                assertThat(rebuild.tied()).isEmpty();
+                assertThat(named(rebuild)).isEqualTo(cell);
+            }
+        }
     }
 
     @Test
     void soIsOneBetweenCellsThatDifferOnlyInTheirKeys() {
         var restored =
                 new CellState(2, 0, live.membership(), "v", live.record(), 0, false, written.keys(), live.receipts());
-        assertThat(new ShardRebuild(wreck(emptyShard), List.of(wreck(live), wreck(restored))).contested())
-                .containsExactly("v");
+        assertThat(new ShardRebuild(wreck(emptyShard), List.of(wreck(live), wreck(restored))).tied())
+                .containsExactly(live, restored);
     }
 
     @Test

@@ -32,9 +32,9 @@ public final class Clearance {
         });
     }
 
-    /** For cells that the catalog is yet to name. */
-    void clearCells(List<Wreck> living) {
-        clear(operator.fromRoster(roster -> {
+    /** For cells that the catalog is yet to name. Returns whether all of them are clear. */
+    boolean clearCells(List<Wreck> living) {
+        List<String> names = operator.fromRoster(roster -> {
             ShutOuts shutOuts = ShutOuts.of(roster);
             List<Route> routes = living.stream()
                     .filter(cell -> shutOuts.touch(cell.image().record())
@@ -45,7 +45,10 @@ public final class Clearance {
                     .toList();
             routes.forEach(volumes::hold);
             return routes.stream().map(Route::name).toList();
-        }));
+        });
+        clear(names);
+        return names.stream()
+                .allMatch(name -> ended.getOrDefault(name, Optional.empty()).isPresent());
     }
 
     public void clear(List<String> names) {
@@ -73,7 +76,7 @@ public final class Clearance {
                         .map(record -> "kept from barred and removed servers: " + volume.getKey()
                                 + ", whose primary is " + record.primary())
                         .orElse("not handed over: " + volume.getKey()
-                                + " may name a barred or removed server; run `tidepool bar` for that server again"))
+                                + " may name a barred or removed server; run this again once its cell has a quorum"))
                 .toList();
     }
 }

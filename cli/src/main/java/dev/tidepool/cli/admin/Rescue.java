@@ -3,8 +3,11 @@ package dev.tidepool.cli.admin;
 import dev.tidepool.catalog.Page;
 import dev.tidepool.catalog.Shards;
 import dev.tidepool.cell.Amend;
+import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Keys;
 import dev.tidepool.cell.Location;
 import dev.tidepool.cell.Seat;
+import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.cli.console.CommandFailure;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.consensus.Standing;
@@ -29,11 +32,13 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -63,6 +68,10 @@ public final class Rescue implements AutoCloseable {
         clearance = new Clearance(operator);
     }
 
+    static String hostName() throws IOException {
+        return Files.readString(HOST_NAME).strip();
+    }
+
     public Clearance clearance() {
         return clearance;
     }
@@ -70,7 +79,7 @@ public final class Rescue implements AutoCloseable {
     /** Shuts other recoveries out until this one is closed. Only what is found afterwards may be acted on. */
     public void takeTurn(boolean takeOver) throws IOException, InterruptedException {
         String description = "process " + ProcessHandle.current().pid() + " of " + System.getProperty("user.name")
-                + " on " + Files.readString(HOST_NAME).strip()
+                + " on " + hostName()
                 + ", started " + Instant.now().truncatedTo(ChronoUnit.SECONDS);
         Turn wanted = operator.fromRoster(roster -> new Turn(nodes, description));
         turn = wanted;
@@ -164,8 +173,11 @@ public final class Rescue implements AutoCloseable {
         }
     }
 
-    /** Gives each of the shards a new cell, with the entries that the nodes' replicas call for. Returns its doubts. */
-    public List<String> rebuild(NavigableMap<Integer, Wreck> lost, NewEra.Past past, LongConsumer progress)
+    /** The doubts of a rebuild, and the shards that stay lost for them. */
+    public record Rebuilt(List<String> doubts, List<Integer> leftLost) {}
+
+    /** Gives each of the shards a new cell, with the entries that the nodes' replicas and the {@code kept} cells call for. */
+    public Rebuilt rebuild(NavigableMap<Integer, Wreck> lost, Set<Long> kept, NewEra.Past past, LongConsumer progress)
             throws InterruptedException {
         requireNodes();
         NewEra era = NewEra.begin(operator, past, 0);
@@ -177,8 +189,14 @@ public final class Rescue implements AutoCloseable {
                 (rpc, roster) -> new Refounder(rpc, roster, heldTurn().installer()));
         var change = new RosterChange();
         var doubts = new ArrayList<String>();
+        var leftLost = new ArrayList<Integer>();
         lost.forEach((shard, wreck) -> {
-            var rebuild = new ShardRebuild(wreck, byShard.getOrDefault(shard, List.of()));
+            var rebuild = new ShardRebuild(wreck, byShard.getOrDefault(shard, List.of()), kept);
+            if (!rebuild.tied().isEmpty()) {
+                rebuild.tied().forEach(cell -> doubts.add(describeTied(cell)));
+                leftLost.add(shard);
+                return;
+            }
             rebuild.contested()
                     .forEach(
                             name -> doubts.add(
@@ -189,7 +207,10 @@ public final class Rescue implements AutoCloseable {
                             "forgotten: " + name + ", as its shard is full; its creation was probably refused"));
             seal(rebuild.toSeal());
             // A bar passes over a cell that has no name. So this comes before anyone can find the cell by its name.
-            clearance.clearCells(rebuild.living());
+            if (!clearance.clearCells(rebuild.living())) {
+                leftLost.add(shard);
+                return;
+            }
             requireTurn();
             // With the time at which this run began, so that a cell left by an earlier run can never overtake this one.
             long generation = rebuild.sealedGeneration() + era.nowUs();
@@ -203,8 +224,19 @@ public final class Rescue implements AutoCloseable {
                                     + " did not answer, or another recovery has taken over; run this again")));
             progress.accept(lost.headMap(shard, true).size());
         });
-        operator.change(change);
-        return doubts;
+        if (leftLost.size() < lost.size()) {
+            operator.change(change);
+        }
+        return new Rebuilt(doubts, leftLost);
+    }
+
+    private static String describeTied(CellState cell) {
+        VolumeRecord record = cell.record();
+        return "in doubt: " + cell.name() + " may have epoch "
+                + record.epoch() + ", primary " + record.primary() + ", secondary "
+                + Objects.requireNonNullElse(record.secondary(), "none") + " and "
+                + (cell.keys().equals(Keys.NONE) ? "no keys" : cell.keys().sizeBytes() + " bytes of keys")
+                + "; if its servers say so, add --keep " + HexFormat.of().toHexDigits(cell.cell());
     }
 
     @Override

@@ -19,12 +19,15 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -61,6 +64,13 @@ public final class RecoverCommand extends ClusterCommand {
     @Option(names = "--accept-loss", description = "For the catalog: rebuild the lost shards from the nodes' replicas.")
     private boolean acceptLoss;
 
+    @Option(
+            names = "--keep",
+            paramLabel = "CELL",
+            split = ",",
+            description = "With --accept-loss: the cells that had the names which an earlier run left in doubt.")
+    private List<String> kept = new ArrayList<>();
+
     @Option(names = "--take-over", description = "Give your word that the recovery which holds the cluster has ended.")
     private boolean takeOver;
 
@@ -75,6 +85,10 @@ public final class RecoverCommand extends ClusterCommand {
         if (part == Part.CATALOG ? named || backup != null : acceptLoss) {
             throw new BadInputException(
                     "the catalog takes --accept-loss, and volumes take --copies, --trust-records and --backup");
+        }
+        if (!kept.stream().allMatch(cell -> acceptLoss && cell.matches("[0-9a-f]{16}"))) {
+            throw new BadInputException(
+                    "--keep goes with --accept-loss, and takes a cell's 16 digits as they were printed");
         }
         BackupFile.Heading saved =
                 backup == null ? null : BackupFile.read(backup, image -> {}).heading();
@@ -104,22 +118,34 @@ public final class RecoverCommand extends ClusterCommand {
     private int recoverCatalog(Rescue rescue, NavigableMap<Integer, Wreck> lost) throws InterruptedException {
         boolean acts = acceptLoss && !lost.isEmpty();
         var doubts = new ArrayList<String>();
+        var leftLost = new ArrayList<Integer>();
         if (acts) {
             try (Progress progress = console.progress("shards rebuilt", lost.size())) {
-                doubts.addAll(rescue.rebuild(lost, copies.past(null), progress::reach));
+                Set<Long> cells =
+                        kept.stream().map(HexFormat::fromHexDigitsToLong).collect(Collectors.toSet());
+                Rescue.Rebuilt rebuilt = rescue.rebuild(lost, cells, copies.past(null), progress::reach);
+                doubts.addAll(rebuilt.doubts());
+                leftLost.addAll(rebuilt.leftLost());
             }
             doubts.addAll(rescue.clearance().notes());
         }
+        boolean rebuilt = acts && leftLost.isEmpty();
         var text = new StringBuilder(
-                lost.size() + " catalog shards have lost their majority" + (acts ? ", and are rebuilt\n" : "\n"));
+                lost.size() + " catalog shards have lost their majority" + (rebuilt ? ", and are rebuilt\n" : "\n"));
         if (!lost.isEmpty()) {
             text.append(
                     "a volume that left no trace on any node is forgotten, and one whose deletion left none comes back\n"
                             + (acts ? "" : "nothing was changed; to rebuild them, give --accept-loss"));
         }
         doubts.forEach(doubt -> text.append(doubt + "\n"));
-        console.result(text.toString(), Map.of("lost_shards", lost.keySet(), "rebuilt", acts, "doubts", doubts));
-        return (acts || lost.isEmpty()) && rescue.clearance().isComplete() ? Exit.OK : Exit.UNHEALTHY;
+        if (!leftLost.isEmpty()) {
+            text.append("still lost, for names that are in doubt or not handed over: "
+                    + Words.count(leftLost.size(), "shard"));
+        }
+        console.result(
+                text.toString(),
+                Map.of("lost_shards", lost.keySet(), "rebuilt", rebuilt, "left_lost", leftLost, "doubts", doubts));
+        return rebuilt || lost.isEmpty() ? Exit.OK : Exit.UNHEALTHY;
     }
 
     private int recoverVolumes(

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidepool.cli.admin.Canary;
 import dev.tidepool.cli.admin.Operator;
 import dev.tidepool.cli.console.Exit;
+import dev.tidepool.cli.rollout.RolloutFile;
+import dev.tidepool.cli.rollout.Unit;
 import dev.tidepool.roster.Protocol;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.transport.ClusterFile;
@@ -13,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -126,6 +129,42 @@ class RolloutTest {
 
         Files.writeString(own.resolve("record"), record);
         assertThat(roll("--back", "restart").exitsWith(Exit.OK)).isEqualTo("went back in 1 step");
+    }
+
+    @Test
+    void aMachineThatAFailedTryStartedGetsNoSecondWithoutSlack() throws IOException {
+        roll("--by machine", "restart-first").exitsWith(Exit.UNHEALTHY);
+        yard.ok("down --node n5,n2");
+        try {
+            assertThat(roll("--back --slack 2 --timeout 20", "restart-but-m2").exitCode())
+                    .isEqualTo(Exit.UNHEALTHY);
+            assertThat(notes()).endsWith("back m5 m2", "back m2");
+        } finally {
+            yard.ok(Yard.UP + " --no-api --machine m2,m5");
+        }
+    }
+
+    @Test
+    void aSecondRolloutTakesNoStepBesideOneThatMayYetStopItsNodes() throws IOException, InterruptedException {
+        yard.awaitOk("status");
+        for (String record : List.of("elsewhere", "record")) {
+            try (var operator = new Operator(ClusterFile.read(yard.file))) {
+                operator.members();
+                RolloutFile.fresh(own.resolve(record), 0, Unit.Kind.NODE)
+                        .fence(operator)
+                        .take(Set.of(NodeInfo.idOf("n7")));
+            }
+            if (record.equals("elsewhere")) {
+                assertThat(rollWith("--slack 0", "false").exitsWith(Exit.UNHEALTHY))
+                        .contains("a rollout is taking a step", "elsewhere");
+                assertThat(rollWith("--take-over", "false").exitsWith(Exit.UNHEALTHY))
+                        .contains("exited with 1");
+            }
+        }
+        assertThat(rollWith("--resume").exitsWith(Exit.UNHEALTHY))
+                .as("after a killed run of its own")
+                .contains("exited with 1");
+        yard.ok("create open s1 s2");
     }
 
     @Test

@@ -158,7 +158,8 @@ public final class Node {
         diskCheck.onOpenSlot(repair::scrub);
         new RemnantService(store, replicas, roster.view(), faults).serve(dispatcher);
         new Upgrader(roster, rpc, dispatcher, refusal::refuse);
-        new Turnstile().serve(dispatcher, replicas.unlessFaulty(seating::onInstall));
+        var turnstile = new Turnstile(scheduler);
+        turnstile.serve(dispatcher, replicas.unlessFaulty(seating::onInstall));
         new FormerSeats(replicas, repair, scheduler).serve(dispatcher);
         new SearchService(replicas, roster, health, rpc).serve(dispatcher);
         new WatchService(store, replicas, scheduler, dispatcher).serve(roster.view());
@@ -168,7 +169,7 @@ public final class Node {
         replicas.abstainWhile(() -> roster.view().role(replicas.node()) == NodeRole.REMOVED);
         RosterView view = roster.view();
         replicas.bars().follow(view::shutOut, server -> roster.ready() && view.server(server) == null);
-        seating.refuseNewCellsWhile(() -> view.role(replicas.node()) == NodeRole.DRAINING);
+        seating.refuseNewCellsWhile(() -> view.role(replicas.node()) == NodeRole.DRAINING || turnstile.expectsStop());
         replicas.bars().deferUntil(roster::hasAllSaved);
         var relayed = new RelayedBars(roster, access, random, dispatcher);
         replicas.bars().trustFor(relayed::knows);

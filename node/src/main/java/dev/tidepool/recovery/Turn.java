@@ -21,7 +21,7 @@ public final class Turn {
 
     public Turn(RollCall nodes, String description) {
         this.nodes = nodes;
-        this.self = new Holder(nodes.rpc.random().nextLong() | 1, description);
+        this.self = Holder.ofRecovery(nodes.rpc.random().nextLong(), description);
     }
 
     /**
@@ -82,6 +82,6 @@ public final class Turn {
         return Optional.of(
                 holder.equals(Holder.NOBODY)
                         ? "a node has restarted, or another recovery has run meanwhile"
-                        : "another recovery has not finished: " + holder.description());
+                        : holder.objection());
     }
 }

@@ -1,6 +1,7 @@
 package dev.tidepool.recovery;
 
 import dev.tidepool.consensus.Install;
+import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.Responder;
@@ -12,7 +13,8 @@ import java.util.function.BiConsumer;
 
 /**
  * A node's memory of which recovery has the {@link Turn}. It never expires, since a paused run looks like a dead one. It
- * is not saved: a restart frees this node, but a rival needs all of them.
+ * is not saved: a restart frees this node, but a rival needs all of them. A rollout's {@link StopTurn} is kept
+ * here too, in a form that nodes of 0.5.0 take.
  */
 public final class Turnstile {
     static final Method<Push, Holder> METHOD = new Method<>(93, "recovery.turn", Push::read, Holder::read);
@@ -21,7 +23,16 @@ public final class Turnstile {
     static final Method<InTurn, Install.Report> INSTALL =
             new Method<>(96, "recovery.install", InTurn::read, Install.Report::read);
 
+    /** A rollout that was killed must not keep seats from a node for good. */
+    static final long STOP_EXPECTED_NS = 600 * Scheduler.SECOND;
+
+    private final Scheduler scheduler;
     private Holder holder = Holder.NOBODY;
+    private long pushedNs;
+
+    public Turnstile(Scheduler scheduler) {
+        this.scheduler = scheduler;
+    }
 
     enum Verb {
         LOOK,
@@ -35,6 +46,22 @@ public final class Turnstile {
     /** One run, with a random id, and a description by which an operator can find it. */
     record Holder(long id, String description) implements Writable {
         static final Holder NOBODY = new Holder(0, "");
+
+        static Holder ofRecovery(long random, String description) {
+            return new Holder(random | 1, description);
+        }
+
+        static Holder ofRollout(long random, String description) {
+            return new Holder((random << 2) | 2, description);
+        }
+
+        boolean isRollout() {
+            return (id & 3) == 2;
+        }
+
+        String objection() {
+            return (isRollout() ? "a rollout is taking a step: " : "another recovery has not finished: ") + description;
+        }
 
         static Holder read(WireReader in) {
             return new Holder(in.int64(), in.text());
@@ -70,6 +97,11 @@ public final class Turnstile {
         }
     }
 
+    /** A seat that this node took now would be missing from the rollout's check of slack. */
+    public boolean expectsStop() {
+        return holder.isRollout() && scheduler.nowNs() - pushedNs < STOP_EXPECTED_NS;
+    }
+
     public void serve(Dispatcher dispatcher, BiConsumer<Install, Responder<Install.Report>> installs) {
         dispatcher.serve(INSTALL, (request, responder) -> {
             if (!holder.equals(Holder.NOBODY) && holder.id() == request.run()) {
@@ -85,6 +117,9 @@ public final class Turnstile {
                 case TAKE_OVER -> push.by();
                 case LEAVE -> holder.equals(push.by()) ? Holder.NOBODY : holder;
             };
+            if (holder.equals(push.by())) {
+                pushedNs = scheduler.nowNs();
+            }
             responder.answer(holder);
         });
     }

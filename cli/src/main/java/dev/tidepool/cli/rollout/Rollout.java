@@ -2,6 +2,7 @@ package dev.tidepool.cli.rollout;
 
 import dev.tidepool.cli.admin.Lookout;
 import dev.tidepool.cli.admin.Operator;
+import dev.tidepool.cli.admin.StopFence;
 import dev.tidepool.cli.admin.UpgradeHold;
 import dev.tidepool.placement.StopPlanner;
 import dev.tidepool.topology.NodeInfo;
@@ -74,6 +75,12 @@ public final class Rollout {
 
     /** Returns the number of steps taken. */
     public int run(StepCommand command) throws Halt, IOException, InterruptedException {
+        try (StopFence fence = file.fence(operator)) {
+            return run(command, fence);
+        }
+    }
+
+    private int run(StepCommand command, StopFence fence) throws Halt, IOException, InterruptedException {
         // What was left down may be a majority of the catalog, which a plan needs.
         if (steps.units().stream().noneMatch(this::isLeftDown)) {
             int count = plan().stream().mapToInt(stage -> stage.steps().size()).sum();
@@ -97,11 +104,11 @@ public final class Rollout {
                 // Starting what the command has brought down is the way out for a cell that has no slack.
                 List<Unit> step = isLeftDown(next.get(0))
                         ? steps.confirmDown(first(most, next))
-                        : steps.clear(next, most, patience);
+                        : steps.clear(next, most, left, fence, patience);
                 if (step.isEmpty()) {
                     continue;
                 }
-                take(step, left.size(), units, command);
+                take(step, left.size(), units, command, fence);
             } else if (stage != null) {
                 notes.accept("Watching " + stage.name() + " for "
                         + Words.duration(settings.watch().toSeconds()) + ".");
@@ -122,13 +129,14 @@ public final class Rollout {
         }
     }
 
-    private void take(List<Unit> step, int toGo, List<Unit> units, StepCommand command)
+    private void take(List<Unit> step, int toGo, List<Unit> units, StepCommand command, StopFence fence)
             throws Halt, IOException, InterruptedException {
         List<String> names = Unit.names(step);
         notes.accept("Step " + ++taken + ", with " + toGo + " to go: " + Words.some(names));
         file.begin(names);
-        command.run(names, false, settings.timeout());
+        command.run(names, false, settings.timeout(), fence);
         Map<String, Long> started = checks.awaitRestart(step);
+        fence.leave();
         watch.test(step, units);
         file.pass(names, started);
         watch.keep(settings.soak(), units);

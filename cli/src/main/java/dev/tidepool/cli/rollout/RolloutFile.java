@@ -1,12 +1,16 @@
 package dev.tidepool.cli.rollout;
 
+import dev.tidepool.cli.admin.Operator;
+import dev.tidepool.cli.admin.StopFence;
 import dev.tidepool.csv.BadInputException;
 import dev.tidepool.roster.Protocol;
 import dev.tidepool.topology.Site;
 import dev.tidepool.transport.PrivateFile;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -102,6 +106,21 @@ public final class RolloutFile {
             throw new BadInputException(path + " is not the record of a rollout in this cluster");
         }
         return new RolloutFile(path, stored);
+    }
+
+    /** The same for all runs with this path, which its lock keeps apart, even if the record is deleted between them. */
+    public StopFence fence(Operator operator) throws IOException {
+        Path idFile = Path.of(path + ".id");
+        if (!Files.exists(idFile) || Files.size(idFile) != Long.BYTES) {
+            PrivateFile.replace(
+                    idFile,
+                    ByteBuffer.allocate(Long.BYTES)
+                            .putLong(new SecureRandom().nextLong())
+                            .array());
+        }
+        Path real = idFile.toRealPath().resolveSibling(path.getFileName());
+        return new StopFence(
+                operator, ByteBuffer.wrap(Files.readAllBytes(idFile)).getLong(), real);
     }
 
     public Unit.Kind by() {

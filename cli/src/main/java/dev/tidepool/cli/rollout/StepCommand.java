@@ -1,5 +1,6 @@
 package dev.tidepool.cli.rollout;
 
+import dev.tidepool.cli.admin.StopFence;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -14,7 +15,7 @@ import java.util.concurrent.TimeUnit;
  * @param log takes its output. A pipe would be held open by any node that it starts
  */
 public record StepCommand(List<String> words, Path log) {
-    void run(List<String> names, boolean back, Duration timeout) throws Halt, InterruptedException {
+    void run(List<String> names, boolean back, Duration timeout, StopFence fence) throws Halt, InterruptedException {
         var line = new ArrayList<>(words);
         line.addAll(names);
         ProcessBuilder builder = new ProcessBuilder(line)
@@ -30,6 +31,7 @@ public record StepCommand(List<String> words, Path log) {
         }
         // It is not killed, since half a step may be worse than a late one.
         if (!process.waitFor(timeout.toMillis(), TimeUnit.MILLISECONDS)) {
+            fence.abandon();
             throw new Halt("the command still runs after " + timeout.toSeconds() + " s, as process " + process.pid()
                     + ". See that it has ended before you go on");
         }

@@ -4,9 +4,15 @@ import dev.tidepool.cli.admin.CellLocations;
 import dev.tidepool.cli.admin.Harvester;
 import dev.tidepool.cli.admin.Lookout;
 import dev.tidepool.cli.admin.Operator;
+import dev.tidepool.cli.admin.StopFence;
+import dev.tidepool.inspect.Scope;
 import dev.tidepool.placement.StopPlanner;
+import dev.tidepool.recovery.StopTurn;
+import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.topology.Words;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -21,6 +27,7 @@ final class Steps {
     private final Unit.Kind by;
     private final int slack;
     private @Nullable StopPlanner planner;
+    private int ailingTries;
 
     Steps(Operator operator, Unit.Kind by, int slack) {
         this.operator = operator;
@@ -48,18 +55,50 @@ final class Steps {
     /**
      * The plan is from the catalog, and knows of no failure. So the nodes' own count has the last word. The step is
      * empty after a pause, if no part of the plan leaves every cell its slack just now.
+     *
+     * @param left those of which one with quarantined replicas may go out of turn, as its cells may have no slack until then
+     * @param fence holds the step's nodes afterwards
      */
-    List<Unit> clear(List<Unit> candidates, int most, Patience patience) throws Halt, InterruptedException {
+    List<Unit> clear(List<Unit> candidates, int most, List<Unit> left, StopFence fence, Patience patience)
+            throws Halt, InterruptedException {
         List<Unit> planned = plan(candidates, most);
-        var check = new SlackCheck(lookout::whatIf, () -> Harvester.touchAll(operator, READ_TIMEOUT), slack);
+        var tries = new ArrayList<List<Unit>>();
         for (int size = planned.size(); size > 0; size /= 2) {
-            if (check.allows(planned.subList(0, size).stream().map(Unit::scope).toList())) {
-                return planned.subList(0, size);
+            tries.add(planned.subList(0, size));
+        }
+        List<Unit> ailing = left.stream().filter(Unit::hasQuarantine).toList();
+        if (!ailing.isEmpty()) {
+            tries.add(List.of(ailing.get(ailingTries++ % ailing.size())));
+        }
+        var check = new SlackCheck(lookout::whatIf, () -> Harvester.touchAll(operator, READ_TIMEOUT), slack);
+        for (List<Unit> step : tries) {
+            if (check.allows(Unit.scopes(step))) {
+                if (holds(step, fence, check)) {
+                    return step;
+                }
+                fence.leave();
             }
         }
         patience.pauseOrHalt("some cell would still lack slack: see `tidepool what-if "
                 + planned.get(0).scope() + "`");
         return List.of();
+    }
+
+    /** Only a check behind the fence counts. The one before it keeps a rollout that waits from closing nodes to repair. */
+    private boolean holds(List<Unit> step, StopFence fence, SlackCheck check) throws Halt {
+        List<NodeInfo> nodes = operator.members().nodes();
+        StopTurn.Answer answer = fence.take(Unit.idsOf(step));
+        if (answer.rival().isPresent()) {
+            throw new Halt(answer.rival().get() + ". Wait for it, or if you know that it has ended, give --take-over");
+        }
+        Set<Integer> unheard = Set.copyOf(answer.unheard());
+        var stopping = new ArrayList<>(Unit.scopes(step));
+        nodes.stream()
+                .filter(node -> unheard.contains(node.id()))
+                .forEach(node -> stopping.add(new Scope(Scope.Level.NODE, node.name())));
+        return step.stream()
+                        .allMatch(unit -> Collections.disjoint(unit.part(true).ids(), unheard))
+                && check.allows(stopping);
     }
 
     /** Lets silent units pass with no check of slack, but only if the nodes that answer cannot reach them either. */

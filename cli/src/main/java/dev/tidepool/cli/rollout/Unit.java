@@ -53,6 +53,10 @@ public record Unit(Scope scope, List<NodeStatus> nodes) {
         return nodes.stream().noneMatch(NodeStatus::answers);
     }
 
+    boolean hasQuarantine() {
+        return nodes.stream().anyMatch(node -> node.quarantined() > 0);
+    }
+
     /** Only its nodes that answer, or only those that do not. */
     Unit part(boolean answering) {
         return new Unit(
@@ -69,6 +73,10 @@ public record Unit(Scope scope, List<NodeStatus> nodes) {
                 .flatMap(unit -> unit.nodes.stream())
                 .map(NodeStatus::node)
                 .collect(Collectors.toSet());
+    }
+
+    static List<Scope> scopes(List<Unit> units) {
+        return units.stream().map(Unit::scope).toList();
     }
 
     static List<String> names(List<Unit> units) {

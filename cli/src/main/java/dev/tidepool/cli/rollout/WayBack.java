@@ -1,6 +1,7 @@
 package dev.tidepool.cli.rollout;
 
 import dev.tidepool.cli.admin.Operator;
+import dev.tidepool.cli.admin.StopFence;
 import dev.tidepool.cli.console.CommandFailure;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.topology.Words;
@@ -53,6 +54,12 @@ public final class WayBack {
 
     /** Returns the number of steps taken. */
     public int run(StepCommand command) throws Halt, IOException, InterruptedException {
+        try (StopFence fence = file.fence(operator)) {
+            return run(command, fence);
+        }
+    }
+
+    private int run(StepCommand command, StopFence fence) throws Halt, IOException, InterruptedException {
         Rollout.keepWayBack(operator, notes);
         var patience = new Patience(settings.timeout());
         for (List<Unit> left = left(); !left.isEmpty(); left = left()) {
@@ -60,13 +67,13 @@ public final class WayBack {
             if (silent.isEmpty()) {
                 // Until the command has brought one unit back, it is not trusted with more that run.
                 int most = returned.isEmpty() ? 1 : settings.mostUnits();
-                List<Unit> step = steps.clear(failedFirst(left), most, patience);
+                List<Unit> step = steps.clear(failedFirst(left), most, left, fence, patience);
                 if (step.isEmpty()) {
                     continue;
                 }
-                take(step, command);
+                take(step, command, fence);
             } else {
-                revive(steps.confirmDown(silent), command);
+                revive(silent, command, fence);
             }
             Thread.sleep(settings.soak().toMillis());
             String unsteady = Checks.whyUnsteady(
@@ -93,26 +100,36 @@ public final class WayBack {
     }
 
     /** Halves a step that fails, since one dead machine may have ended the command before it reached the others. */
-    private void revive(List<Unit> silent, StepCommand command) throws IOException, InterruptedException {
+    private void revive(List<Unit> wereSilent, StepCommand command, StopFence fence)
+            throws Halt, IOException, InterruptedException {
+        // What a failed try has started is voting again, and must wait for a check of slack.
+        List<String> names = Unit.names(wereSilent);
+        List<Unit> silent = silentAmong(
+                left().stream().filter(unit -> names.contains(unit.name())).toList());
+        if (silent.isEmpty()) {
+            return;
+        }
+        steps.confirmDown(silent);
         try {
-            take(silent, command);
+            take(silent, command, fence);
         } catch (Halt halt) {
             if (silent.size() == 1) {
                 passedOver.put(silent.get(0).name(), String.valueOf(halt.getMessage()));
                 notes.accept(silent.get(0).name() + " is passed over: " + halt.getMessage() + ".");
             } else {
-                revive(silent.subList(0, silent.size() / 2), command);
-                revive(silent.subList(silent.size() / 2, silent.size()), command);
+                revive(silent.subList(0, silent.size() / 2), command, fence);
+                revive(silent.subList(silent.size() / 2, silent.size()), command, fence);
             }
         }
     }
 
-    private void take(List<Unit> step, StepCommand command) throws Halt, IOException, InterruptedException {
+    private void take(List<Unit> step, StepCommand command, StopFence fence)
+            throws Halt, IOException, InterruptedException {
         requireOpen();
         List<String> names = Unit.names(step);
         notes.accept("Step " + ++taken + ": " + Words.some(names));
         file.begin(names);
-        command.run(names, true, settings.timeout());
+        command.run(names, true, settings.timeout(), fence);
         // A dead node must not hold up the other machines, so it is waited for only at the end.
         var awaited = new ArrayList<Unit>();
         for (Unit unit : step) {
@@ -122,6 +139,7 @@ public final class WayBack {
             }
         }
         Map<String, Long> started = checks.awaitRestart(awaited);
+        fence.leave();
         var doubted = new HashSet<>(
                 Unit.nodeNamesOf(steps.units().stream().filter(file::isTouched).toList()));
         doubted.removeAll(started.keySet());

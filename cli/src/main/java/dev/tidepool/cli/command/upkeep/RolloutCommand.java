@@ -56,6 +56,11 @@ public final class RolloutCommand extends ClusterCommand {
     private boolean back;
 
     @Option(
+            names = "--take-over",
+            description = "Give your word that the rollout or recovery which holds some nodes has ended.")
+    private boolean takeOver;
+
+    @Option(
             names = "--by",
             paramLabel = "node|machine",
             description = "What COMMAND is given the names of. Default: node.")
@@ -156,6 +161,10 @@ public final class RolloutCommand extends ClusterCommand {
             RolloutFile file = open(path);
             RolloutFile.Change change = changeOf(file);
             require(!change.command().isEmpty(), "the record names no command: give it after `--`");
+            if (takeOver) {
+                operator.members();
+                file.fence(operator).freeAll();
+            }
             var program = new StepCommand(change.command(), Path.of(path + ".log"));
             int steps = back
                     ? new WayBack(operator, change.settings(), file, console::note).run(program)

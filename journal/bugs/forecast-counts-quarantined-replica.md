@@ -6,6 +6,6 @@
 
 **Cause.** The forecast judged a seat by its node alone.
 
-**Fix and cost.** A node with a replica in quarantine counts as down. See [remove-counts-wiped-node](remove-counts-wiped-node.md).
+**Fix and cost.** A replica in quarantine counts as down. At first its whole node did, which [stopped rollouts](quarantine-blocks-its-own-mend.md).
 
 **Test.** `ProofTest.aQuarantinedReplicaIsNoVoter`.

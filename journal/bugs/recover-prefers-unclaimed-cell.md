@@ -11,8 +11,11 @@ cells are higher even if they never won their claim.
 **Fix.** A cell that no client has written to, and whose epoch is of a later era, no longer displaces one that had the name.
 It still wins if the earlier cell shows a seal, a deletion or a vote for one. The output lists each name that was kept this way.
 
-**What cannot be told.** The survivors may have missed a whole deletion, and the restore after it. The deleted volume then comes back,
-as the command warns. The other choice loses confirmed writes, and this one loses only a cell that holds what the backup holds.
+**What cannot be told.** Two histories leave the same rows. In one, a restore finds the name free and stalls, a creation wins it, and the restore installs its cell and dies.
+In the other, that volume is deleted and a restore wins the name, all by the votes of members that are later lost. The deleted volume then comes back,
+as the command warns. Its cell has lost its majority, so it serves nobody until `recover volumes` is given its copies.
+The other choice loses confirmed writes, and this one loses only a cell that holds what the backup holds.
+If no cell is known to have had the name, [the operator chooses](recover-tie-goes-to-killed-restore.md).
 
 **Wrong guess.** "Still at slot 0" is too narrow, since repair also moves unclaimed cells. A cell counts as used once it has more slots than generations.
 

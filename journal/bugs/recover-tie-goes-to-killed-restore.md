@@ -8,8 +8,10 @@
 
 **Fix.** An unwritten cell loses to a written one of the same epoch. A write shows that a cell had the name, and a later volume would start two epochs higher.
 
-**Still open.** Two unwritten cells of one epoch, such as a killed creation and its successor on other servers leave, differ only in what the lost shard knew. One is taken, and the name is now reported if their records or keys differ. Telling a cell that it has won its name would settle it, at a further round for each creation. That was not tried.
+Two unwritten cells, such as a killed creation and its successor on other servers leave, differ only in what the lost members knew: either claim may have won. If their copies or keys differ, the command now picks none, whatever their epochs. It prints each, leaves their shard lost, and exits with 5 until `--keep` names one.
 
-**Cost.** None.
+**Not chosen.** Sealing both, to send the name through the plan, could lose a write that the true one confirms meanwhile. Telling a cell that it has won its name costs a round for each creation, and a read can come before it.
 
-**Test.** `ShardRebuildTest.norOneThatWasCreatedInItsEraAndWrittenTo`. `aChoiceBetweenTwoUnwrittenCellsOfOneEpochIsReported` has the rest as an expected failure.
+**Cost.** After such a tie, the shard and `recover volumes` wait for the operator.
+
+**Tests.** `ShardRebuildTest.norOneThatWasCreatedInItsEraAndWrittenTo` and the two after it, and `RecoveryDoubtsTest`.

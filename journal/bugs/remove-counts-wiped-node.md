@@ -19,6 +19,6 @@ The first try counted a cut-off node as down whenever any node was in touch. But
 It alone then counted, and the refusal spoke of 0 volumes.
 
 **Cost.** The request to count grows by 18 bytes for each node of the cluster, and the catalog's sizes are asked for twice. A survey that misses a volume is tried three times.
-One quarantined replica takes its whole node out of the forecast, so a rollout may have to wait, or go by node. A node of 0.5.0 neither gives its incarnation nor heeds the others'.
+One quarantined replica takes its whole node out of the count for a removal, and [at first](quarantine-blocks-its-own-mend.md) did so for a stop. A node of 0.5.0 neither gives its incarnation nor heeds the others'.
 
 **Test.** `ProofTest`.

@@ -10,4 +10,7 @@
 
 **Cost.** One method, used from protocol level 4 on. Below that level the window is still open.
 
+**On real processes.** The first script now ends in its set-up, since it needs a volume in the stale shard, and that shard is refused. Taking it would be the bug: the second run's search is older. The first run exits with 4, and the second goes on.
+An adapted script suspends the first run one shard later, so that volumes are created and promoted between the two runs, and checks all of them. 0.5.0 forgot 3 of 7. With the fix all 4 were found, the second run exited with 0, and the other 196 names could then be created.
+
 **Test.** `SalvageTest.aRunThatWasTakenOverCanNeitherSealNorMakeAShard`.

@@ -10,7 +10,7 @@ cell kept all lost volumes from coming back. That volume itself could be neither
 **Fix.** The node shows the row's head: its seat, members, name and record. The seat counts as a survivor, and any readable state is taken before the head.
 So the recovery leaves that cell alone, and goes on with the others. Surveys keep the old message, or `what-if` would count a seat that cannot vote.
 
-**Still open.** The volume cannot be deleted or recovered until a release can read it, or its members have been emptied one at a time. Overwriting its rows
+**Still open.** The volume cannot be deleted or recovered until a release that can read it is [rolled out](quarantine-blocks-its-own-mend.md), or its members have been emptied one at a time. Overwriting its rows
 would destroy what a later release could save, so that needs the operator's word, and no command takes it. A row whose head throws still stops the search.
 
 **Cost.** One method, used from protocol level 4 on.

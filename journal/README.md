@@ -150,7 +150,7 @@ Each page says what was tried.
 | [stolen-credential-lives-on](bugs/stolen-credential-lives-on.md) | Expiry does not always end a stolen credential |
 | [unexplained-on-the-fleet](bugs/unexplained-on-the-fleet.md) | Three results on the fleet were never explained |
 
-### Fixed in part (34)
+### Fixed in part (35)
 
 Each page says what is left.
 
@@ -174,6 +174,7 @@ Each page says what is left.
 | [overloaded-without-overload](bugs/overloaded-without-overload.md) | Callers were told of an overload that was not there |
 | [plain-link-with-token](bugs/plain-link-with-token.md) | `up` printed a link that sent a token in the clear |
 | [promote-unknown-on-healthy-cluster](bugs/promote-unknown-on-healthy-cluster.md) | A promote can end as unknown on a healthy cluster |
+| [quarantine-blocks-its-own-mend](bugs/quarantine-blocks-its-own-mend.md) | A quarantined cell stopped the rollout that would mend it |
 | [queued-unbar-undoes-later-bar](bugs/queued-unbar-undoes-later-bar.md) | An `unbar` that waited in a paused node's socket undid a later bar |
 | [reader-needs-members-to-meet](bugs/reader-needs-members-to-meet.md) | A reader can need the members to reach each other |
 | [recover-prefers-unclaimed-cell](bugs/recover-prefers-unclaimed-cell.md) | `recover catalog` gave live names to the cells of a killed `restore` |
@@ -181,7 +182,7 @@ Each page says what is left.
 | [recovery-with-wrong-clocks](bugs/recovery-with-wrong-clocks.md) | A recovery trusts the clocks, and the operator's word on the copies |
 | [removed-old-nodes-ignore-cluster-file](bugs/removed-old-nodes-ignore-cluster-file.md) | Removed nodes of 0.5.0 granted a promote to a new credential |
 | [resume-skips-slack](bugs/resume-skips-slack.md) | `rollout --resume` restarted a cell's fourth member |
-| [rollout-passes-wrong-answers](bugs/rollout-passes-wrong-answers.md) | A rollout can pass a release that answers wrongly, and two can run at once |
+| [rollout-passes-wrong-answers](bugs/rollout-passes-wrong-answers.md) | A rollout can pass a release that answers wrongly, and two could run at once |
 | [silent-node-blocks-bar](bugs/silent-node-blocks-bar.md) | One silent node kept `bar` from succeeding |
 | [slow-machine-stalls-renewal](bugs/slow-machine-stalls-renewal.md) | A zone's renewal did not end beside one slow machine |
 | [slow-node-stays-swamped](bugs/slow-node-stays-swamped.md) | A slow node that quorums need stayed swamped |
@@ -191,7 +192,7 @@ Each page says what is left.
 | [up-starts-removed-nodes](bugs/up-starts-removed-nodes.md) | Removed nodes that started first granted promotes |
 | [watch-misses-deletion](bugs/watch-misses-deletion.md) | A watch followed the next volume of its name |
 
-### Fixed (200)
+### Fixed (203)
 
 | page | bug |
 | --- | --- |
@@ -206,6 +207,7 @@ Each page says what is left.
 | [attach-of-unknown-server-granted](bugs/attach-of-unknown-server-granted.md) | The attach after a failover could name an unknown server |
 | [attach-starves-writers-and-repair](bugs/attach-starves-writers-and-repair.md) | After one attach, a busy client outbid all other writers |
 | [back-blocked-by-one-dead-node](bugs/back-blocked-by-one-dead-node.md) | One dead node on a live machine blocked `rollout --back` |
+| [back-restarts-revived-nodes](bugs/back-restarts-revived-nodes.md) | `rollout --back` restarted running nodes with no check of slack |
 | [backup-from-stale-roster](bugs/backup-from-stale-roster.md) | A backup took its servers from one stale node |
 | [backup-lacks-new-server](bugs/backup-lacks-new-server.md) | A backup lacked a server that its volumes named |
 | [bad-sector-stops-node](bugs/bad-sector-stops-node.md) | One bad sector kept a node from starting |
@@ -312,6 +314,7 @@ Each page says what is left.
 | [rejected-callback-loses-future](bugs/rejected-callback-loses-future.md) | A future never completed if its executor rejected the task |
 | [removal-revokes-too-little](bugs/removal-revokes-too-little.md) | After a restore from files, a removal left the server's credential working |
 | [remove-counts-copies](bugs/remove-counts-copies.md) | `remove --lost` counted copied folders as survivors |
+| [remove-counts-more-than-exist](bugs/remove-counts-more-than-exist.md) | `remove --lost` reported more lost volumes than there were |
 | [remove-counts-wiped-node](bugs/remove-counts-wiped-node.md) | `remove --lost` counted a wiped node as a survivor |
 | [remove-server-races-attach](bugs/remove-server-races-attach.md) | A removed server became a secondary |
 | [remove-takes-full-node](bugs/remove-takes-full-node.md) | `remove` took a node that held all its seats |
@@ -351,6 +354,7 @@ Each page says what is left.
 | [shedding-gives-machine-majority](bugs/shedding-gives-machine-majority.md) | Seats that left full nodes gave one machine a majority |
 | [shorter-credential-ignored](bugs/shorter-credential-ignored.md) | An agent ignored a credential that expires sooner |
 | [simulator-vouches-for-restored-disk](bugs/simulator-vouches-for-restored-disk.md) | The simulator's operator vouched for a restored disk |
+| [slack-check-believes-one-member](bugs/slack-check-believes-one-member.md) | A stop's slack rested on one member's row |
 | [slow-link-never-finds-moved-cell](bugs/slow-link-never-finds-moved-cell.md) | Behind a slow link, a client never found a moved cell |
 | [slow-names-hold-up-good-ones](bugs/slow-names-hold-up-good-ones.md) | Slow host names held up the good ones after a restart |
 | [stale-drain-undoes-removal](bugs/stale-drain-undoes-removal.md) | `drain` or `undrain` brought a removed node back |

@@ -115,8 +115,12 @@ final class Assessment {
         return !stopping.isEmpty();
     }
 
-    /** Adds what {@link #count} misses by taking these members for voters. A stop that takes no voter costs no slack. */
-    void countWithout(IntPredicate quarantined, CellState state) {
+    /**
+     * Adds what {@link #count} misses by taking these members for voters. A stop that takes no voter costs no slack.
+     *
+     * @param provenStuck whether a majority says itself that it is quarantined. Silent members may be voting
+     */
+    void countWithout(IntPredicate quarantined, boolean provenStuck, CellState state) {
         List<Seat> seats = state.membership().seats();
         CellHealth supposed = healthOf(seats, List.of());
         if (!afterStop(seats, supposed).commits()) {
@@ -126,7 +130,8 @@ final class Assessment {
         CellHealth then = afterStop(seats, now);
         if (!now.commits()) {
             impact.count(Count.STUCK_ALREADY);
-        } else if (!then.equals(now)) {
+        }
+        if (!provenStuck && !then.equals(now)) {
             Count margin = marginOf(state, then);
             impact.count(margin);
             if (margin == Count.LOSE_QUORUM) {

@@ -1,11 +1,13 @@
 package dev.tidepool.inspect;
 
 import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Seat;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.rpc.BoundedWork;
 import dev.tidepool.rpc.FanOut;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 
@@ -65,7 +67,9 @@ record QuarantinedCells(Replicas replicas, Rpc rpc, Assessment assessment) {
                     .noneMatch(node -> Holding.QUARANTINED.equals(held.get(node)));
             if (isFirst) {
                 assessment.countWithout(
-                        node -> held.getOrDefault(node, Holding.QUARANTINED).equals(Holding.QUARANTINED), state);
+                        node -> held.getOrDefault(node, Holding.QUARANTINED).equals(Holding.QUARANTINED),
+                        Collections.frequency(held.values(), Holding.QUARANTINED) >= Seat.MAJORITY,
+                        state);
             }
         }
     }

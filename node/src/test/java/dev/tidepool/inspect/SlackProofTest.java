@@ -103,6 +103,14 @@ class SlackProofTest {
             assertThat(forecast.loseQuorum()).isEqualTo(quarantined.contains(node) ? 0 : 1);
             assertThat(forecast.cellsWithoutSlack()).isZero();
         }
+
+        List<Integer> voters =
+                members.stream().filter(node -> !quarantined.contains(node)).toList();
+        pool.network.cut(party -> party == -1, node -> node == voters.get(0));
+        assertThat(stopOf(pool, voters.subList(1, 2)).addsNoHarm())
+                .as("beside an unheard voter")
+                .isFalse();
+        assertThat(stopOf(pool, quarantined.subList(0, 1)).addsNoHarm()).isTrue();
     }
 
     private static Pool still(Pool pool) {

@@ -104,12 +104,16 @@ class Server:
 
     def steward(self) -> None:
         promoting_from = looked_in = unnamed_in = None
-        latest = 0
+        latest, quiet_until = 0, time.monotonic()
         while True:
             now = self.standing
             claim = {"volume": self.volume, "server": self.name, "epoch": now.epoch}
             peer_lost = is_peer_lost(self.name, now, self.silence())
             current = self.whole and now.epoch >= latest and self.name in (now.primary, now.secondary)
+            # A hint that other work was given does not hold up a failover.
+            if time.monotonic() < quiet_until and not (current and peer_lost and promoting_from != now.epoch):
+                time.sleep(TICK_S)
+                continue
             # A promote without an answer may have dropped the peer, so it is repeated even if the peer is back.
             if current and (peer_lost or promoting_from == now.epoch):
                 promoting_from = now.epoch
@@ -131,7 +135,8 @@ class Server:
                 reply = {}
             if "record" in reply:
                 promoting_from, latest = None, max(latest, reply["record"]["epoch"])
-            time.sleep(max(TICK_S, reply.get("retry_after_ms", 0) / 1000))
+            quiet_until = time.monotonic() + reply.get("retry_after_ms", 0) / 1000
+            time.sleep(TICK_S)
 
     def change(self, operation: str, **fields: object) -> Any:
         """A refusal's record may be that of a new volume of the name, so it only makes the steward look."""

@@ -92,6 +92,22 @@ class CopyTest(unittest.TestCase):
         self.assertGreaterEqual(self.servers["b"].silence(), 60)
         self.assertLess(self.primary.silence(), 60, "it is still answered")
 
+    def test_a_promote_waits_for_its_own_hint_and_for_no_other(self) -> None:
+        secondary, slept = self.servers["b"], [0.0]
+        asked: list[tuple[str, int]] = []
+
+        def ask(operation: str, **_: object) -> dict[str, object]:
+            asked.append((operation, int(sum(slept))))
+            if len(asked) == 3:
+                raise InterruptedError
+            return {"outcome": "not_applied", "retry_after_ms": 30_000}
+
+        secondary.heard = 0
+        with mock.patch("time.sleep", slept.append), mock.patch("time.monotonic", lambda: sum(slept)):
+            with mock.patch.object(secondary.agent, "ask", ask):
+                self.assertRaises(InterruptedError, secondary.steward)
+        self.assertEqual(asked, [("get", 0), ("promote", 2), ("promote", 32)])
+
     def test_half_a_block_is_confirmed_neither_at_once_nor_in_a_retry(self) -> None:
         block = BLANK._replace(epoch=1, number=9, version=5, data=b"x" * len(BLANK.data))
         mirror, secondary, pwrite = self.primary.packet("MIRROR", block), self.servers["b"], os.pwrite

@@ -100,6 +100,21 @@ class LedRoundTest {
     }
 
     @Test
+    void anOutsidersPromoteGetsPastAnOpenTakeoverOfALargeState() {
+        cluster.server("s0").answer(Transaction.put("s0", 1, Bytes.utf8("k"), Bytes.utf8("x".repeat(1_000))));
+        Guarded.Party secondary = cluster.server("s1");
+        secondary.answer(Transaction.READ);
+        cluster.pool.clock.runFor(SECOND);
+        secondary.reachOnly(members.subList(0, 4));
+        VolumeRecord granted = secondary.answer(new Action.Promote("s1", 1)).record();
+        secondary.reachOnly(List.of());
+
+        Guarded.Party outsider = cluster.server("s3");
+        outsider.reachOnly(members.subList(1, 7));
+        assertThat(outsider.answer(new Action.Promote("s3", 1)).record()).isEqualTo(granted);
+    }
+
+    @Test
     void aTicketCarriesOneValue() {
         vote(members.subList(0, 1), new Ballot(5, 2), OLDER);
         vote(members.subList(6, 7), new Ballot(6, 2), NEWER);

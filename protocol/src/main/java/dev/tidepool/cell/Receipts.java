@@ -57,6 +57,15 @@ public final class Receipts {
         return horizon;
     }
 
+    /** About what they take in memory. */
+    public int sizeBytes() {
+        int bytes = 0;
+        for (Result result : results) {
+            bytes += 2 * Long.BYTES + result.valueBytes();
+        }
+        return bytes;
+    }
+
     /** The oldest first. */
     public List<Receipt> recent() {
         return oldest(ids.length);

@@ -7,6 +7,7 @@ import dev.tidepool.limiter.ClientLimiter;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Runs requests against cells. Outcomes are delivered on the loop, never from within {@link #submit}. */
 public final class Driver {
@@ -22,6 +23,7 @@ public final class Driver {
     final ProtocolMode mode;
     private final ClientLimiter limiter;
     private final LongMap<Proposer> proposers = new LongMap<>();
+    private @Nullable IdleStates idleStates;
 
     /** Asked when a cell's members are not where its route says. */
     public interface Locator {
@@ -51,6 +53,9 @@ public final class Driver {
         var operation = new Operation(request, rpc.random(), done);
         Proposer proposer = proposers.get(route.cell());
         if (proposer == null) {
+            if (idleStates != null) {
+                idleStates.used(route);
+            }
             proposer = new Proposer(this, route);
             proposers.put(route.cell(), proposer);
         } else {
@@ -73,8 +78,16 @@ public final class Driver {
         route.moveTo(location);
     }
 
-    void ended(long cell) {
-        proposers.remove(cell);
+    /** Past this, the routes that have been idle longest keep only their location and record. Call it before any request. */
+    public void keepStatesWithin(long bytes) {
+        idleStates = new IdleStates(bytes);
+    }
+
+    void ended(Route route) {
+        proposers.remove(route.cell());
+        if (idleStates != null) {
+            idleStates.idle(route);
+        }
     }
 
     /** Ends the requests under way for a cell that the catalog no longer names. */

@@ -405,7 +405,11 @@ final class Proposer {
 
     /** The members finish the slot by themselves if they can reach each other, and otherwise through this party. */
     private void runErrand(CellState state, @Nullable Seat leader) {
-        if (onErrand || leader == null || state.isOutline()) {
+        if (onErrand || leader == null) {
+            return;
+        }
+        if (state.isOutline()) {
+            fetchWholeState();
             return;
         }
         onErrand = true;
@@ -526,7 +530,7 @@ final class Proposer {
     boolean endIfIdle() {
         if (backlog.isEmpty()) {
             endRound();
-            driver.ended(route.cell());
+            driver.ended(route);
         }
         return backlog.isEmpty();
     }

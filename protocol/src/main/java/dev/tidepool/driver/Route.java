@@ -78,6 +78,10 @@ public final class Route {
         state = state();
     }
 
+    void dropState() {
+        state = null;
+    }
+
     /** The newest record seen, which may be stale by now. */
     public @Nullable VolumeRecord record() {
         return record;

@@ -150,13 +150,14 @@ Each page says what was tried.
 | [stolen-credential-lives-on](bugs/stolen-credential-lives-on.md) | Expiry does not always end a stolen credential |
 | [unexplained-on-the-fleet](bugs/unexplained-on-the-fleet.md) | Three results on the fleet were never explained |
 
-### Fixed in part (35)
+### Fixed in part (36)
 
 Each page says what is left.
 
 | page | bug |
 | --- | --- |
 | [added-server-refused-across-cut](bugs/added-server-refused-across-cut.md) | A server that was added beyond a cut was refused as unknown |
+| [agent-cannot-start-on-bad-disk](bugs/agent-cannot-start-on-bad-disk.md) | With the default socket, the agent could not restart on a bad disk |
 | [agent-refusal-not-kept](bugs/agent-refusal-not-kept.md) | The retry of a server with no copy gets a later record |
 | [attach-passes-in-doubt](bugs/attach-passes-in-doubt.md) | An attach of an unknown server passed when too few nodes could deny it |
 | [back-restarts-unheard-nodes-at-once](bugs/back-restarts-unheard-nodes-at-once.md) | `rollout --back` restarted at once all nodes that it could not hear |
@@ -192,7 +193,7 @@ Each page says what is left.
 | [up-starts-removed-nodes](bugs/up-starts-removed-nodes.md) | Removed nodes that started first granted promotes |
 | [watch-misses-deletion](bugs/watch-misses-deletion.md) | A watch followed the next volume of its name |
 
-### Fixed (203)
+### Fixed (211)
 
 | page | bug |
 | --- | --- |
@@ -201,8 +202,12 @@ Each page says what is left.
 | [agent-connections](bugs/agent-connections.md) | The agent closed promotes' connections far below its limits |
 | [agent-goes-back-to-old-credential](bugs/agent-goes-back-to-old-credential.md) | One node's refusal sent an agent back to its old credential |
 | [agent-keeps-deleted-location](bugs/agent-keeps-deleted-location.md) | The agent kept the old location of a volume that was created again |
+| [agent-lists-only-with-none-saved](bugs/agent-lists-only-with-none-saved.md) | An agent with only some locations saved never listed the rest |
 | [agent-oom-answer-burst](bugs/agent-oom-answer-burst.md) | A burst of large answers ran the agent out of memory |
 | [agent-oom-cancelled-calls](bugs/agent-oom-cancelled-calls.md) | Cancelled calls kept their bodies, and the agent ran out of memory |
+| [agent-oom-kept-states](bugs/agent-oom-kept-states.md) | The agent kept every volume's whole state, and ran out of memory |
+| [agent-unknown-bind-host](bugs/agent-unknown-bind-host.md) | An agent whose `--bind` host was not found stayed down |
+| [agent-unready-after-cells-moved](bugs/agent-unready-after-cells-moved.md) | The agent said that it was not ready while promotes were granted |
 | [attach-needs-four-machines](bugs/attach-needs-four-machines.md) | An attach hung if the members in reach shared three machines |
 | [attach-of-unknown-server-granted](bugs/attach-of-unknown-server-granted.md) | The attach after a failover could name an unknown server |
 | [attach-starves-writers-and-repair](bugs/attach-starves-writers-and-repair.md) | After one attach, a busy client outbid all other writers |
@@ -225,6 +230,7 @@ Each page says what is left.
 | [chroot-refuses-good-folder](bugs/chroot-refuses-good-folder.md) | In a chroot, a node refused its good folder |
 | [clean-up-defeats-other-creations](bugs/clean-up-defeats-other-creations.md) | The clean-up of lost cells defeated the creation of other volumes |
 | [cleaner-deletes-store-id](bugs/cleaner-deletes-store-id.md) | A cleaner deleted `store.id`, and the next start voided the log |
+| [client-ignores-new-seeds](bugs/client-ignores-new-seeds.md) | A running client ignored the seeds of a replaced credential |
 | [counted-lift-ties-later-bar](bugs/counted-lift-ties-later-bar.md) | After one change from a fast clock, a failed lift undid a later bar or removal |
 | [crash-loop-voids-oldest-seats](bugs/crash-loop-voids-oldest-seats.md) | 257 unclean starts voided the seats of a log from before 0.4.0 |
 | [create-ignores-timeout](bugs/create-ignores-timeout.md) | `create` and `bar` ignored their timeouts |
@@ -294,12 +300,14 @@ Each page says what is left.
 | [old-remove-fails-on-new-nodes](bugs/old-remove-fails-on-new-nodes.md) | `remove` of 0.5.0 reported a failure against nodes of 0.6.0 |
 | [once-a-copy-refuses-vouch](bugs/once-a-copy-refuses-vouch.md) | A node that was once a copy refused a plain vouch for ever |
 | [one-address-drops-large-packets](bugs/one-address-drops-large-packets.md) | An address that drops only large packets stays in use |
+| [outsiders-promote-never-answered](bugs/outsiders-promote-never-answered.md) | The promote of a server with no copy was never answered |
 | [overwritten-segment-unnoticed](bugs/overwritten-segment-unnoticed.md) | A segment that was overwritten in place went unnoticed |
 | [own-stand-in-attached](bugs/own-stand-in-attached.md) | A primary could attach its own stand-in |
 | [paused-gateway-applies-twice](bugs/paused-gateway-applies-twice.md) | A paused node applied a keyed write twice |
 | [promote-overtakes-own-write](bugs/promote-overtakes-own-write.md) | A promote overtook the write that its thread had just made |
 | [promote-stuck-on-unprovable-vote](bugs/promote-stuck-on-unprovable-vote.md) | A promote stuck in its second phase |
 | [python-sample-confirms-short-write](bugs/python-sample-confirms-short-write.md) | The Python sample confirmed a block that a full disk took only half of |
+| [python-sample-hint-delays-promote](bugs/python-sample-hint-delays-promote.md) | In the Python sample, a hint for other work held up a promote |
 | [reboot-loop-voids-good-disks](bugs/reboot-loop-voids-good-disks.md) | Members that rebooted 64 times voided their own seats |
 | [rebooted-members-defer-attaches](bugs/rebooted-members-defer-attaches.md) | Rebooted members deferred attaches until they reached three nodes |
 | [reboots-silence-vouch-alert](bugs/reboots-silence-vouch-alert.md) | After four reboots, waiting cells left the metric |
@@ -377,6 +385,7 @@ Each page says what is left.
 | [unmounted-disk-passes-for-wiped](bugs/unmounted-disk-passes-for-wiped.md) | A disk that was mounted by hand, and was missing after a reboot, passed for wiped |
 | [unread-http2-answers-fill-heap](bugs/unread-http2-answers-fill-heap.md) | Unread HTTP/2 answers filled a node's heap |
 | [unread-output](bugs/unread-output.md) | A node froze when its JVM's output was not read |
+| [unreadable-locations-never-replaced](bugs/unreadable-locations-never-replaced.md) | A locations file that could not be read was never replaced |
 | [up-breaks-on-reused-address](bugs/up-breaks-on-reused-address.md) | `up` and `down` failed after a successor took an address |
 | [up-says-ok-unfounded](bugs/up-says-ok-unfounded.md) | `up` exited 0 on a cluster that was never founded |
 | [upgrade-hold-misses-risen-level](bugs/upgrade-hold-misses-risen-level.md) | `upgrade hold` said that nodes could go back after the level had risen |

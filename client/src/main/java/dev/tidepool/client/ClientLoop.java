@@ -45,6 +45,7 @@ public final class ClientLoop implements AutoCloseable {
     private final Transport transport;
     private final Rpc rpc;
     private final NodeDirectory directory;
+    private final GivenSeeds seeds;
     private long nextObstacleLogNs;
     private boolean failedBefore;
 
@@ -63,6 +64,8 @@ public final class ClientLoop implements AutoCloseable {
         rpc.refusals().onNews(ClientLog::refused);
         directory = new NodeDirectory(rpc, cluster.seedIds(), this::learnAddress);
         directory.followRemovals(addresses::ban);
+        seeds = new GivenSeeds(rpc, addresses, directory, cluster.seedIds());
+        directory.alsoAsk(seeds::strangers);
         nextObstacleLogNs = loop.nowNs();
     }
 
@@ -146,7 +149,7 @@ public final class ClientLoop implements AutoCloseable {
     /** Looks for a cause, other than their being down, why nodes do not answer. {@code done} hears sentences, on the loop. */
     public void seekObstacles(Consumer<List<String>> done) {
         run(() -> {
-            var nodes = new ArrayList<>(directory.loaded() ? directory.nodeIds() : cluster.seedIds());
+            List<Integer> nodes = nodesToAsk();
             Collections.rotate(nodes, random.nextInt(nodes.size()));
             Obstacles.seek(transport, rpc, nodes, done);
         });
@@ -191,6 +194,17 @@ public final class ClientLoop implements AutoCloseable {
             }
         }
         return List.copyOf(byName.values());
+    }
+
+    void takeSeeds(AccessFile latest) {
+        run(() -> seeds.take(latest.seeds()));
+    }
+
+    /** Use it only on the loop. */
+    List<Integer> nodesToAsk() {
+        var nodes = new ArrayList<>(directory.loaded() ? directory.nodeIds() : cluster.seedIds());
+        nodes.addAll(seeds.strangers());
+        return nodes;
     }
 
     /** The listener runs on the loop, whenever a node is new or has moved. */

@@ -16,7 +16,6 @@ import dev.tidepool.transport.Party;
 import dev.tidepool.transport.Renewal;
 import dev.tidepool.wire.Writable;
 import java.lang.System.Logger.Level;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -177,11 +176,7 @@ final class CredentialKeeper implements UnaryOperator<AccessFile> {
     }
 
     private List<Integer> someNodes() {
-        List<Integer> nodes = home.eventLoop()
-                .call(() -> new ArrayList<>(
-                        home.directory().loaded()
-                                ? home.directory().nodeIds()
-                                : home.cluster().seedIds()));
+        List<Integer> nodes = home.eventLoop().call(home::nodesToAsk);
         Collections.shuffle(nodes);
         return nodes.subList(0, Math.min(Seat.PER_CELL, nodes.size()));
     }

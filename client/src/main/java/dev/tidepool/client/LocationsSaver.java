@@ -73,10 +73,18 @@ final class LocationsSaver {
         }
     }
 
+    private boolean isSaved(byte[] bytes) {
+        try {
+            return Arrays.equals(bytes, Files.readAllBytes(file));
+        } catch (IOException missingOrUnreadable) {
+            return false;
+        }
+    }
+
     private synchronized void saveIfDifferent(Supplier<byte[]> now) {
         try {
             byte[] bytes = now.get();
-            if (!Files.exists(file) || !Arrays.equals(bytes, Files.readAllBytes(file))) {
+            if (!isSaved(bytes)) {
                 PrivateFile.replace(file, bytes);
             }
             failing = false;

@@ -4,7 +4,6 @@ import dev.tidepool.cell.Location;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.driver.Route;
 import dev.tidepool.transport.AccessFile;
-import dev.tidepool.transport.AddressTrial;
 import dev.tidepool.transport.ClusterFile.Seed;
 import dev.tidepool.wire.MalformedException;
 import dev.tidepool.wire.WireReader;
@@ -50,14 +49,7 @@ record SavedLocations(List<Seed> nodes, List<Route> routes, Map<String, String> 
         cluster.seeds().forEach(seed -> byName.put(seed.name(), seed));
         nodes.forEach(node -> byName.put(node.name(), node));
         ClientLoop home = ClientLoop.open(cluster.withSeeds(List.copyOf(byName.values())), bind, lastFound);
-        home.run(() -> cluster.seeds()
-                .forEach(seed -> new AddressTrial(
-                                home.rpc(),
-                                home.transport().addresses(),
-                                seed.id(),
-                                () -> home.directory().node(seed.id()) != null
-                                        || home.directory().loaded())
-                        .start(byName.getOrDefault(seed.name(), seed).address(), seed.address())));
+        home.takeSeeds(cluster);
         return home;
     }
 

@@ -10,6 +10,7 @@ import dev.tidepool.driver.Route;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.topology.Names;
+import dev.tidepool.transport.AccessFile;
 import dev.tidepool.transport.CredentialFile;
 import dev.tidepool.transport.KeyWatcher;
 import dev.tidepool.transport.Party;
@@ -35,6 +36,8 @@ import org.jspecify.annotations.Nullable;
 public final class TidepoolClient implements Operations<CompletableFuture<Reply>>, AutoCloseable {
     /** A bulk creation reports after each this many volumes, and at its end. */
     private static final int PROGRESS_STEP = 1_000;
+
+    private static final long HEAP_FOR_STATES = Runtime.getRuntime().maxMemory() / 10;
 
     final ClientLoop home;
     private final boolean ownsHome;
@@ -68,6 +71,7 @@ public final class TidepoolClient implements Operations<CompletableFuture<Reply>
             rpc.refusals().shareWith(home.rpc().refusals());
         }
         volumes = new Volumes(rpc, Contacts.of(home.directory(), options.site));
+        volumes.driver().keepStatesWithin(HEAP_FOR_STATES);
         volumes.onFailover(new WaitReporter(rpc, home.directory()::nodeIds));
         volumes.holdLazily(options.preloaded);
         pending = new Pending(home);
@@ -80,16 +84,7 @@ public final class TidepoolClient implements Operations<CompletableFuture<Reply>
                         home.eventLoop(),
                         this::encodeLocations,
                         () -> home.transport().traffic().get(Traffic.Count.RECEIVED));
-        keys = clusterFile == null
-                ? null
-                : new KeyWatcher(
-                        clusterFile,
-                        home.cluster(),
-                        home.transport(),
-                        news -> ClientLog.log(Level.INFO, news),
-                        home.cluster() instanceof CredentialFile own
-                                ? new CredentialKeeper(home, rpc.refusals(), own, options.keptCredential)
-                                : UnaryOperator.identity());
+        keys = clusterFile == null ? null : follow(clusterFile, options.keptCredential);
         if (saver != null) {
             home.onNewAddress(saver::changed);
         }
@@ -239,6 +234,20 @@ public final class TidepoolClient implements Operations<CompletableFuture<Reply>
             throw new IllegalArgumentException(what + " is null");
         }
         return argument;
+    }
+
+    private KeyWatcher follow(Path file, @Nullable KeptCredential kept) {
+        UnaryOperator<AccessFile> choice = home.cluster() instanceof CredentialFile own
+                ? new CredentialKeeper(home, rpc.refusals(), own, kept)
+                : UnaryOperator.identity();
+        return new KeyWatcher(
+                file, home.cluster(), home.transport(), news -> ClientLog.log(Level.INFO, news), latest -> {
+                    // Until the file has been read, the seeds are all saved nodes.
+                    if (!latest.equals(home.cluster())) {
+                        home.takeSeeds(latest);
+                    }
+                    return choice.apply(latest);
+                });
     }
 
     private void locationsChanged() {

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A client's list of the nodes, kept fresh in the background so that no failover waits for an address. */
@@ -46,6 +47,11 @@ public final class NodeDirectory {
             waiting.add(onLoaded);
             refresh();
         }
+    }
+
+    /** For when the seeds and all known nodes are gone. */
+    public void alsoAsk(Supplier<List<Integer>> nodes) {
+        reader.alsoAsk(nodes);
     }
 
     public void followRemovals(IntConsumer follower) {

@@ -144,6 +144,14 @@ public final class Volumes {
         resolver.adopt(name, location);
     }
 
+    /** Asks the catalog whether the cell of a cached route has moved. Requests under way follow it. */
+    public void relocate(String name) {
+        Route route = routes.get(name);
+        if (route != null) {
+            resolver.locate(route, Priority.CLIENT);
+        }
+    }
+
     /** Says that this party holds a copy of the volume, whose route is then never evicted. It asks nobody. */
     public void hold(String name) {
         routes.hold(Names.check("volume", name));

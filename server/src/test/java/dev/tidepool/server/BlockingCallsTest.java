@@ -87,6 +87,7 @@ class BlockingCallsTest {
                         "IdentityFile",
                         "KeptCredential",
                         "KeyWatcher",
+                        "ListingMark",
                         "LocationsSaver",
                         "SegmentList",
                         "SetAside",

@@ -9,7 +9,6 @@ import dev.tidepool.server.agent.Agent;
 import dev.tidepool.server.log.LogQueue;
 import dev.tidepool.transport.AddressBook;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -60,7 +59,7 @@ public final class AgentCommand implements Callable<Integer> {
             names = "--bind",
             paramLabel = "HOST",
             description = "The local address from which it talks to the nodes. Default: any.")
-    private @Nullable InetAddress bind;
+    private @Nullable String bind;
 
     @Option(
             names = "--metrics-bind",
@@ -122,7 +121,7 @@ public final class AgentCommand implements Callable<Integer> {
         }
         try {
             ClientBuilder options = TidepoolClient.builder()
-                    .bind(new InetSocketAddress(bind, 0))
+                    .bind(bind == null ? new InetSocketAddress(0) : new InetSocketAddress(bind, 0))
                     .rehearse(false);
             if (place != null) {
                 options.site(place.zone, place.rack);

@@ -103,7 +103,7 @@ public final class Agent implements AutoCloseable {
     }
 
     @Override
-    public void close() {
+    public synchronized void close() {
         HttpServer port = metricsPort;
         if (port != null) {
             port.close();
@@ -118,9 +118,23 @@ public final class Agent implements AutoCloseable {
         }
     }
 
+    /** Every node searches its rows for a listing, which is too much to ask at each start of each agent. */
+    private void listIfDue(ListingMark mark, ClientBackend backend) {
+        if (mark.isDue(home.eventLoop().call(backend::heldVolumes) == 0)) {
+            var unused = home.eventLoop().call(backend::holdAll).thenRunAsync(() -> setUnlessClosed(mark));
+        }
+    }
+
+    private synchronized void setUnlessClosed(ListingMark mark) {
+        if (!home.eventLoop().isClosed()) {
+            mark.set();
+        }
+    }
+
     private void serve(Config config, Caller caller) throws IOException {
         var routes = new Routes();
         ClientBackend backend = home.eventLoop().call(() -> new ClientBackend(config.server(), client));
+        listIfDue(new ListingMark(config.dataDir().resolve("listed"), client), backend);
         AgentMonitor monitor = home.eventLoop()
                 .call(() -> new AgentMonitor(
                         config.server(), socket, backend, ClientInternals.of(client), routes.metrics()));

@@ -97,9 +97,15 @@ final class AgentSocket implements AutoCloseable {
     private void publish(Doorman doorman, Routes routes) throws IOException {
         Path staging = Path.of(path + ".new");
         Path bound = staging.resolve("s");
+        Path room = staging.resolve("room");
+        if (!Files.isDirectory(staging, LinkOption.NOFOLLOW_LINKS)) {
+            Files.deleteIfExists(staging);
+            PrivateFolder.create(staging);
+        }
+        PrivateFolder.requireOwn(staging);
+        Files.setPosixFilePermissions(staging, PosixFilePermissions.fromString("rwx------"));
         Files.deleteIfExists(bound);
-        Files.deleteIfExists(staging);
-        PrivateFolder.create(staging);
+        Files.deleteIfExists(room);
         try {
             fileKey = null;
             if (server == null) {
@@ -116,7 +122,16 @@ final class AgentSocket implements AutoCloseable {
             Files.move(bound, path, StandardCopyOption.ATOMIC_MOVE);
         } finally {
             Files.deleteIfExists(bound);
-            Files.delete(staging);
+            reserve(room);
+        }
+    }
+
+    /** The folder stays, with an inode for the next socket, as the disk may be full by then. */
+    private static void reserve(Path room) {
+        try {
+            Files.createFile(room);
+        } catch (IOException e) {
+            LOG.warn("The next start may find no room for its socket: {}", e.toString());
         }
     }
 

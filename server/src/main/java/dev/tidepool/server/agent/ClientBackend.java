@@ -19,6 +19,7 @@ import dev.tidepool.transport.EventLoop;
 import dev.tidepool.volumes.Volumes;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,7 @@ final class ClientBackend implements Backend {
     private final ClientInternals internals;
     private final ClusterClock clock;
     private final Set<String> held = new HashSet<>();
+    private final CompletableFuture<Void> allFound = new CompletableFuture<>();
 
     ClientBackend(String server, TidepoolClient client) {
         this.server = server;
@@ -45,10 +47,12 @@ final class ClientBackend implements Backend {
         clock = new ClusterClock(
                 rpc(), () -> directory.loaded() ? directory.nodeIds() : seeds, NodeProcess::wallClockUs, CLOCK_POLL_NS);
         volumes().export().forEach(route -> held.add(route.name()));
-        // Every node searches its rows for a listing, which is too much to ask at each start of each agent.
-        if (held.isEmpty()) {
-            directory.start(() -> holdListed(newInventory(), VolumeQuery.ALL.onServer(server)));
-        }
+    }
+
+    /** Holds each volume that names the server. Completes on the loop, if it has found all their locations. */
+    CompletableFuture<Void> holdAll() {
+        internals.loop().directory().start(() -> holdListed(newInventory(), VolumeQuery.ALL.onServer(server)));
+        return allFound;
     }
 
     @Override
@@ -107,8 +111,18 @@ final class ClientBackend implements Backend {
                 rpc().scheduler().after(LIST_AGAIN_NS, () -> holdListed(inventory, query));
             } else if (next != null) {
                 holdListed(inventory, query.startingAfter(next));
+            } else {
+                awaitLocations(Scheduler.SECOND);
             }
         });
+    }
+
+    private void awaitLocations(long pauseNs) {
+        if (held.stream().allMatch(volume -> volumes().route(volume) != null)) {
+            allFound.complete(null);
+        } else {
+            rpc().scheduler().after(pauseNs, () -> awaitLocations(Math.min(2 * pauseNs, LIST_AGAIN_NS)));
+        }
     }
 
     private void hold(String volume) {

@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 final class Readiness {
     private static final long PATIENCE_NS = Scheduler.SECOND;
 
+    /** A promote would look for a silent cell in the catalog. A read does so only when its patience is over. */
+    private static final long DOUBT_NS = PATIENCE_NS / 4;
+
     /** All who ask within this long of a finding get the same one. */
     private static final long SHARED_NS = Scheduler.SECOND;
 
@@ -85,7 +88,12 @@ final class Readiness {
             probes.adopt(name, route.location());
         }
         String asked = name;
+        Scheduler.Timer doubt = rpc.scheduler().after(DOUBT_NS, () -> {
+            probes.relocate(asked);
+            held.relocate(asked);
+        });
         probes.submit(asked, Request.of(Transaction.READ, PATIENCE_NS), outcome -> {
+            doubt.cancel();
             Optional<Outcome.Reason> found = obstacleIn(outcome);
             if (found.equals(Optional.of(Outcome.Reason.NO_MAJORITY)) && triesLeft > 1) {
                 read(triesLeft - 1);

@@ -30,6 +30,9 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @SuppressWarnings("try")
 class AgentCredentialTest extends AgentRig {
@@ -195,6 +198,19 @@ class AgentCredentialTest extends AgentRig {
             cluster.stop(cluster.nodes.get(6));
             Thread.sleep((2 * KeyWatcher.EVERY_SECONDS + 1) * 1_000L);
             assertThat(kept().keyId()).isEqualTo(2);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"n0", "replaced"})
+    @Timeout(60)
+    void followsTheSeedsOfANewCredentialWhenItsOwnAreGone(String oldSeed) throws Exception {
+        var gone = new ClusterFile.Seed(oldSeed, cluster.nodes.get(0).address().replace(":7400", ":7401"));
+        CredentialFile.of(cluster.cluster.withSeeds(List.of(gone)), issue(Role.SERVER, "west", HOUR.negated()))
+                .write(folder.resolve("given"));
+        try (var agent = startWithCredential()) {
+            give(issue(Role.SERVER, "west", YEAR));
+            await(() -> promote().contains("\"ok\""));
         }
     }
 

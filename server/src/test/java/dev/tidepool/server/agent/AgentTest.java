@@ -1,10 +1,16 @@
 package dev.tidepool.server.agent;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import dev.tidepool.cell.Location;
+import dev.tidepool.client.ClientBuilder;
+import dev.tidepool.client.ClientInternals;
+import dev.tidepool.client.TidepoolClient;
 import dev.tidepool.creation.NewVolume;
+import dev.tidepool.driver.Route;
 import java.io.IOException;
 import java.net.StandardProtocolFamily;
 import java.net.UnixDomainSocketAddress;
@@ -12,8 +18,13 @@ import java.nio.channels.Channels;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.HashMap;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -86,6 +97,90 @@ class AgentTest extends AgentRig {
             assertThat(get("/metrics"))
                     .contains("tidepool_agent_ready 1", "{code=\"ok\",operation=\"read\",protocol=\"http\"} 1");
         }
+    }
+
+    @Test
+    @Timeout(60)
+    void withOnlySomeSavedItListsTheRestOnce() throws Exception {
+        operator.create(new NewVolume("saved", "east", "west")).join();
+        operator.create(new NewVolume("missed", "east", "west")).join();
+        try (var earlier = savingLocations().open(cluster.file)) {
+            earlier.hold("saved").join();
+        }
+        Path mark = folder.resolve("data/listed");
+        try (var agent = start(null)) {
+            await(() -> get("/healthz").contains("\"held_volumes\":2"));
+            await(() -> Files.exists(mark));
+            assertThat(folder.resolve("data/locations")).binaryContent().containsSequence("missed".getBytes(UTF_8));
+        }
+        assertThat(new ListingMark(mark, operator).isDue(false)).isFalse();
+
+        Files.delete(folder.resolve("data/locations"));
+        cluster.nodes.forEach(cluster::stop);
+        start(null).close();
+        assertThat(mark).doesNotExist();
+    }
+
+    @Test
+    @Timeout(60)
+    void replacesLocationsThatItCannotRead() throws Exception {
+        Path file = Files.createDirectory(folder.resolve("data")).resolve("locations");
+        Files.createSymbolicLink(file, folder); // No mode keeps root from reading.
+        try (var agent = start(null)) {
+            await(() -> {
+                get("/readyz");
+                return Files.exists(folder.resolve("data/listed"));
+            });
+            Files.move(Files.createSymbolicLink(folder.resolve("link"), folder), file, StandardCopyOption.ATOMIC_MOVE);
+            await(() -> {
+                get("/readyz");
+                return Files.isRegularFile(file);
+            });
+        }
+    }
+
+    @Test
+    @Timeout(60)
+    void isReadyThoughAllSavedLocationsAreStale() throws Exception {
+        var stale = new HashMap<String, Route>();
+        for (int i = 0; i < 10; i++) {
+            Route made = requireNonNull(operator.create(new NewVolume("v" + i, "east", "west"))
+                    .join()
+                    .route());
+            var gone = new Location(made.cell(), -1, List.of(1, 2, 3, 4, 5, 6, 7));
+            stale.put(made.name(), new Route(made.name(), gone, made.record()));
+        }
+        try (var client = TidepoolClient.builder().rehearse(false).open(cluster.file)) {
+            var internals = ClientInternals.of(client);
+            var loop = internals.loop().eventLoop();
+            loop.execute(() -> stale.values().forEach(internals.volumes()::hold));
+            Readiness readiness = loop.call(() -> new Readiness("west", internals));
+            await(() -> {
+                var ready = new CompletableFuture<Boolean>();
+                loop.execute(() -> readiness.check(obstacle -> ready.complete(obstacle.isEmpty())));
+                return ready.get();
+            });
+        }
+    }
+
+    @Test
+    void leavesRoomForItsNextSocketWhereNoOtherUserCanReach() throws IOException {
+        Path staging = folder.resolve("agent.sock.new");
+        start(null).close();
+        assertThat(staging.resolve("room")).isEmptyFile();
+
+        Files.setPosixFilePermissions(staging, PosixFilePermissions.fromString("rwxrwxrwx"));
+        try (var agent = start(null)) {
+            assertThat(get("/healthz")).contains(" 200 ");
+            assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(staging)))
+                    .isEqualTo("rwx------");
+        }
+    }
+
+    private ClientBuilder savingLocations() throws IOException {
+        return TidepoolClient.builder()
+                .rehearse(false)
+                .locationsFile(Files.createDirectory(folder.resolve("data")).resolve("locations"));
     }
 
     @Test

@@ -73,9 +73,7 @@ final class FirstAnswer {
     }
 
     private boolean isUnfenced(Outcome outcome) {
-        return request.server() != null
-                && outcome instanceof Outcome.NotApplied
-                && outcome.reason() == Outcome.Reason.GONE;
+        return request.server() != null && KeyedRequests.isNoSuchVolume(outcome);
     }
 
     private void agree(Outcome outcome) {
@@ -193,7 +191,12 @@ final class FirstAnswer {
         }
         VolumeRecord record = answered.result().record();
         int epochsHeld = record.primary().equals(server) ? 2 : record.hasCopyOn(server) ? 1 : 0;
-        return request.action().lastEpoch() <= record.epoch() - epochsHeld;
+        long epoch = request.action().lastEpoch();
+        // Once its receipt is dropped, an early promote would be refused as a loser.
+        return epoch <= record.epoch() - epochsHeld
+                || (request.action() instanceof Action.Promote
+                        && epoch > record.epoch()
+                        && epoch < answered.state().record().epoch());
     }
 
     /** Whether this refuses the end of an epoch that was still to come, or for a server's sake, and it has not ended. */

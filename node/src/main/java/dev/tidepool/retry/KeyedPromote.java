@@ -1,12 +1,15 @@
 package dev.tidepool.retry;
 
 import dev.tidepool.cell.Action;
+import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Result;
 import dev.tidepool.cell.Verdict;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.driver.Effort;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
+import dev.tidepool.driver.ServerRefusal;
 import dev.tidepool.rpc.Rpc;
 import java.util.Objects;
 import java.util.function.BiConsumer;
@@ -73,8 +76,38 @@ public final class KeyedPromote {
         if (mark == null || mark.refused()) {
             done.accept(mark == null ? NO_MAJORITY : forgotten);
         } else {
-            submit.accept(request.withKey(null).within(leftNs()), again -> done.accept(ofAllTries(again, forgotten)));
+            submit.accept(request.withKey(null).within(leftNs()), again -> {
+                Outcome outcome = ofAllTries(again, forgotten);
+                // A server's earlier refusal is in its note.
+                if (request.server() == null
+                        && outcome instanceof Outcome.Answered lost
+                        && lost.result().verdict() != Verdict.OK) {
+                    new ReceiptInquiry(
+                                    report -> refuseBy(report, lost, done),
+                                    heardAny -> done.accept(heardAny ? forgotten : NO_MAJORITY))
+                            .start(rpc, lost.state(), request.within(Math.max(0, leftNs())));
+                } else {
+                    done.accept(outcome);
+                }
+            });
         }
+    }
+
+    /** Gives the refusal that an earlier try had, or this one if there was none. False if the report does not tell. */
+    private boolean refuseBy(ReceiptReport report, Outcome.Answered lost, Consumer<Outcome> done) {
+        CellState state = report.openStateOf(lost.state().cell());
+        if (state == null) {
+            return false;
+        }
+        Result receipt = report.result();
+        boolean absent = Objects.requireNonNull(request.key()).stamp() > report.horizon()
+                && lost.state().lacksOnlyReceiptsOf(state);
+        Result first =
+                receipt != null ? ServerRefusal.read(promote, receipt, state, null) : absent ? lost.result() : null;
+        if (first != null) {
+            done.accept(new Outcome.Answered(first, lost.state(), lost.effort()));
+        }
+        return first != null;
     }
 
     private long leftNs() {
@@ -111,7 +144,6 @@ public final class KeyedPromote {
             boolean lost = isLost(promote, answered.result().record());
             return answered.result().verdict() == Verdict.OK || lost ? outcome : forgotten;
         }
-        boolean gone = outcome instanceof Outcome.NotApplied && outcome.reason() == Outcome.Reason.GONE;
-        return gone ? forgotten : NO_MAJORITY;
+        return KeyedRequests.isNoSuchVolume(outcome) ? forgotten : NO_MAJORITY;
     }
 }

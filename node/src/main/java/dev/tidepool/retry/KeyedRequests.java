@@ -5,14 +5,17 @@ import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.Verdict;
 import dev.tidepool.clock.ClusterClock;
 import dev.tidepool.creation.Creation;
+import dev.tidepool.creation.Creator;
 import dev.tidepool.creation.NewVolume;
+import dev.tidepool.driver.Effort;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
-import dev.tidepool.topology.Names;
 import dev.tidepool.volumes.Volumes;
+import dev.tidepool.wire.Bytes;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +25,10 @@ import org.jspecify.annotations.Nullable;
  * too: by a receipt in the volume's cell, or by the horizon of a name that has no cell. See journal/keyed-refusals.md.
  */
 public final class KeyedRequests {
+    /** It reads a key, so that its receipt differs from that of `exists`. */
+    private static final Transaction BAD_INPUT = new Transaction(
+            Transaction.REFUSAL.conditions(), List.of(Bytes.utf8("bad input")), Transaction.REFUSAL.writes());
+
     private final Means means;
 
     /** What a party has for this. */
@@ -60,12 +67,17 @@ public final class KeyedRequests {
     private void promoteOnce(String name, Request request, Consumer<Outcome> done) {
         Request.Key key = Objects.requireNonNull(request.key());
         ClusterClock clock = means.clock();
+        long deadlineNs = nowNs() + request.timeoutNs();
+        Runnable again = () ->
+                promoteOnce(name, request.within(deadlineNs - nowNs()), outcome -> done.accept(unhinted(outcome)));
         new KeyedPromote(
                         means.rpc(),
                         (next, then) -> means.submit(name, next, then),
                         () -> means.volumes().route(name),
                         request)
-                .start(isDue(key) ? key.stamp() : clock.isKnown() ? clock.nowUs() : 1, done);
+                .start(
+                        isDue(key) ? key.stamp() : clock.isKnown() ? clock.nowUs() : 1,
+                        outcome -> fenceIfDenied(name, request, deadlineNs, outcome, again, done));
     }
 
     private void writeOrFence(String name, Request request, Consumer<Outcome> done) {
@@ -73,17 +85,25 @@ public final class KeyedRequests {
         Runnable again = () ->
                 writeOrFence(name, request.within(deadlineNs - nowNs()), outcome -> done.accept(unhinted(outcome)));
         submit(name, request, outcome -> {
-            if (outcome.reason() != Outcome.Reason.GONE) {
-                done.accept(outcome);
-            } else if (outcome instanceof Outcome.Unknown) {
+            if (outcome instanceof Outcome.Unknown && outcome.reason() == Outcome.Reason.GONE) {
                 new NameFence(means, name, request, deadlineNs, again, done).start();
-            } else if (NameFence.isOpenTo(means, request)) {
-                // No later volume could apply it. The fence only keeps one from giving a retry another answer.
-                new NameFence(means, name, request, deadlineNs, again, fenced -> done.accept(outcome)).start();
             } else {
-                done.accept(outcome);
+                fenceIfDenied(name, request, deadlineNs, outcome, again, done);
             }
         });
+    }
+
+    private void fenceIfDenied(
+            String name, Request request, long deadlineNs, Outcome outcome, Runnable ifTaken, Consumer<Outcome> done) {
+        if (isNoSuchVolume(outcome) && NameFence.isOpenTo(means, request)) {
+            new NameFence(means, name, request, deadlineNs, ifTaken, done).startForHarmless();
+        } else {
+            done.accept(outcome);
+        }
+    }
+
+    static boolean isNoSuchVolume(Outcome outcome) {
+        return outcome instanceof Outcome.NotApplied && outcome.reason() == Outcome.Reason.GONE;
     }
 
     /**
@@ -93,23 +113,35 @@ public final class KeyedRequests {
     public void create(NewVolume volume, Request.Key key, long timeoutNs, Consumer<Creation> done) {
         long deadlineNs = nowNs() + timeoutNs;
         means.create(volume, key, timeoutNs, creation -> {
-            boolean mayExist = creation.status() == Creation.Status.BAD_INPUT && isName(volume.name());
+            boolean mayExist = creation.status() == Creation.Status.BAD_INPUT && Creator.isWellFormed(volume);
             if (creation.status() != Creation.Status.EXISTS && !mayExist) {
                 done.accept(creation);
                 return;
             }
-            var refusal = new Request(Transaction.REFUSAL, Priority.CLIENT, Math.max(0, deadlineNs - nowNs()), key);
-            submit(volume.name(), refusal, outcome -> done.accept(byReceipt(creation, outcome)));
+            var refusal = new Request(mayExist ? BAD_INPUT : Transaction.REFUSAL, Priority.CLIENT, timeoutNs, key);
+            refuse(volume.name(), refusal, deadlineNs, outcome -> done.accept(byReceipt(creation, outcome)));
         });
     }
 
-    private static boolean isName(String name) {
-        try {
-            Names.check("volume", name);
-            return true;
-        } catch (IllegalArgumentException e) {
-            return false;
-        }
+    /** The server may yet be added or unbarred, so where no cell takes the receipt of bad input, the catalog must. */
+    private void refuse(String name, Request refusal, long deadlineNs, Consumer<Outcome> done) {
+        submit(name, refusal.within(Math.max(0, deadlineNs - nowNs())), outcome -> {
+            if (outcome.reason() != Outcome.Reason.GONE || !refusal.action().equals(BAD_INPUT)) {
+                done.accept(outcome);
+                return;
+            }
+            Runnable again = () -> refuse(name, refusal, deadlineNs, done);
+            Runnable fail = () -> done.accept(new Outcome.Unknown(Outcome.Reason.NO_MAJORITY, Effort.NONE));
+            String ofKey = Creator.refusalName(Objects.requireNonNull(refusal.key()));
+            Consumer<Outcome> fenceName = recorded -> {
+                if (isNoSuchVolume(recorded)) {
+                    new NameFence(means, name, refusal, deadlineNs, again, done).startAnew();
+                } else {
+                    fail.run();
+                }
+            };
+            new NameFence(means, ofKey, refusal, deadlineNs, fail, fenceName).start();
+        });
     }
 
     private static Creation byReceipt(Creation notMade, Outcome outcome) {
@@ -117,12 +149,17 @@ public final class KeyedRequests {
             CellState state = answered.state();
             var route =
                     new Route(state.name(), state.location(), answered.result().record());
-            return answered.result().verdict() == Verdict.OK
-                    ? new Creation(Creation.Status.CREATED, route, "")
-                    : notMade;
+            if (answered.result().verdict() == Verdict.OK) {
+                return new Creation(Creation.Status.CREATED, route, "");
+            }
+            boolean isBad = notMade.status() == Creation.Status.BAD_INPUT;
+            if (answered.result().values().isEmpty()) {
+                return isBad ? new Creation(Creation.Status.EXISTS, route, "") : notMade;
+            }
+            return isBad ? notMade : Creation.FORGOTTEN;
         }
         if (notMade.status() == Creation.Status.BAD_INPUT && outcome.reason() == Outcome.Reason.GONE) {
-            return notMade;
+            return isNoSuchVolume(outcome) ? notMade : Creation.FORGOTTEN;
         }
         if (outcome instanceof Outcome.Unknown unknown && unknown.reason() == Outcome.Reason.FORGOTTEN) {
             return Creation.FORGOTTEN;

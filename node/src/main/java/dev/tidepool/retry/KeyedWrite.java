@@ -7,10 +7,7 @@ import dev.tidepool.cell.Verdict;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.ServerRefusal;
-import dev.tidepool.env.Scheduler;
-import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
-import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -23,7 +20,6 @@ public final class KeyedWrite {
     public static final long MAX_AHEAD_US = 2_000_000;
 
     private static final long NS_PER_US = 1_000;
-    private static final long PATIENCE_NS = Scheduler.SECOND;
 
     private final Rpc rpc;
     private final Consumer<LongConsumer> askTimeUs;
@@ -124,9 +120,6 @@ public final class KeyedWrite {
     private final class Inquiry {
         private final CellState known;
         private final Outcome.Unknown forgotten;
-        private int awaited;
-        private boolean heardAny;
-        private boolean ended;
 
         Inquiry(CellState known, Outcome.Unknown forgotten) {
             this.known = known;
@@ -134,27 +127,11 @@ public final class KeyedWrite {
         }
 
         void start() {
-            List<Integer> members = known.membership().nodes();
-            awaited = members.size();
-            var question = new ReceiptReport.Question(known.cell(), key.id());
-            for (int node : members) {
-                long patienceNs = Math.min(leftNs(), PATIENCE_NS);
-                Priority priority = request.priority();
-                Runnable ofOlderRelease =
-                        () -> rpc.ask(List.of(node), ReceiptReport.METHOD, priority, question, patienceNs, this::heard);
-                rpc.askOrElse(node, ReceiptReport.DATED, priority, question, patienceNs, this::heard, ofOlderRelease);
-            }
+            new ReceiptInquiry(this::actOn, this::noneTold)
+                    .start(rpc, known, request.within(leftNs()).withKey(key));
         }
 
-        private void heard(@Nullable ReceiptReport report) {
-            if (ended) {
-                return;
-            }
-            heardAny |= report != null;
-            ended = report != null && actOn(report);
-            if (ended || --awaited > 0) {
-                return;
-            }
+        private void noneTold(boolean heardAny) {
             if (!heardAny) {
                 done.accept(new Outcome.Unknown(Outcome.Reason.NO_MAJORITY, forgotten.effort()));
             } else if (!spoiled && wouldEndEpochOf(known)) {
@@ -165,11 +142,9 @@ public final class KeyedWrite {
         }
 
         private boolean actOn(ReceiptReport report) {
-            CellState state = report.state();
+            CellState state = report.openStateOf(known.cell());
             Result result = report.result();
-            if (state == null
-                    || state.cell() != known.cell()
-                    || state.membership().isSealed()) {
+            if (state == null) {
                 return false;
             }
             if (result != null) {

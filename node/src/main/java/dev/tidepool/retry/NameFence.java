@@ -35,6 +35,14 @@ final class NameFence {
     /** Then a fence that fails, as a credential's always does, still leaves the caller knowing why. */
     private boolean seenFree;
 
+    /** No volume of the name has applied the key, or ever could. */
+    private boolean harmless;
+
+    /** The horizon must pass the first that is seen, even if that covers the key. */
+    private boolean mustRise;
+
+    private long leastHorizon;
+
     NameFence(
             KeyedRequests.Means means,
             String name,
@@ -46,6 +54,7 @@ final class NameFence {
         this.name = name;
         this.request = request;
         this.stamp = Objects.requireNonNull(request.key()).stamp();
+        this.leastHorizon = stamp;
         this.deadlineNs = deadlineNs;
         this.ifTaken = ifTaken;
         this.done = done;
@@ -54,6 +63,18 @@ final class NameFence {
     /** With a fence, one storage server could fill the catalog, or keep all others from using a name. */
     static boolean isOpenTo(KeyedRequests.Means means, Request request) {
         return means.rpc().claims() == null && request.server() == null;
+    }
+
+    /** For a write that has had its 404. The fence only keeps a later volume from giving a retry another answer. */
+    void startForHarmless() {
+        harmless = true;
+        start();
+    }
+
+    /** Also defeats the claim of every creation that is under way. */
+    void startAnew() {
+        mustRise = true;
+        start();
     }
 
     void start() {
@@ -68,13 +89,16 @@ final class NameFence {
             return;
         }
         CatalogEntry entry = entries.first();
+        if (mustRise && !seenFree) {
+            leastHorizon = Math.max(stamp, entry.horizon() + 1);
+        }
         if (entries.full()) {
             done.accept(new Outcome.Unknown(Outcome.Reason.GONE, reply.effort()));
         } else if (entry.location() != null) {
             ifTaken.run();
-        } else if (entry.cell() != clearedCell && entry.mayHaveApplied(stamp)) {
+        } else if (!harmless && entry.cell() != clearedCell && entry.mayHaveApplied(stamp)) {
             done.accept(new Outcome.Unknown(Outcome.Reason.GONE, reply.effort()));
-        } else if (entry.horizon() >= stamp) {
+        } else if (entry.horizon() >= leastHorizon) {
             done.accept(new Outcome.NotApplied(Outcome.Reason.GONE, 0, reply.effort()));
         } else if (!isOpenTo(means, request)) {
             done.accept(new Outcome.Unknown(Outcome.Reason.GONE, reply.effort()));

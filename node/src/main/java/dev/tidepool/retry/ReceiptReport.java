@@ -47,6 +47,12 @@ record ReceiptReport(
         }
     }
 
+    /** Null unless it is that cell's, and shows all that was decided. */
+    @Nullable
+    CellState openStateOf(long cell) {
+        return state == null || state.cell() != cell || state.membership().isSealed() ? null : state;
+    }
+
     /** Those releases go by a key's age even for a put, which can then be applied twice. With 0 they never do. */
     ReceiptReport undated() {
         return new ReceiptReport(state, result, horizon, 0, horizon);

@@ -110,6 +110,136 @@ class KeyedRequestsTest {
     }
 
     @Test
+    void norIsItBadInputOnceItsVolumeIsDeleted() {
+        Request.Key key = newKey();
+        assertThat(create("made", "s2", key)).isEqualTo(Creation.Status.CREATED);
+        write("made", withKey(new Action.Delete()));
+        pool.change(new RosterChange().barServer("s2", true));
+        assertThat(create("made", "s2", key)).isEqualTo(Creation.Status.UNKNOWN);
+        assertThat(create("made", "s0", key)).as("never valid").isEqualTo(Creation.Status.BAD_INPUT);
+    }
+
+    @Test
+    void existsHoldsThoughAServerIsBarredSince() {
+        Request.Key key = newKey();
+        assertThat(create("v0", "s2", key)).isEqualTo(Creation.Status.EXISTS);
+        pool.change(new RosterChange().barServer("s2", true));
+        assertThat(create("v0", "s2", key)).isEqualTo(Creation.Status.EXISTS);
+        Request.Key bad = newKey();
+        assertThat(create("v0", "s2", bad)).isEqualTo(Creation.Status.BAD_INPUT);
+        pool.change(new RosterChange().barServer("s2", false));
+        assertThat(create("v0", "s2", bad)).isEqualTo(Creation.Status.UNKNOWN);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"s2", "new"})
+    void aCreationThatWasBadInputIsNotGrantedOnceItsServerIsAddedOrUnbarred(String server) {
+        pool.change(new RosterChange().barServer("s2", true));
+        Request.Key key = newKey();
+        assertThat(create("made", server, key)).isEqualTo(Creation.Status.BAD_INPUT);
+        assertThat(create("made", server, key)).isEqualTo(Creation.Status.BAD_INPUT);
+        pool.change(new RosterChange().barServer("s2", false).addServer("new", new Site("z0", "r3")));
+        assertThat(create("made", server, key)).isEqualTo(Creation.Status.UNKNOWN);
+        assertThat(create("made", server, newKey(-4_000_000)))
+                .as("another key, from a slow clock")
+                .isEqualTo(Creation.Status.CREATED);
+    }
+
+    @Test
+    void norIsATryThatWasUnderWay() {
+        var far = new KeyedRequests(farGateway());
+        for (int i = 0; i < 20; i++) {
+            Request.Key key = newKey();
+            var answers = new HashSet<Creation.Status>();
+            far.create(new NewVolume("made" + i, "s0", "s1"), key, 10 * SECOND, each -> answers.add(each.status()));
+            pool.clock.runFor(i * SECOND / 20);
+            // As if this node's roster lacked the server.
+            answers.add(create("made" + i, "new", key));
+            pool.clock.runFor(10 * SECOND);
+            answers.remove(Creation.Status.UNKNOWN);
+            assertThat(answers).hasSize(1);
+        }
+    }
+
+    private Gateway farGateway() {
+        pool.network.distance(pool.id(13), SECOND / 10);
+        return new Gateway(pool.at(pool.id(13)).node());
+    }
+
+    @Test
+    void aWriteWithNoTimeForItsFenceGetsNo404() {
+        write("v0", withKey(new Action.Delete()));
+        pool.clock.runFor(SECOND);
+        assertNoSuchVolume(write("v0", withKey(Transaction.put("s0", 1, KEY, KEY))));
+        pool.clock.runFor(SECOND / 50);
+        assertThat(write("v0", withKey(Transaction.put("s0", 1, KEY, KEY)).within(SECOND / 4)))
+                .isInstanceOf(Outcome.Unknown.class);
+    }
+
+    @Test
+    void noSuchVolumeHoldsForAnOperatorsPromote() {
+        write("v0", withKey(new Action.Delete()));
+        pool.clock.runFor(SECOND);
+        Request promote = withKey(new Action.Promote("s1", 1));
+        assertNoSuchVolume(promote(promote));
+        create("v0", "s1", null);
+        assertThat(promote(promote).reason()).isEqualTo(Outcome.Reason.FORGOTTEN);
+    }
+
+    @Test
+    void aRefusedPromoteKeepsItsRecordOnceItsReceiptIsDropped() {
+        Request refused = withKey(new Action.Promote("s3", 1));
+        Request loser = withKey(new Action.Promote("s0", 1));
+        Result first = result(promote(refused));
+        putMany(70, "s0", 1);
+        pool.answer(0, new Action.Promote("s1", 1));
+        assertThat(result(promote(refused))).isEqualTo(first);
+        assertThat(result(promote(loser)).record()).isEqualTo(new VolumeRecord(2, "s1", null));
+        restart(otherMembers());
+        Outcome late = promote(refused);
+        assertThat(late instanceof Outcome.Unknown || result(late).equals(first))
+                .isTrue();
+    }
+
+    @Test
+    void soDoesAServersThatCameEarly() {
+        Request early = withKey(new Action.Promote("s0", 2)).forServer("s0");
+        promote(early);
+        pool.answer(0, new Action.Attach("s0", 1, "s2"));
+        promote(withKey(new Action.Promote("s2", 2)));
+        Result first = result(promote(early));
+        putMany(70, "s2", 3);
+        assertThat(result(promote(early))).isEqualTo(first);
+    }
+
+    @Test
+    void andAnOperatorsFromAFastClock() {
+        Request refused = withKey(new Action.Promote("s3", 1)).withKey(newKey(30_000_000));
+        assertThat(result(promote(refused)).record()).isEqualTo(FIRST);
+        putMany(70, "s0", 1);
+        pool.answer(0, new Action.Promote("s1", 1));
+        expectNoLaterRecord("keyed-promote-retry-changes-answer", promote(refused));
+    }
+
+    @Test
+    void aServers404HoldsThoughACreationWasUnderWay() {
+        write("v0", withKey(new Action.Delete()));
+        pool.clock.runFor(SECOND);
+        farGateway().create(new NewVolume("v0", "s0", "s1"), null, 10 * SECOND, creation -> {});
+        Request lastDenied = null;
+        for (int i = 0; i < 200; i++) {
+            Request put = putOf("s0", 1, 0);
+            lastDenied = write("v0", put) instanceof Outcome.NotApplied ? put : lastDenied;
+            pool.clock.runFor(SECOND / 100);
+        }
+        Outcome retry = write("v0", lastDenied);
+        KnownBug.expect(
+                "keyed-promote-retry-changes-answer",
+                "verdict=REFUSED",
+                () -> assertThat(retry).isInstanceOf(Outcome.Unknown.class));
+    }
+
+    @Test
     void aServerWithNoCopyLeavesNoTraceInAVolumeOrInTheCatalog() {
         long cell = pool.routes.get(0).cell();
         Request stale = withKey(Transaction.put("s3", 1, KEY, KEY)).forServer("s3");

@@ -135,14 +135,8 @@ public final class Creator {
             return null;
         }
         try {
-            Names.check("volume", volume.name());
+            checkForm(volume);
             String secondary = volume.secondary();
-            if (volume.primary().equals(secondary)) {
-                throw new IllegalArgumentException("the primary and the secondary are both " + secondary);
-            }
-            if (volume.leastEpoch() < 1 || volume.leastEpoch() > MAX_FIRST_EPOCH) {
-                throw new IllegalArgumentException("the first epoch must be from 1 to " + MAX_FIRST_EPOCH);
-            }
             for (String server : volume.servers()) {
                 if (roster.barred(server)) {
                     throw new IllegalArgumentException("the storage server " + server + " is barred");
@@ -160,6 +154,35 @@ public final class Creator {
         } catch (IllegalArgumentException e) {
             done.accept(Creation.without(Status.BAD_INPUT, String.valueOf(e.getMessage())));
             return null;
+        }
+    }
+
+    /** Whether some roster would let a caller create it. */
+    public static boolean isWellFormed(NewVolume volume) {
+        try {
+            checkForm(volume);
+            volume.servers().forEach(server -> Names.check("server", server));
+            return true;
+        } catch (IllegalArgumentException e) {
+            return false;
+        }
+    }
+
+    /**
+     * A fence on this name records that the key's creation was refused. The volume's own fence cannot tell that, as any
+     * 404 raises it, and must not stop a creation from a slightly slow clock.
+     */
+    public static String refusalName(Request.Key key) {
+        return "refused-creation-" + Long.toHexString(key.id());
+    }
+
+    private static void checkForm(NewVolume volume) {
+        Names.check("volume", volume.name());
+        if (volume.primary().equals(volume.secondary())) {
+            throw new IllegalArgumentException("the primary and the secondary are both " + volume.primary());
+        }
+        if (volume.leastEpoch() < 1 || volume.leastEpoch() > MAX_FIRST_EPOCH) {
+            throw new IllegalArgumentException("the first epoch must be from 1 to " + MAX_FIRST_EPOCH);
         }
     }
 

@@ -36,6 +36,7 @@ final class ShardJob {
     private static final long FIRST_PAUSE_NS = 25 * Scheduler.MS;
     private static final long LONGEST_PAUSE_NS = 2 * Scheduler.SECOND;
 
+    private static final String NO_CATALOG = "the catalog did not answer";
     private static final String SHARD_FULL =
             "its catalog shard is full: the cluster was founded for fewer volumes than this";
 
@@ -139,7 +140,7 @@ final class ShardJob {
 
     private void build(@Nullable Entries entries) {
         if (entries == null) {
-            fail("the catalog did not answer");
+            fail(NO_CATALOG);
             return;
         }
         if (!shop.placer().canPlace()) {
@@ -174,7 +175,7 @@ final class ShardJob {
             return;
         }
         if (entry.cell() == order.clearedCell) {
-            makeCell(order, entry);
+            makeUnlessRefused(order, entry);
         } else if (order.key == null) {
             reuseUnlessLate(order, entry);
         } else if (entry.mayHaveApplied(order.key.stamp())) {
@@ -182,6 +183,28 @@ final class ShardJob {
         } else {
             makeCell(order, entry);
         }
+    }
+
+    /** A refusal is recorded before the name is fenced, so one that this misses defeats the claim. */
+    private void makeUnlessRefused(Order order, CatalogEntry entry) {
+        Request.Key key = order.key;
+        if (key == null || key.stamp() > entry.horizon()) {
+            makeCell(order, entry);
+            return;
+        }
+        building++;
+        List<String> names = List.of(Creator.refusalName(key));
+        shop.catalog().lookUp(names, true, shop.priority(), Math.max(1, timeoutNs.getAsLong()), reply -> {
+            Entries refusals = reply.answer();
+            if (refusals == null) {
+                order.done.accept(Creation.without(Status.FAILED, NO_CATALOG));
+            } else if (refusals.first().horizon() >= key.stamp()) {
+                order.done.accept(Creation.FORGOTTEN);
+            } else {
+                makeCell(order, entry);
+            }
+            built();
+        });
     }
 
     /** The claim holds only for this version of the entry, so no delay after this can revive a later volume. */

@@ -47,7 +47,8 @@ final class Desk {
             NewVolume volume, Request.@Nullable Key key, Requester requester, long timeoutNs, Consumer<Answer> done) {
         Consumer<Creation> answer = creation -> done.accept(Answer.of(
                 creation, creation.route() == null ? null : creation.route().record()));
-        if (key == null) {
+        // An agent refuses every try alike.
+        if (key == null || !backend.isGateway()) {
             backend.createFor(volume, requester, timeoutNs, answer);
             return;
         }

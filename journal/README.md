@@ -150,7 +150,7 @@ Each page says what was tried.
 | [stolen-credential-lives-on](bugs/stolen-credential-lives-on.md) | Expiry does not always end a stolen credential |
 | [unexplained-on-the-fleet](bugs/unexplained-on-the-fleet.md) | Three results on the fleet were never explained |
 
-### Fixed in part (36)
+### Fixed in part (37)
 
 Each page says what is left.
 
@@ -168,6 +168,7 @@ Each page says what is left.
 | [far-attach-forgotten-at-first-try](bugs/far-attach-forgotten-at-first-try.md) | A far caller's keyed attach ends as `forgotten` at its first try |
 | [full-member-stops-growth](bugs/full-member-stops-growth.md) | One full member stopped the growth of all its volumes |
 | [key-marks-run-out](bugs/key-marks-run-out.md) | The marks of a volume's keys could be lost |
+| [keyed-promote-retry-changes-answer](bugs/keyed-promote-retry-changes-answer.md) | The retry of a keyed promote got another denial |
 | [late-create-revives-volume](bugs/late-create-revives-volume.md) | A late `create` with no key brings a deleted volume back |
 | [leftover-cells-hide-volumes](bugs/leftover-cells-hide-volumes.md) | Cells of an interrupted creation hid volumes from `remove --lost` and `what-if` |
 | [live-housekeeping-makes-copies](bugs/live-housekeeping-makes-copies.md) | A backup of running nodes, and a power cut, made good disks copies |
@@ -193,7 +194,7 @@ Each page says what is left.
 | [up-starts-removed-nodes](bugs/up-starts-removed-nodes.md) | Removed nodes that started first granted promotes |
 | [watch-misses-deletion](bugs/watch-misses-deletion.md) | A watch followed the next volume of its name |
 
-### Fixed (211)
+### Fixed (213)
 
 | page | bug |
 | --- | --- |
@@ -269,7 +270,9 @@ Each page says what is left.
 | [hint-hides-moved-cell](bugs/hint-hides-moved-cell.md) | A former member with a failed disk hid a moved cell |
 | [hoarded-tickets-hold-off-writer](bugs/hoarded-tickets-hold-off-writer.md) | A reader that hoards tickets can hold off a writer |
 | [init-again-adds-removed-server](bugs/init-again-adds-removed-server.md) | A repeated `init` brought a removed server back |
+| [keyed-404-without-fence](bugs/keyed-404-without-fence.md) | An operator's keyed write got a 404 whose fence had failed |
 | [keyed-attach-404-not-binding](bugs/keyed-attach-404-not-binding.md) | A keyed attach's 404 did not bind its other tries |
+| [keyed-create-bad-input-changes-answer](bugs/keyed-create-bad-input-changes-answer.md) | A keyed creation's answer changed between bad input and a grant |
 | [keyed-create-fails-on-half-deleted](bugs/keyed-create-fails-on-half-deleted.md) | A keyed creation of a half-deleted name ended as unknown |
 | [keyed-promote-fast-clock](bugs/keyed-promote-fast-clock.md) | The retry of a granted promote was refused if its key was ahead |
 | [keyed-refusal-changes-reason](bugs/keyed-refusal-changes-reason.md) | A retry turned `barred` into `condition_failed` |

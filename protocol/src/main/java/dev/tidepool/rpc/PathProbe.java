@@ -66,6 +66,11 @@ public final class PathProbe {
         return Envelope.request(ECHO, Envelope.priorityOf(request), Envelope.unawaited(tag), Echo.EMPTY);
     }
 
+    /** The same, but it and its answer each fill a datagram. */
+    public static byte[] largeEchoAsUrgentAs(byte[] request, long tag) {
+        return Envelope.request(ECHO, Envelope.priorityOf(request), Envelope.unawaited(tag), LARGE);
+    }
+
     /** {@link #NO_TAG} unless the reply is to an echo that had one. */
     public static long tagOf(byte[] reply) {
         return reply.length < Long.BYTES ? NO_TAG : Envelope.numberOfUnawaited(new WireReader(reply).int64());

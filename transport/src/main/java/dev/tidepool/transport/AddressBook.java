@@ -174,14 +174,14 @@ public final class AddressBook implements AutoCloseable {
         return entry.choice.inUse();
     }
 
-    /** The echoes to send along with a message for the node. */
-    List<AddressChoice.Trial> takeTrials(int node) {
+    /** The echoes to send along with a request for the node. */
+    List<AddressChoice.Trial> takeTrials(int node, byte[] request) {
         Entry entry = entries.get(node);
         if (entry == null || !entry.named) {
             return List.of();
         }
         long nowNs = clockNs.getAsLong();
-        return entry.choice.takeTrials(nowNs, entry.silentNs(nowNs));
+        return entry.choice.takeTrials(nowNs, entry.silentNs(nowNs), request);
     }
 
     /** Whether the node has a {@code host:port}, found or not. */

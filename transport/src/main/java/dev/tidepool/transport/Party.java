@@ -76,8 +76,12 @@ public final class Party implements Network {
         key = credential == null ? Objects.requireNonNull(keyFor(session, keyId)) : keyUnder(credential);
         var header = new Header(false, false, keyId, session, node, destination, claims());
         transport.send(new Addressee(this, header, key, address), request);
-        for (AddressChoice.Trial trial : transport.addresses().takeTrials(destination)) {
+        for (AddressChoice.Trial trial : transport.addresses().takeTrials(destination, request)) {
             var there = new Addressee(this, header, key, trial.address());
+            if (trial.large()) {
+                transport.send(there, PathProbe.largeEchoAsUrgentAs(request, trial.tag()));
+                continue;
+            }
             transport.send(there, PathProbe.echoAsUrgentAs(request, trial.tag()));
             // A copy that travels with the echo spares the request a repeat.
             if (!trial.address().isSameAs(address) && request.length <= Outbox.MAX_WHOLE_BYTES) {

@@ -28,6 +28,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 @Timeout(30)
 class AddressBookTest {
     private final AtomicLong nowNs = new AtomicLong();
+    private byte requests;
     private final AtomicInteger lookUpsOfFirst = new AtomicInteger();
 
     @Test
@@ -129,9 +130,9 @@ class AddressBookTest {
         })) {
             book.put(1, "n1:7400");
             awaitPortOfFirst(book, 1);
-            book.answered(1, book.takeTrials(1).get(1).tag());
+            book.answered(1, trials(book).get(1).tag());
             assertThat(book.get(1)).isEqualTo(endpoint(2));
-            assertThat(book.takeTrials(1)).isEmpty();
+            assertThat(trials(book)).isEmpty();
 
             answer.set(List.of(3, 2));
             nowNs.addAndGet(60 * Scheduler.SECOND);
@@ -151,7 +152,7 @@ class AddressBookTest {
 
             book.answered(1, PathProbe.NO_TAG);
             nowNs.addAndGet(25 * Scheduler.MS);
-            var trials = book.takeTrials(1);
+            var trials = trials(book);
             assertThat(trials).as("only an echo tells which address works").hasSize(2);
 
             book.answered(1, trials.get(1).tag());
@@ -168,7 +169,7 @@ class AddressBookTest {
     @CsvSource({"99, 1", "100, 2"})
     void theAddressInUseIsLeftOnlyForOneThatIsMuchQuicker(int lagMs, int port) throws InterruptedException {
         try (var book = bookOfTwoAddresses()) {
-            var trials = book.takeTrials(1);
+            var trials = trials(book);
             book.answered(1, trials.get(1).tag());
             nowNs.addAndGet(lagMs * Scheduler.MS);
             book.answered(1, trials.get(0).tag());
@@ -183,11 +184,38 @@ class AddressBookTest {
             for (int pause = 0; pause < 100; pause++) {
                 assertThat(book.get(1)).isEqualTo(endpoint(1));
                 nowNs.addAndGet(100 * Scheduler.MS);
-                var trials = book.takeTrials(1);
+                var trials = trials(book);
                 book.answered(1, trials.get(0).tag());
                 toDead += trials.size() - 1;
             }
             assertThat(toDead).isBetween(10, 20);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 2", "false, 1"})
+    void aSmallRequestThatIsRepeatedLeavesANarrowAddressForAWideOne(boolean secondIsWide, int port)
+            throws InterruptedException {
+        try (var book = bookOfTwoAddresses()) {
+            for (int repeat = 0; repeat < 4; repeat++) {
+                for (var trial : book.takeTrials(1, new byte[1])) {
+                    if (!trial.large() || (secondIsWide && trial.address().equals(endpoint(2)))) {
+                        book.answered(1, trial.tag());
+                    }
+                }
+                nowNs.addAndGet(100 * Scheduler.MS);
+            }
+            assertThat(book.get(1)).isEqualTo(endpoint(port));
+        }
+    }
+
+    @Test
+    void aDeadNodeGetsNoLargeEchoes() throws InterruptedException {
+        try (var book = bookOfTwoAddresses()) {
+            for (int repeat = 0; repeat < 20; repeat++) {
+                assertThat(book.takeTrials(1, new byte[1])).noneMatch(AddressChoice.Trial::large);
+                nowNs.addAndGet(100 * Scheduler.MS);
+            }
         }
     }
 
@@ -200,8 +228,13 @@ class AddressBookTest {
         return book;
     }
 
-    private static List<Endpoint> tried(AddressBook book) {
-        return book.takeTrials(1).stream().map(AddressChoice.Trial::address).toList();
+    /** Each is for a new, small request. */
+    private List<AddressChoice.Trial> trials(AddressBook book) {
+        return book.takeTrials(1, new byte[] {requests++});
+    }
+
+    private List<Endpoint> tried(AddressBook book) {
+        return trials(book).stream().map(AddressChoice.Trial::address).toList();
     }
 
     private static Endpoint endpoint(int port) {

@@ -1,7 +1,6 @@
 package dev.tidepool.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.Dispatcher;
@@ -121,9 +120,7 @@ class TwoAddressesTest {
 
     @Test
     void andOneThatDropsOnlyLargePackets() throws Exception {
-        assumeTrue(
-                isLargeRequestAnsweredOnceAddressInUsePasses(1_000),
-                "known bug one-address-drops-large-packets: no large request took the sound address");
+        assertThat(isLargeRequestAnsweredOnceAddressInUsePasses(1_000)).isTrue();
     }
 
     /** Large and small requests take turns, a second apart. Every small one must be answered. */

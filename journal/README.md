@@ -256,7 +256,7 @@ Each page says what is left.
 | [failed-bar-carries-lift-past-bar](bugs/failed-bar-carries-lift-past-bar.md) | One failed bar carries a counted lift past a later bar |
 | [failed-create-applies-later](bugs/failed-create-applies-later.md) | A creation that had failed took effect later |
 | [far-caller-gives-way-to-itself](bugs/far-caller-gives-way-to-itself.md) | A far promote or attach could still lose to near writers |
-| [far-reader-outlives-ticket](bugs/far-reader-outlives-ticket.md) | A far reader gets no answer while members cannot reach each other |
+| [far-reader-outlives-ticket](bugs/far-reader-outlives-ticket.md) | A far reader got no answer while members could not reach each other |
 | [fast-promote-denied-after-delete](bugs/fast-promote-denied-after-delete.md) | A granted promote from a fast clock got a 404 after a deletion |
 | [flapping-holds-lone-death](bugs/flapping-holds-lone-death.md) | A lone death was held while another zone's uplink flapped |
 | [flapping-starves-repair](bugs/flapping-starves-repair.md) | Links that flapped in one zone stopped repair in another |
@@ -268,7 +268,7 @@ Each page says what is left.
 | [half-deleted-blocks-safe](bugs/half-deleted-blocks-safe.md) | Deletions that stopped halfway blocked every rollout |
 | [handshakes-share-a-thread](bugs/handshakes-share-a-thread.md) | TLS handshakes shared the gateway's one thread |
 | [hint-hides-moved-cell](bugs/hint-hides-moved-cell.md) | A former member with a failed disk hid a moved cell |
-| [hoarded-tickets-hold-off-writer](bugs/hoarded-tickets-hold-off-writer.md) | A reader that hoards tickets can hold off a writer |
+| [hoarded-tickets-hold-off-writer](bugs/hoarded-tickets-hold-off-writer.md) | A reader that hoards tickets could hold off a writer |
 | [init-again-adds-removed-server](bugs/init-again-adds-removed-server.md) | A repeated `init` brought a removed server back |
 | [keyed-404-without-fence](bugs/keyed-404-without-fence.md) | An operator's keyed write got a 404 whose fence had failed |
 | [keyed-attach-404-not-binding](bugs/keyed-attach-404-not-binding.md) | A keyed attach's 404 did not bind its other tries |
@@ -302,7 +302,7 @@ Each page says what is left.
 | [old-copy-voids-real-folder](bugs/old-copy-voids-real-folder.md) | One start on an old copy voided the real folder |
 | [old-remove-fails-on-new-nodes](bugs/old-remove-fails-on-new-nodes.md) | `remove` of 0.5.0 reported a failure against nodes of 0.6.0 |
 | [once-a-copy-refuses-vouch](bugs/once-a-copy-refuses-vouch.md) | A node that was once a copy refused a plain vouch for ever |
-| [one-address-drops-large-packets](bugs/one-address-drops-large-packets.md) | An address that drops only large packets stays in use |
+| [one-address-drops-large-packets](bugs/one-address-drops-large-packets.md) | An address that drops only large packets stayed in use |
 | [outsiders-promote-never-answered](bugs/outsiders-promote-never-answered.md) | The promote of a server with no copy was never answered |
 | [overwritten-segment-unnoticed](bugs/overwritten-segment-unnoticed.md) | A segment that was overwritten in place went unnoticed |
 | [own-stand-in-attached](bugs/own-stand-in-attached.md) | A primary could attach its own stand-in |

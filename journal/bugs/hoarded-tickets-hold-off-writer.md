@@ -1,4 +1,4 @@
-# A reader that hoards tickets can hold off a writer
+# A reader that hoards tickets could hold off a writer
 
 **Found by** a model that tested the fixes to retries, readers and addresses, from reading the code.
 
@@ -10,6 +10,7 @@ The same put took 4 ms if the tickets were not shown, and 117 ms if it also reac
 
 **Promotes and attaches were not held off.** Each of their tries jumps tens of thousands of rounds, which takes hours to hoard.
 
-**No fix was tried.** Only the leader knows a ticket's age.
+**Fix.** A ticket stays in the round of the leader's promise, a small random step above it. A round holds some 65,000, so a writer's next millisecond outranks hours of hoarding. The ballot's low bits name the leader's seat, so two leaders never share one.
+Giving out the same ballot again was rejected: a reader could climb by taking turns between two leaders.
 
-**Test.** `LedRoundTest.norAWriter` is an expected failure, with a smaller hoard and a timeout of 200 ms. The test before it shows that a promote is answered.
+**Test.** `LedRoundTest.norAWriter`, and the test after it.

@@ -8,8 +8,13 @@
 
 **Fix.** Those nodes reply `UNABLE`, and the call ends as `no_majority`. A queue explains a timeout only if the round was out for less than 3 s plus eight times the longest recent queue.
 
-**What is left.** One member that really is overloaded still makes a timeout `overloaded`, though others may be dead. A client cannot tell them from nodes that drop its requests in a flood.
+One busy member also made a timeout `overloaded` while most were dead. Its hint now counts only once a majority has answered, refused for overload or lately told of a queue.
+
+**Long hints.** Hints of 10 to 20 s were seen at low load. The simulator showed them at 50 reads a second, when a cut followed a short burst. The limiter took its stalled line for the nodes' pace, and booked each retry seconds after the last.
+It now books by that pace only in a flood. And a backlog no longer explains the timeout of work that began after it.
+
+**What is left.** For some seconds after a real queue, a dead majority is still called overloaded, and if the client's line stands for 3 s its hints can be long. A client cannot tell that from nodes that drop its requests in a flood.
 
 **Cost.** Parties of 0.5.0 drop the new reply. They take it for silence, and so repeat at their own pace.
 
-**Test.** `HiddenMoveTest.failedDisksAreNotOverload`, and the two tests after it.
+**Test.** `HiddenMoveTest.failedDisksAreNotOverload`, the three tests after it, and `OverloadTest.aCutAfterABurstBringsNoLongHints`.

@@ -11,8 +11,11 @@ A member leads only in a slot that has a vote, and whose promise has stood for h
 
 **A mistake on the way.** The leader first acknowledged any proven choice. Two readers can share a ballot and bring different promises, so the second would have taken the votes for the first one's value for its own. This was found by reading, before any run.
 
-**Cost.** Three new methods, which every credential may call. Such a read takes over half a second. It still fails while a sync takes about a second, while nodes sign with different keys in a rotation, or if the leader vetoes the value for a bar.
+**Cost.** Three new methods, which every credential may call. Such a read takes over half a second.
 
-**Still open.** A reader at a round trip of over half a second [gets no answer](far-reader-outlives-ticket.md). The fix also lets a reader that breaks the protocol [hold off a writer](hoarded-tickets-hold-off-writer.md).
+**Later fixes.** A [far reader](far-reader-outlives-ticket.md) got no answer, and one that broke the protocol could [hold off a writer](hoarded-tickets-hold-off-writer.md).
+Seals also failed during a key rotation: they were signed twice, and the checker made the inner signature with its own active key. A prefix now sets them apart from attestations.
 
-**Test.** `SoundCallersTest.readerThatWouldNeedABallotIsAnsweredWithNoWordBetweenNodes`, and `LedRoundTest` for readers that race or lie.
+**Left.** The read fails if the leader vetoes the value for a bar.
+
+**Test.** `SoundCallersTest.readerThatWouldNeedABallotIsAnsweredWithNoWordBetweenNodes`, and `LedRoundTest` for readers that race or lie, and for two keys.

@@ -23,18 +23,20 @@ import dev.tidepool.consensus.Prepare;
 import dev.tidepool.consensus.Vote;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
+import dev.tidepool.env.Signer;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.Priority;
-import dev.tidepool.testing.KnownBug;
 import dev.tidepool.wire.Bytes;
 import dev.tidepool.wire.Writable;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -155,14 +157,32 @@ class LedRoundTest {
         assertThat(readFrom(490 * MS)).isInstanceOf(Outcome.Answered.class);
     }
 
-    /** Two round trips no longer fit into the life of a ticket. */
+    /** Two round trips do not fit into the life of a first ticket. */
+    @ParameterizedTest
+    @ValueSource(ints = {510, 900, 1_200})
+    void andOneThatIsFarther(int roundTripMs) {
+        assertThat(readFrom(roundTripMs * MS)).isInstanceOf(Outcome.Answered.class);
+    }
+
     @Test
-    void andOneAt510Ms() {
-        Outcome outcome = readFrom(510 * MS);
-        KnownBug.expect(
-                "far-reader-outlives-ticket",
-                "NO_MAJORITY",
-                () -> assertThat(outcome).isInstanceOf(Outcome.Answered.class));
+    void aReaderIsAnsweredWhileMembersSignWithDifferentKeys() {
+        for (int i = 0; i < members.size(); i++) {
+            cluster.pool.at(members.get(i)).node().access().use(cluster::nowSeconds, new OneOfTwoKeys(i % 2));
+        }
+        reader.reachOnly(members.subList(0, 6));
+        assertThat(readFrom(2 * MS)).isInstanceOf(Outcome.Answered.class);
+    }
+
+    private record OneOfTwoKeys(int active) implements Signer {
+        @Override
+        public Bytes sign(byte[] message) {
+            return Bytes.utf8(active + " " + Arrays.hashCode(message));
+        }
+
+        @Override
+        public boolean verifies(byte[] message, Bytes signature) {
+            return signature.equals(sign(message)) || signature.equals(new OneOfTwoKeys(1 - active).sign(message));
+        }
     }
 
     @Test
@@ -172,11 +192,17 @@ class LedRoundTest {
 
     @Test
     void norAWriter() {
-        Outcome outcome = besideHoardedTickets("s0", PUT);
-        KnownBug.expect(
-                "hoarded-tickets-hold-off-writer",
-                "NO_MAJORITY",
-                () -> assertThat(outcome).isInstanceOf(Outcome.Answered.class));
+        assertThat(besideHoardedTickets("s0", PUT)).isInstanceOf(Outcome.Answered.class);
+    }
+
+    @Test
+    void leadersThatDrawTheSameBitsHaveDifferentBallots() {
+        var top = new Ballot(Ballot.FIRST_DURABLE_ROUND, Ballot.TOP_LIGHT.random());
+        for (Ballot promised : List.of(Ballot.TAKEOVER, new Ballot(5, 1).lifted(), top)) {
+            assertThat(IntStream.range(0, 7).mapToObj(seat -> promised.justAbove(seat, new Random(1))))
+                    .doesNotHaveDuplicates()
+                    .allMatch(ballot -> ballot.outranks(promised) && !ballot.isLight() && !ballot.isUrgent());
+        }
     }
 
     private Outcome readFrom(long roundTripNs) {
@@ -188,8 +214,8 @@ class LedRoundTest {
     }
 
     /**
-     * The reader shows each ticket only to the leader, so the next is a round higher. Later it shows them to the others,
-     * which are all that the server reaches. A writer's round is its wait in ms, so the first 200 would be too low.
+     * The reader shows each ticket only to the leader, so the next is higher. Later it shows them to the others,
+     * which are all that the server reaches. A writer's round is its wait in ms, so the first 200 would be too low at a round each.
      */
     private Outcome besideHoardedTickets(String name, Action action) {
         vote(members.subList(0, 3), new Ballot(5, 2), batchOf(PUT));

@@ -15,6 +15,8 @@ import dev.tidepool.volumes.Volumes;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A client has a cell's first location, and no node there points the way. */
 class HiddenMoveTest {
@@ -106,6 +108,16 @@ class HiddenMoveTest {
         assertEquals(
                 Outcome.Reason.NO_MAJORITY,
                 world.run(stale, "v", new Action.Delete()).reason());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, OVERLOADED", "4, NO_MAJORITY"})
+    void oneBusyMemberIsOverloadOnlyIfItWouldMakeAMajority(int silent, Outcome.Reason reason) {
+        stale.hold(new Route("v", first, null));
+        editReplies(reply -> reply[KIND] = reply[KIND] == UNABLE ? BUSY : reply[KIND]);
+        failDisks(first.nodes().subList(6, 7));
+        silence(first.nodes().subList(0, silent));
+        assertEquals(reason, world.run(stale, "v", Transaction.READ).reason());
     }
 
     @Test

@@ -155,6 +155,30 @@ class OverloadTest {
     }
 
     @Test
+    void aCutAfterABurstBringsNoLongHints() {
+        var crowd = new Crowd(19, 1);
+        crowd.timeoutNs = Scheduler.SECOND;
+        Rpc other = crowd.rpc(50);
+        var query = new Prepare(0, 0, Ballot.NONE, 0, null, null);
+        for (int i = 0; i < Crowd.CAPACITY_PER_SECOND * 3 / 2; i++) {
+            crowd.clock.after(
+                    crowd.random.nextLong(Scheduler.SECOND),
+                    () -> other.open(Consensus.PREPARE, Priority.FAILOVER, (node, status) -> {})
+                            .send(Crowd.NODES, query));
+        }
+        crowd.clock.after(Scheduler.SECOND, () -> crowd.loops.subList(0, 4).forEach(loop -> loop.deaf = true));
+        List<Ended> reads = crowd.stream(0, 30_000, 1_500, crowd::anyClient, crowd::anyCell, () -> Transaction.READ);
+        crowd.run();
+
+        assertThat(reads)
+                .filteredOn(OverloadTest::isRefusedWithHint)
+                .isNotEmpty()
+                .allMatch(
+                        each -> ((Outcome.NotApplied) each.outcome()).retryAfterNs() < Scheduler.SECOND, "short hints")
+                .allMatch(each -> each.startNs() < 7 * Scheduler.SECOND, "soon after the burst");
+    }
+
+    @Test
     void cellsThatAreCutOffDoNotHoldUpABurstToOthers() {
         var crowd = new Crowd(12, 40);
         readCutOffCells(crowd);

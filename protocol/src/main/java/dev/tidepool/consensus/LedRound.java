@@ -26,6 +26,11 @@ public final class LedRound {
 
     private LedRound() {}
 
+    /** Starts what members seal. It can start no {@link Attestation}, nor the list in a {@link BarWord}. */
+    public static WireWriter sealed() {
+        return new WireWriter().int64(Attestation.NO_CELL).int64(-1);
+    }
+
     /** A leader's ballot for one slot, under its seal. */
     public record Ticket(long cell, long slot, Ballot ballot, Bytes seal) implements Writable {
         static Ticket read(WireReader in) {

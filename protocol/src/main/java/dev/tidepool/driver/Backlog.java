@@ -376,7 +376,7 @@ final class Backlog {
     private void expire(Operation operation) {
         waiting.remove(operation);
         proposer.onExpiry();
-        long hintNs = proposer.overloadHintNs();
+        long hintNs = proposer.overloadHintNs(operation.request.timeoutNs());
         if (hintNs > 0) {
             hintAlone(operation, hintNs);
         }

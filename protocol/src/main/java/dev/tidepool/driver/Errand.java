@@ -17,26 +17,26 @@ import org.jspecify.annotations.Nullable;
 /** Carries the messages of one {@link LedRound}, for the slot after a state. */
 final class Errand {
     /** The leader first waits up to 2 s for the slot's own proposer. */
-    private static final long TICKET_NS = 3 * Scheduler.SECOND;
-
-    private static final long STEP_NS = Scheduler.SECOND;
+    private static final long LEADERS_WAIT_NS = 2 * Scheduler.SECOND;
 
     private final Rpc rpc;
     private final CellState state;
+    private final long stepNs;
     private final List<Integer> leader;
     private final Consumer<@Nullable Vote> done;
 
     /** {@code done} runs once, later, with the leader's vote if it has cast one. */
-    Errand(Rpc rpc, CellState state, int leader, Consumer<@Nullable Vote> done) {
+    Errand(Rpc rpc, CellState state, int leader, long stepNs, Consumer<@Nullable Vote> done) {
         this.rpc = rpc;
         this.state = state;
+        this.stepNs = stepNs;
         this.leader = List.of(leader);
         this.done = done;
     }
 
     void start() {
         var cell = new Attestation.Request(state.cell());
-        rpc.ask(leader, LedRound.LEAD, Priority.CLIENT, cell, TICKET_NS, ticket -> {
+        rpc.ask(leader, LedRound.LEAD, Priority.CLIENT, cell, LEADERS_WAIT_NS + stepNs, ticket -> {
             if (ticket == null || ticket.slot() != state.slot() + 1) {
                 done.accept(null);
             } else {
@@ -49,7 +49,7 @@ final class Errand {
         new Canvass<>(rpc, LedRound.PROMISE, Priority.CLIENT, ticket, null)
                 .start(
                         state.membership().nodes(),
-                        STEP_NS,
+                        stepNs,
                         promises -> Tally.of(state, wordsOf(promises)).promised(ticket.ballot()),
                         promises -> {
                             if (promises == null) {
@@ -70,7 +70,7 @@ final class Errand {
                 LedRound.VOTE,
                 Priority.CLIENT,
                 choice,
-                STEP_NS,
+                stepNs,
                 cast -> done.accept(cast == null ? null : vote));
     }
 

@@ -69,6 +69,11 @@ final class Proposer {
     private boolean onlyDeferred;
 
     private boolean onErrand;
+
+    /** What the last errand in this slot took. Proving its vote to the others takes as many round trips. */
+    private long errandNs;
+
+    private long errandStepNs = ReplyLife.FIRST_NS;
     private int failedHelps;
     private int stuckAccepts;
     private long nextLocateNs;
@@ -384,6 +389,8 @@ final class Proposer {
         long generation = route.location().generation();
         route.learn(decided);
         failedHelps = 0;
+        errandNs = 0;
+        errandStepNs = ReplyLife.FIRST_NS;
         stuckAccepts = 0;
         vetoed.clear();
         overrides = false;
@@ -413,13 +420,17 @@ final class Proposer {
             return;
         }
         onErrand = true;
+        errandStepNs = Math.max(errandStepNs, ReplyLife.after(route.phaseNs()));
+        long startNs = rpc.scheduler().nowNs();
         Consumer<@Nullable Vote> spread = vote -> guard(() -> {
             onErrand = false;
+            errandNs = vote == null ? 0 : rpc.scheduler().nowNs() - startNs;
+            errandStepNs = ReplyLife.after(errandStepNs);
             if (vote != null && phase != null && route.slot() == state.slot()) {
                 accept(state, vote, priorityToFinish(), false);
             }
         });
-        new Errand(rpc, state, leader.node(), spread).start();
+        new Errand(rpc, state, leader.node(), errandStepNs, spread).start();
     }
 
     private void standBackIfOutbid(QuorumCall<?> call, Tally tally, Ballot own) {
@@ -492,7 +503,7 @@ final class Proposer {
 
     /** Its value's only voter may have died, so that nobody can prove it, or members may have run out of room since. */
     private boolean isStuck(QuorumCall<?> accept) {
-        return accept.ageNs() - accept.mayBeQueuedNs() > FIRST_STUCK_NS << stuckAccepts
+        return accept.ageNs() - accept.mayBeQueuedNs() > Math.max(errandNs, FIRST_STUCK_NS << stuckAccepts)
                 && (accept.heardMajority() || pressure() == Pressure.EXHAUSTED);
     }
 
@@ -518,8 +529,8 @@ final class Proposer {
     }
 
     /** For an operation whose time has run out: when to try again, if overload may be the cause; or else 0. */
-    long overloadHintNs() {
-        return admission == null ? 0 : admission.place.hintNs();
+    long overloadHintNs(long ageNs) {
+        return admission == null ? 0 : admission.place.hintNs(ageNs);
     }
 
     void abandon(Outcome.Reason reason) {

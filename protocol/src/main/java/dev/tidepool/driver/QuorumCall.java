@@ -48,6 +48,8 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
     /** A large request holds up all that is behind it in a swamped member's socket, so repair does not soon repeat it. */
     private static final long BULK_QUIET_NS = Scheduler.SECOND;
 
+    private static final long NO_HINT = -1;
+
     /** Builds the request. */
     interface Question<Q> {
         Q with(@Nullable CellState carried);
@@ -68,6 +70,7 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
     private Scheduler.Timer timer = () -> {};
     private long sentNs;
     private int sends;
+    private long heldHintNs = NO_HINT;
     private boolean probing;
     private boolean closed;
 
@@ -255,6 +258,7 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
         if (member != null) {
             keep(member, reply);
         }
+        passOnHint();
         dropOldReplies();
         if (probing) {
             probing = false;
@@ -307,8 +311,24 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
         if (member != null) {
             member.hinted = true;
         }
-        proposer.onHint(retryAfterNs);
+        heldHintNs = retryAfterNs;
+        passOnHint();
         unable(node, retryAfterNs);
+    }
+
+    /** Overload explains a timeout only if a majority has answered, refused for it, or lately told of a queue. */
+    private void passOnHint() {
+        if (heldHintNs == NO_HINT) {
+            return;
+        }
+        long alive = Arrays.stream(members)
+                .filter(each ->
+                        each.reply != null || each.hinted || rpc.congestion().delayNs(each.node, priority) > 0)
+                .count();
+        if (alive >= Seat.MAJORITY) {
+            proposer.onHint(heldHintNs);
+            heldHintNs = NO_HINT;
+        }
     }
 
     @Override

@@ -5,11 +5,16 @@ import dev.tidepool.env.Scheduler;
 /** How long the replies of one phase count. Every proposer asks it before it takes a {@link Tally}. */
 public final class ReplyLife {
     /** Less than it takes to restore a member's disk and start its node, after which what it said may no longer hold. */
-    private static final long FIRST_NS = Scheduler.SECOND;
+    public static final long FIRST_NS = Scheduler.SECOND;
 
     private static final long LONGEST_NS = 8 * Scheduler.SECOND;
 
     private long lifeNs = FIRST_NS;
+
+    /** The life that follows one which was too short. */
+    public static long after(long lifeNs) {
+        return Math.min(2 * lifeNs, LONGEST_NS);
+    }
 
     /**
      * Forgets the replies that are too old, and returns their positions as bits: those members must be asked again. The
@@ -24,7 +29,7 @@ public final class ReplyLife {
             }
         }
         if (dropped != 0) {
-            lifeNs = Math.min(2 * lifeNs, LONGEST_NS);
+            lifeNs = after(lifeNs);
         }
         return dropped;
     }

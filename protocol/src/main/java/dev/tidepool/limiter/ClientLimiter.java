@@ -247,12 +247,12 @@ public final class ClientLimiter {
         }
 
         /**
-         * For work whose time has run out: when to try again, or 0 unless queues may be the cause. Work that was let go
+         * For work of this age whose time has run out: when to try again, or 0 unless queues may be the cause. Work that was let go
          * may have spent most of its time being held, or being looked up at other nodes.
          */
-        public long hintNs() {
+        public long hintNs(long ageNs) {
             long nowNs = scheduler.nowNs();
-            boolean overloaded = (queued && isHeld()) || retries.wasRecent(nowNs) || queuesMayExplain(nowNs);
+            boolean overloaded = (queued && isHeld()) || retries.wasRecent(ageNs, nowNs) || queuesMayExplain(nowNs);
             return overloaded ? retries.bookRetryNs(1, nowNs) : 0;
         }
 

@@ -77,8 +77,9 @@ final class RetryAfter {
         return clearedPerNs > 0 && held / clearedPerNs < LONGEST_BURST_NS - (nowNs - sinceNs);
     }
 
-    boolean wasRecent(long nowNs) {
-        return nowNs - untilNs < RECENT_NS - GAP_NS;
+    /** Whether work of this age may have been part of a backlog. */
+    boolean wasRecent(long ageNs, long nowNs) {
+        return nowNs - untilNs < Math.min(ageNs, RECENT_NS - GAP_NS);
     }
 
     void served() {
@@ -95,7 +96,8 @@ final class RetryAfter {
         if (startNs >= BOOKED_AHEAD_NS) {
             return BOOKED_AHEAD_NS + random.nextLong(BOOKED_AHEAD_NS);
         }
-        long lengthNs = Math.min(TURNS_PER_RETRY * turnNs(nowNs) * operations, BOOKED_AHEAD_NS);
+        // Short of a flood, a line that stands still may only be cut off, which says nothing of the nodes' pace.
+        long lengthNs = flood ? Math.min(TURNS_PER_RETRY * turnNs(nowNs) * operations, BOOKED_AHEAD_NS) : 0;
         bookedUntilNs = nowNs + startNs + lengthNs;
         return startNs + random.nextLong(Math.max(LEAST_HINT_NS, lengthNs));
     }

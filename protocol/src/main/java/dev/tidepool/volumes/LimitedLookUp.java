@@ -16,6 +16,7 @@ final class LimitedLookUp implements ClientLimiter.Round {
     private final Scheduler scheduler;
     private final Question question;
     private final Consumer<CatalogReply<Entries>> done;
+    private final long timeoutNs;
     private final long deadlineNs;
     private final ClientLimiter.Place place;
     private Scheduler.Timer timer = () -> {};
@@ -34,13 +35,14 @@ final class LimitedLookUp implements ClientLimiter.Round {
         this.scheduler = scheduler;
         this.question = question;
         this.done = done;
+        this.timeoutNs = timeoutNs;
         this.deadlineNs = scheduler.nowNs() + timeoutNs;
         this.place = limiter.enter(this);
     }
 
     void start() {
         if (place.isHeld()) {
-            timer = scheduler.after(leftNs(), () -> refuse(place.hintNs()));
+            timer = scheduler.after(leftNs(), () -> refuse(place.hintNs(timeoutNs)));
         } else {
             go();
         }
@@ -69,7 +71,7 @@ final class LimitedLookUp implements ClientLimiter.Round {
     }
 
     private void heard(CatalogReply<Entries> reply) {
-        long hintNs = reply.answer() == null && reply.retryAfterNs() == 0 ? place.hintNs() : 0;
+        long hintNs = reply.answer() == null && reply.retryAfterNs() == 0 ? place.hintNs(timeoutNs) : 0;
         finish(hintNs > 0 ? new CatalogReply<>(null, reply.effort().plus(new Effort(0, 0, 1)), hintNs) : reply);
     }
 

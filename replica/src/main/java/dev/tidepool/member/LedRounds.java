@@ -14,6 +14,7 @@ import dev.tidepool.consensus.LedRound.Ticket;
 import dev.tidepool.consensus.LedRound.Word;
 import dev.tidepool.consensus.Prepare;
 import dev.tidepool.consensus.Vote;
+import dev.tidepool.driver.ReplyLife;
 import dev.tidepool.driver.Tally;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.env.Signer;
@@ -39,9 +40,6 @@ public final class LedRounds {
     /** A promote or an attach may come from far away. */
     private static final long STILL_IF_URGENT_NS = 2 * Scheduler.SECOND;
 
-    /** No proposer counts an older promise, since a disk may have been restored. */
-    private static final long TICKET_LIFE_NS = Scheduler.SECOND;
-
     private static final int AGAIN_MS = 100;
     private static final int MAX_CELLS = 1_024;
 
@@ -59,7 +57,8 @@ public final class LedRounds {
 
     private record Sighting(long slot, Ballot promised, long sinceNs) {}
 
-    private record Issued(Ticket ticket, long atNs) {}
+    /** Its promises count for as long as any proposer's, which is a {@link ReplyLife}. */
+    private record Issued(Ticket ticket, long atNs, long lifeNs, long nextLifeNs) {}
 
     public LedRounds(
             Acceptor acceptor,
@@ -84,19 +83,44 @@ public final class LedRounds {
 
     private void lead(Attestation.Request request, Responder<Ticket> responder) {
         long cell = request.cell();
-        Ticket ticket = liveTicket(cell);
-        if (ticket == null) {
-            Pledge pledge = replicas.quarantine().callOrNull(cell, () -> permissions.pledgeIfVoted(cell));
-            if (pledge == null || !hasStoodStill(cell, pledge)) {
-                responder.unable(AGAIN_MS);
-                return;
-            }
-            long round = Math.max(pledge.promised().round(), Ballot.FIRST_DURABLE_ROUND) + 1;
-            Ballot ballot = Ballot.draw(round, false, random);
-            ticket = new Ticket(cell, pledge.slot(), ballot, seal(head(cell, pledge.slot(), ballot)));
-            keep(tickets, cell, new Issued(ticket, scheduler.nowNs()));
+        Pledge pledge = replicas.quarantine().callOrNull(cell, () -> permissions.pledgeIfVoted(cell));
+        CellState state = pledge == null ? null : replicas.state(cell);
+        Ticket live = liveTicket(cell);
+        if (pledge == null || state == null) {
+            responder.unable(AGAIN_MS);
+        } else if (live != null
+                && live.slot() == pledge.slot()
+                && !pledge.promised().outranks(live.ballot())) {
+            responder.answer(live);
+        } else if (hasStoodStill(cell, pledge)) {
+            responder.answer(issue(state, pledge));
+        } else {
+            responder.unable(AGAIN_MS);
         }
-        responder.answer(ticket);
+    }
+
+    /** Tickets share a round, so a writer's next one outranks all that a carrier has hoarded. */
+    private Ticket issue(CellState state, Pledge pledge) {
+        long cell = state.cell();
+        Ballot ballot = pledge.promised().justAbove(state.membership().nodes().indexOf(replicas.node()), random);
+        var ticket = new Ticket(cell, pledge.slot(), ballot, seal(head(cell, pledge.slot(), ballot)));
+        Issued last = lastInSlotOf(ticket);
+        long lifeNs = last == null ? ReplyLife.FIRST_NS : last.nextLifeNs();
+        keep(tickets, cell, new Issued(ticket, scheduler.nowNs(), lifeNs, lifeNs));
+        return ticket;
+    }
+
+    private void lengthenNextLife(Ticket late) {
+        Issued last = lastInSlotOf(late);
+        if (last != null && last.ticket().equals(late) && last.nextLifeNs() == last.lifeNs()) {
+            long neededNs = scheduler.nowNs() - last.atNs();
+            tickets.put(late.cell(), new Issued(last.ticket(), last.atNs(), last.lifeNs(), ReplyLife.after(neededNs)));
+        }
+    }
+
+    private @Nullable Issued lastInSlotOf(Ticket ticket) {
+        Issued last = tickets.get(ticket.cell());
+        return last != null && last.ticket().slot() == ticket.slot() ? last : null;
     }
 
     private boolean hasStoodStill(long cell, Pledge pledge) {
@@ -141,13 +165,14 @@ public final class LedRounds {
         Ticket ticket = choice.ticket();
         CellState state = stateBefore(ticket);
         boolean proven = state != null
-                && ticket.equals(liveTicket(ticket.cell()))
                 && choice.words().size() <= state.membership().seats().size()
                 && choice.words().stream()
                         .allMatch(word -> isSealed(body(ticket, word.shown(), word.valueHash()), word.seal()))
                 && Tally.of(state, choice.words()).promised(ticket.ballot())
                 && Word.highest(choice.words()).valueHash().equals(hashOf(choice.value()));
-        if (state != null && proven) {
+        if (proven && !ticket.equals(liveTicket(ticket.cell()))) {
+            lengthenNextLife(ticket);
+        } else if (state != null && proven) {
             var vote = new Vote(ticket.ballot(), choice.value());
             Answer answer = acceptor.accept(new Accept(ticket.cell(), ticket.slot(), vote, null), false);
             // Two carriers may share a ticket, and the second must not go on with a value that lost.
@@ -172,7 +197,7 @@ public final class LedRounds {
 
     private @Nullable Ticket liveTicket(long cell) {
         Issued issued = tickets.get(cell);
-        return issued != null && scheduler.nowNs() - issued.atNs() < TICKET_LIFE_NS ? issued.ticket() : null;
+        return issued != null && scheduler.nowNs() - issued.atNs() < issued.lifeNs() ? issued.ticket() : null;
     }
 
     private static <V> void keep(Map<Long, V> byCell, long cell, V value) {
@@ -192,20 +217,19 @@ public final class LedRounds {
     }
 
     private static WireWriter head(long cell, long slot, Ballot ballot) {
-        return new WireWriter().int64(cell).varint(slot).value(ballot);
+        return LedRound.sealed().int64(cell).varint(slot).value(ballot);
     }
 
     private static WireWriter body(Ticket ticket, AcceptorState shown, Bytes valueHash) {
         return head(ticket).bytes(valueHash).value(shown);
     }
 
-    /** Signed twice, so that it cannot pass for an {@link Attestation}. */
     private Bytes seal(WireWriter content) {
-        return signer.sign(signer.sign(content.toArray()).toArray());
+        return signer.sign(content.toArray());
     }
 
     private boolean isSealed(WireWriter content, Bytes seal) {
-        return signer.verifies(signer.sign(content.toArray()).toArray(), seal);
+        return signer.verifies(content.toArray(), seal);
     }
 
     private static Bytes hashOf(Batch value) {

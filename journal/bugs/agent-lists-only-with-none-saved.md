@@ -11,3 +11,5 @@
 **Cost.** One listing for each agent at its upgrade, for which every node searches its rows.
 
 **Test.** `AgentTest.withOnlySomeSavedItListsTheRestOnce`.
+
+`BlockingCallsTest` now lets `ListingMark` use files. A second model checked that the event loop does not call it.

@@ -6,8 +6,8 @@
 
 **Cause.** The version is at the slot's head, which was the part that the disk had taken.
 
-**Fix.** Both samples write a block's data first, and its version last.
+**Fix.** Both samples write a block again if they hold other data under its version. The first fix wrote the version last, and [brought another bug](sample-read-taken-back-after-kill.md).
 
-**Cost.** Two synced writes for each block, in the samples only.
+**Cost.** None.
 
-**Test.** `test_half_a_block_is_confirmed_neither_at_once_nor_in_a_retry`, for Python. The Java sample was checked only by the finder's script, which fills a tmpfs.
+**Tests.** `CopyTest.aRetryWritesAgainWhatAFullDiskCutShort`, and `test_half_a_block_is_confirmed_neither_at_once_nor_in_a_retry`.

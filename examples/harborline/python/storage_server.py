@@ -42,6 +42,10 @@ class Block(NamedTuple):
     version: int
     data: bytes
 
+    def replaces(self, held: "Block") -> bool:
+        """Other data under the same version are those of a write that a full disk cut short."""
+        return self.version > held.version or (self.version == held.version and self.data != held.data)
+
 
 BLANK = Block(0, 0, 0, bytes(BLOCK_BYTES))
 
@@ -199,7 +203,7 @@ class Server:
             return False
         if mirror and self.silence() > CALL_TIMEOUT_S:
             return False
-        if request.kind == "WRITE" and block.version > self.read(block.number).version:
+        if request.kind == "WRITE" and block.replaces(self.read(block.number)):
             self.write(block._replace(epoch=now.epoch))
         # A read is mirrored too. That stops a deposed primary, and shows no block that a failover could take back.
         return not mirror or self.call(mirror, self.packet("MIRROR", self.read(block.number))) is True
@@ -220,7 +224,7 @@ class Server:
                 self.set_whole(request.first_epoch)
             return same
         held = self.read(block.number)
-        if (block.epoch, block.version) > (held.epoch, held.version):
+        if block.epoch > held.epoch or (block.epoch == held.epoch and block.replaces(held)):
             self.write(block)
         return True
 
@@ -292,10 +296,7 @@ class Server:
             return Block(*SLOT.unpack(os.pread(self.blocks, SLOT.size, number * SLOT.size)))._replace(number=number)
 
     def write(self, block: Block) -> None:
-        """The version goes last, so that a retry writes again what a full disk cut short."""
-        at, head = block.number * SLOT.size, SLOT.pack(*block)[:-BLOCK_BYTES]
-        self.store(block.data, at + len(head))
-        self.store(head, at)
+        self.store(SLOT.pack(*block), block.number * SLOT.size)
 
     def store(self, data: bytes, at: int) -> None:
         if os.pwrite(self.blocks, data, at) != len(data):

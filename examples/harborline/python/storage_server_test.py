@@ -114,3 +114,15 @@ class CopyTest(unittest.TestCase):
         with mock.patch("os.pwrite", lambda file, data, at: pwrite(file, data[:2048], at)):
             self.assertRaises(OSError, secondary.answer, mirror)
         self.assertEqual(secondary.answer(mirror).block, block)
+
+    def test_a_kill_after_any_write_leaves_no_data_that_a_failover_takes_back(self) -> None:
+        def store_and_die(data: bytes, at: int) -> None:
+            os.pwrite(self.primary.blocks, data, at)
+            raise SystemExit
+
+        block = BLANK._replace(number=7, version=9, data=b"x" * len(BLANK.data))
+        self.primary.heard = time.monotonic() + 60
+        with mock.patch.object(self.primary, "store", store_and_die):
+            self.assertRaises(SystemExit, self.primary.answer, Packet("WRITE", "v", "host", 1, block))
+        shown = self.primary.answer(Packet("READ", "v", "host", 1, block))
+        self.assertEqual((shown.kind, shown.block), ("DONE", self.servers["b"].read(7)))

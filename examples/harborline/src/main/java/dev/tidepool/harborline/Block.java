@@ -22,6 +22,11 @@ public record Block(int index, long version, ByteBuffer data) {
         return new Block(index, 0, ByteBuffer.allocate(DATA_BYTES));
     }
 
+    /** Other data under the same version are those of a write that a full disk cut short. */
+    boolean replaces(Block held) {
+        return version > held.version || (version == held.version && !data.equals(held.data));
+    }
+
     static Block read(ByteBuffer in) {
         return new Block(in.getInt(), in.getLong(), in.slice());
     }

@@ -134,8 +134,7 @@ final class Copy {
             return false;
         }
         Block block = request.block();
-        if (request.kind() == Kind.WRITE
-                && block.version() > block(block.index()).version()) {
+        if (request.kind() == Kind.WRITE && block.replaces(block(block.index()))) {
             disk.write(standing.epoch(), block);
         }
         // A read is mirrored too. That stops a deposed primary, and shows no block that a failover could take back.
@@ -167,8 +166,7 @@ final class Copy {
         }
         // A later epoch wins whatever the version, which wipes out writes that a deposed primary never got mirrored.
         Disk.Slot held = disk.read(request.block().index());
-        if (request.epoch() > held.epoch()
-                || request.block().version() > held.block().version()) {
+        if (request.epoch() > held.epoch() || request.block().replaces(held.block())) {
             disk.write(request.epoch(), request.block());
         }
         return true;

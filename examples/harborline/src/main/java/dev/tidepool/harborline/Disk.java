@@ -45,16 +45,10 @@ final class Disk {
         return new Slot(epoch, epoch == 0 ? Block.blank(index) : Block.read(slot));
     }
 
-    /** The version goes last, so that a retry writes again what a full disk cut short. */
     void write(long epoch, Block block) throws IOException {
-        byte[] slot =
-                block.writeTo(ByteBuffer.allocate(SLOT_BYTES).putLong(epoch)).array();
-        long at = (long) block.index() * SLOT_BYTES;
-        int head = SLOT_BYTES - Block.DATA_BYTES;
-        blocks.seek(at + head);
-        blocks.write(slot, head, Block.DATA_BYTES);
-        blocks.seek(at);
-        blocks.write(slot, 0, head);
+        blocks.seek((long) block.index() * SLOT_BYTES);
+        blocks.write(
+                block.writeTo(ByteBuffer.allocate(SLOT_BYTES).putLong(epoch)).array());
     }
 
     /** Whether no host's write has reached this disk. */

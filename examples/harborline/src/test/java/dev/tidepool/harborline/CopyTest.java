@@ -123,6 +123,20 @@ final class CopyTest {
         assertThat(Steward.isPeerLost("b", pair, late)).isFalse();
     }
 
+    @Test
+    void aRetryWritesAgainWhatAFullDiskCutShort() throws IOException {
+        Block block = Hosts.content(9, 5);
+        var torn = new Block(9, 5, Block.blank(9).data());
+        for (Copy copy : copies.values()) {
+            copy.serve(new Message(Kind.MIRROR, "v", "a", 1, 1, torn));
+        }
+        var retry = new Message(Kind.WRITE, "v", "host", 1, 0, block);
+        primary.keepMirror(primary.standing(), "b");
+        assertThat(primary.serve(retry).block()).isEqualTo(block);
+        var look = new Message(Kind.READ, "v", "host", 1, 0, torn);
+        assertThat(copies.get("b").serve(look).block()).isEqualTo(block);
+    }
+
     private boolean acknowledges(long firstEpoch) throws IOException {
         // The heartbeat keeps a slow run from looking like a silent mirror.
         Standing standing = primary.standing();

@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * new to it. It pulls from more nodes than can lack a bar. See journal/bugs/silent-node-blocks-bar.md.
  */
 public final class BarCheck {
-    private static final long TIMEOUT_NS = 300 * Scheduler.MS;
+    /** Silent nodes must not hold up the first try. Later ones wait as long as a pull does. */
+    private static final long FIRST_TIMEOUT_NS = 300 * Scheduler.MS;
     /** One check serves all the cells that came meanwhile. */
     private static final long PAUSE_NS = 50 * Scheduler.MS;
     /** Repair brings seats for seconds on end, and must not pay for many checks. A new volume is soon used. */
@@ -115,12 +116,14 @@ public final class BarCheck {
     private final class Check {
         private final Sources level = new Sources();
         private final List<Integer> untried = new ArrayList<>(fellows);
+        private long timeoutNs = FIRST_TIMEOUT_NS;
         private boolean ended;
 
         void attempt(long pauseNs) {
             count(self, rows.forgotNothing()); // A vouch may have come.
             BoundedWork.over(nextToAsk(), ASKED_AT_ONCE, this::ask, () -> {
                 if (!ended) {
+                    timeoutNs = Pull.COMPARE_TIMEOUT_NS;
                     rpc.scheduler().after(pauseNs, () -> attempt(Math.min(2 * pauseNs, MAX_PAUSE_NS)));
                 }
             });
@@ -161,7 +164,7 @@ public final class BarCheck {
                     RosterMethods.IS_KNOWN,
                     Priority.CLIENT,
                     Nothing.NOTHING,
-                    TIMEOUT_NS,
+                    timeoutNs,
                     known -> {
                         if (known == null || ended) {
                             next.run();

@@ -65,9 +65,9 @@ public final class Roster {
         dispatcher.serve(
                 Introduction.METHOD,
                 (page, responder) ->
-                        save(page, responder, newer -> new Introduction.Held(rows.known(), rows.forgotNothing())));
+                        save(page, responder, newer -> new Introduction.Held(isKnown(), rows.forgotNothing())));
         dispatcher.serve(RosterMethods.IS_KNOWN, (nothing, responder) -> {
-            if (rows.known()) {
+            if (isKnown()) {
                 responder.answer(new RosterMethods.Known(rows.forgotNothing()));
             }
         });
@@ -140,9 +140,9 @@ public final class Roster {
         return rows.hasBeenCurrent();
     }
 
-    /** Whether the node is past its {@link Introduction}. */
+    /** Whether the node is past its {@link Introduction} and not removed, so that no bar passes over it. */
     boolean isKnown() {
-        return rows.known();
+        return rows.known() && view.role(self.id()) != NodeRole.REMOVED;
     }
 
     boolean forgotNothing() {

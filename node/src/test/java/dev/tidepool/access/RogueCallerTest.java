@@ -75,7 +75,9 @@ class RogueCallerTest {
     @Test
     void membersThatAreBehindTakeOnlySignedWordsOnBars() {
         cluster.cutNodesFromEachOther();
-        var notice = new Batch(List.of(new Command(BarNotice.newId(random), 1, Transaction.REFUSAL)));
+        var notice = new Batch(cluster.members.stream()
+                .map(node -> new Command(BarNotice.newId(List.of(node), first, random), 1, Transaction.REFUSAL))
+                .toList());
         cluster.plant(cluster.members, Consensus.DECIDE, new Decision(cell, 1, notice));
         Guarded.Party primary = cluster.server("s0");
         var servers = List.of("s0", "s3");

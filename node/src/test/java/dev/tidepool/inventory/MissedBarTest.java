@@ -29,6 +29,7 @@ import dev.tidepool.driver.Route;
 import dev.tidepool.inventory.Inventory.Change;
 import dev.tidepool.inventory.ServerChange.Status;
 import dev.tidepool.repair.Pool;
+import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterEditor;
 import dev.tidepool.roster.RosterView;
@@ -40,6 +41,7 @@ import dev.tidepool.testing.SimHost;
 import dev.tidepool.witness.StandingVouch;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -289,8 +291,25 @@ class MissedBarTest {
         assertThat(roster.nodeIds()).noneMatch(this::shutsOut);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2, 4, 6, 8, 10, 12, 14, 16, 20, 24, 28})
+    void norDoesABarThatTimedOutAndRunsOnOrTakeTheServersNewCopy(int stallAfterMs) {
+        SimHost host = fastHost();
+        callerOn(host).make(Change.BAR, "s3", Requester.PRESENT, SECOND, ended -> {});
+        pool.clock.runFor(stallAfterMs * MS);
+        host.pause();
+        pool.clock.runFor(2 * SECOND);
+        assertThat(change(inventory::unbar)).isEqualTo(Status.OK);
+        assertThat(pool.answer(0, ATTACH).result().verdict()).isEqualTo(Verdict.OK);
+        host.resume();
+        pool.clock.runFor(30 * SECOND);
+        assertThat(roster.nodeIds()).noneMatch(this::shutsOut);
+        assertThat(record().secondary()).isEqualTo("s3");
+    }
+
+    /** Only steps this fine stall it within its search. */
     @Test
-    void norDoesABarThatTimedOutAndRunsOnOrTakeTheServersNewCopy() {
+    void norDoesItIfItStallsBetweenThoseMoments() {
         SimHost host = fastHost();
         Inventory caller = callerOn(host);
         for (int step = 0; step < 80; step++) {
@@ -387,6 +406,79 @@ class MissedBarTest {
         assertThat(pool.answer(0, ATTACH).result().verdict()).isEqualTo(Verdict.OK);
     }
 
+    /** The three have not heard of the removal. */
+    @Test
+    void aRemovedNodeThatStillRunsIsNoFourthSourceForThoseThatMissedIt() {
+        pool.change(new RosterChange().stopRepair(true));
+        int removed = outsiders(1).get(0);
+        var apart = new ArrayList<>(away);
+        apart.add(removed);
+        pool.network.isolate(away::contains);
+        var editor = new RosterEditor(pool.client, List.of(informed), node -> {});
+        assertThat(pool.<Set<Integer>>await(done -> editor.dismiss(List.of(removed), done)))
+                .isEmpty();
+        pool.change(new RosterChange()
+                .setRole(pool.at(removed).node().roster().self().name(), NodeRole.REMOVED));
+        pool.clock.runFor(5 * SECOND);
+        pool.network.isolate(node -> node == removed);
+        assertThat(change(inventory::bar)).isEqualTo(Status.OK);
+        reachedOnlyByCallers(apart);
+        assertThat(attachAfterTheNotice()).isEqualTo(FIRST);
+    }
+
+    /** The caller never sent it the bar, and cannot tell whether the rosters that it copied had it. */
+    @Test
+    void aNodeThatJoinsMeanwhileIsNoUncountedMiss() {
+        pool.change(new RosterChange().stopRepair(true));
+        pool.answer(0, ATTACH);
+        pool.network.isolate(away::contains);
+        SimHost host = pool.network.start(-9);
+        var caller = new Inventory(
+                new Rpc(host, host, new SplittableRandom(1)),
+                new ShardMap(roster, null),
+                roster::nodes,
+                List.of(informed),
+                node -> {});
+        var ended = new ArrayList<ServerChange>();
+        caller.bar("s3", ended::add);
+        assertThat(pool.clock.runUntil(
+                        () -> roster.nodeIds().stream().allMatch(node -> away.contains(node) || shutsOut(node)),
+                        60 * SECOND))
+                .isTrue();
+        pool.addNode();
+        assertThat(pool.clock.runUntil(() -> !ended.isEmpty(), 600 * SECOND)).isTrue();
+        assertThat(ended.get(0).status()).isEqualTo(Status.UNKNOWN);
+        assertThat(record().hasCopyOn("s3")).isFalse();
+        assertThat(change(caller::bar)).isEqualTo(Status.OK);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"400, false", "400, true", "1000, false", "1000, true"})
+    void rebootedMembersGrantAnAttachOverSlowLinks(int roundTripMs, boolean onlyThroughTheCaller) {
+        pool.change(new RosterChange().stopRepair(true));
+        pool.clock.runFor(5 * SECOND);
+        members.forEach(pool::losePower);
+        pool.network.delay(roundTripMs * MS / 2, roundTripMs * MS / 2 + MS);
+        if (onlyThroughTheCaller) {
+            pool.network.cut(from -> from >= 0, members::contains);
+        }
+        members.forEach(pool::start);
+        pool.clock.runFor(10 * SECOND);
+        members.forEach(node -> pool.at(node).node().diskCheck().vouch(false));
+        submit(pool.newest(cell), Request.of(ATTACH, 30 * SECOND));
+        pool.clock.runFor(5 * SECOND);
+        assertThat(pool.newest(cell).record().secondary()).isEqualTo("s3");
+    }
+
+    @Test
+    void aRebootedMemberComparesRostersOverASlowLink() {
+        pool.losePower(informed);
+        pool.network.distance(informed, 200 * MS);
+        pool.start(informed);
+        pool.clock.runFor(20 * SECOND);
+        assertThat(pool.at(informed).node().roster().barCheck().holdsUp(cell)).isFalse();
+    }
+
     /** The rebooted nodes are no members. They and those that missed the bar hear only each other, and callers. */
     private VolumeRecord attachBesideRebootedNodes(List<Integer> silent, int count, int oldDisks) {
         pool.change(new RosterChange().stopRepair(true));
@@ -405,6 +497,10 @@ class MissedBarTest {
         apart.addAll(rebooted);
         reachedOnlyByCallers(apart);
         rebooted.forEach(pool::start);
+        return attachAfterTheNotice();
+    }
+
+    private VolumeRecord attachAfterTheNotice() {
         members.subList(4, 7).forEach(pool::kill);
         // The write brings them the bar's notice, so they compare rosters before the attach comes.
         assertThat(submit(pool.newest(cell), Request.closingSlotAfter(pool.newest(cell), SECOND, 1)))

@@ -18,7 +18,8 @@ import java.util.function.Consumer;
  * their challenges, then their words, and then gives each the words of all.
  */
 final class BarRelay {
-    private static final long PATIENCE_NS = 300 * Scheduler.MS;
+    private static final long FIRST_PATIENCE_NS = 300 * Scheduler.MS;
+    private static final int MAX_DOUBLINGS = 3;
 
     private final Rpc rpc;
     private final Set<Long> cells = new HashSet<>();
@@ -27,28 +28,41 @@ final class BarRelay {
         this.rpc = rpc;
     }
 
-    /** The proposer goes on meanwhile, and calls again if it is deferred again. */
-    void start(Route route, Batch value, Priority priority) {
+    /** The proposer goes on meanwhile, and calls again if it is deferred again. Each of its {@code earlier} relays makes this one more patient, as members may be far and not dead. Returns whether one began. */
+    boolean start(Route route, Batch value, Priority priority, int earlier) {
         long cell = route.cell();
         List<String> servers = BarWord.serversOf(value);
         if (servers.isEmpty() || !cells.add(cell)) {
-            return;
+            return false;
         }
-        ask(route.location().nodes(), new BarWord.Question(List.of(), List.of(), List.of()), priority, first -> {
-            List<Long> challenges =
-                    first.values().stream().map(BarWord::challenge).toList();
-            ask(first.keySet(), new BarWord.Question(servers, challenges, List.of()), priority, second -> {
-                var told = new BarWord.Question(servers, challenges, List.copyOf(second.values()));
-                ask(second.keySet(), told, priority, third -> cells.remove(cell));
-            });
-        });
+        long patienceNs = FIRST_PATIENCE_NS << Math.min(earlier, MAX_DOUBLINGS);
+        ask(
+                route.location().nodes(),
+                new BarWord.Question(List.of(), List.of(), List.of()),
+                priority,
+                patienceNs,
+                first -> {
+                    List<Long> challenges =
+                            first.values().stream().map(BarWord::challenge).toList();
+                    ask(
+                            first.keySet(),
+                            new BarWord.Question(servers, challenges, List.of()),
+                            priority,
+                            patienceNs,
+                            second -> {
+                                var told = new BarWord.Question(servers, challenges, List.copyOf(second.values()));
+                                ask(second.keySet(), told, priority, patienceNs, third -> cells.remove(cell));
+                            });
+                });
+        return true;
     }
 
     private void ask(
             Collection<Integer> nodes,
             BarWord.Question question,
             Priority priority,
+            long patienceNs,
             Consumer<Map<Integer, BarWord>> done) {
-        FanOut.ask(rpc, List.copyOf(nodes), BarWord.METHOD, priority, question, PATIENCE_NS, done);
+        FanOut.ask(rpc, List.copyOf(nodes), BarWord.METHOD, priority, question, patienceNs, done);
     }
 }

@@ -68,6 +68,9 @@ final class Proposer {
     /** No member has vetoed the running phase's value outright. */
     private boolean onlyDeferred;
 
+    /** How often bars were relayed for this slot. */
+    private int relays;
+
     private boolean onErrand;
 
     /** What the last errand in this slot took. Proving its vote to the others takes as many round trips. */
@@ -310,8 +313,10 @@ final class Proposer {
         if (!vetoed.contains(accepting.vote().value())) {
             vetoed.add(accepting.vote().value());
         }
-        if (accepting.original() && onlyDeferred) {
-            driver.bars.start(route, accepting.vote().value(), priority);
+        if (accepting.original()
+                && onlyDeferred
+                && driver.bars.start(route, accepting.vote().value(), priority, relays)) {
+            relays++;
         }
         if (accepting.original() && !onlyDeferred) {
             backlog.blameVetoOf(accepting.vote().value());
@@ -393,6 +398,7 @@ final class Proposer {
         errandStepNs = ReplyLife.FIRST_NS;
         stuckAccepts = 0;
         vetoed.clear();
+        relays = 0;
         overrides = false;
         duels.slotClosed();
         fallback.cancel();

@@ -10,7 +10,7 @@ import java.util.function.Consumer;
 /** Brings a ledger level with one node's copy, a page at a time. The other side keeps no state for it. */
 public final class Pull {
     /** Short, because there are always other nodes to ask. */
-    private static final long COMPARE_TIMEOUT_NS = 600 * Scheduler.MS;
+    public static final long COMPARE_TIMEOUT_NS = 600 * Scheduler.MS;
 
     private static final long PAGE_TIMEOUT_NS = 3 * Scheduler.SECOND;
 

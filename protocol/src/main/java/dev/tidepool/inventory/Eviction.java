@@ -49,8 +49,8 @@ final class Eviction {
         Listing of(VolumeQuery query, Consumer<VolumePage> done);
     }
 
-    /** The heir gets each volume that has no other copy, or only one that is shut out. With {@code notifies}, each slot that is closed leaves a {@link BarNotice}. */
-    record Plan(String evicted, String heir, Predicate<String> shutOut, boolean notifies) {}
+    /** The heir gets each volume that has no other copy, or only one that is shut out. Each slot that is closed leaves a {@link BarNotice} for the {@code missed} nodes. */
+    record Plan(String evicted, String heir, Predicate<String> shutOut, List<Integer> missed) {}
 
     /**
      * @param settled no volume names the evicted, and nothing that is under way can make one do so
@@ -114,9 +114,9 @@ final class Eviction {
     /** A vote or a creation that names the evicted may be under way for this volume, and could still be completed. */
     private void defeatLateWriter(String name, Outcome read, Runnable then) {
         if (read instanceof Outcome.Answered answered) {
-            long id = plan.notifies()
-                    ? BarNotice.newId(rpc.random())
-                    : rpc.random().nextLong() | 1;
+            long id = plan.missed().isEmpty()
+                    ? rpc.random().nextLong() | 1
+                    : BarNotice.newId(plan.missed(), answered.state(), rpc.random());
             submit(name, Request.closingSlotAfter(answered.state(), TIMEOUT_NS, id), result -> {
                 settled &= result != null && !result.record().hasCopyOn(plan.evicted());
                 then.run();

@@ -45,6 +45,9 @@ public final class Inventory {
     /** One change under way. It is {@code informed} if it has read each one that was reserved before it began. */
     private record Call(String server, Requester requester, boolean informed, Consumer<ServerChange> done) {}
 
+    /** Where a change was sent. A node that comes to light later may lack it, so a search must not take its word. */
+    private record Reach(List<NodeInfo> asked, Set<Integer> missed) {}
+
     /** {@code nodes} is empty until the party knows them. {@code addressBook} hears of those that the roster names. */
     public Inventory(
             Rpc rpc,
@@ -156,16 +159,16 @@ public final class Inventory {
                 new RosterChange().barServer(server, false),
                 Reservation.ofUnbar(roster(), server),
                 stands,
-                unreached -> evict(
+                reach -> evict(
                         Names.standInFor(server),
                         server,
-                        !unreached.isEmpty() && unexcused(unreached).isEmpty(),
-                        unreached,
+                        !reach.missed().isEmpty() && unexcused(reach.missed()).isEmpty(),
+                        reach,
                         stands,
                         report -> call.done()
                                 .accept(
                                         stands.getAsBoolean()
-                                                ? unbarred(server, unexcused(unreached), report)
+                                                ? unbarred(server, unexcused(reach.missed()), report)
                                                 : undone(server))));
     }
 
@@ -236,12 +239,12 @@ public final class Inventory {
         boolean enforced = roster().protocol() >= Protocol.V3;
         String server = call.server();
         String standIn = Names.standInFor(server);
-        change(call, mark, reserved, stands, unreached -> {
+        change(call, mark, reserved, stands, reach -> {
             Consumer<Eviction.Report> conclude = report -> allNaming(standIn, "", new ArrayList<>(), sole -> {
-                var ended = new ShutOut(server, enforced, unexcused(unreached), report, sole);
+                var ended = new ShutOut(server, enforced, unexcused(reach.missed()), report, sole);
                 ifItStands(call, stands, ended.unreached().isEmpty(), () -> then.accept(ended));
             });
-            evict(server, standIn, true, unreached, stands, conclude);
+            evict(server, standIn, true, reach, stands, conclude);
         });
     }
 
@@ -273,17 +276,17 @@ public final class Inventory {
             String evicted,
             String heir,
             boolean everyVote,
-            Set<Integer> unreached,
+            Reach reach,
             BooleanSupplier stands,
             Consumer<Eviction.Report> done) {
         // An unknown outcome still hands over all that it can, and counts on whoever answers for that.
-        Set<Integer> excused = unexcused(unreached).isEmpty() ? unreached : Set.of();
+        Set<Integer> excused = unexcused(reach.missed()).isEmpty() ? reach.missed() : Set.of();
         Set<Integer> unheard = new TreeSet<>(excused);
         Eviction.Lister lister = (query, then) -> {
             Listing listing = new Listing(
                             rpc,
                             volumes,
-                            roster().nodes(),
+                            everyVote ? reach.asked() : roster().nodes(),
                             unheard,
                             query,
                             TIMEOUT_NS,
@@ -295,7 +298,7 @@ public final class Inventory {
                         rpc,
                         volumes,
                         lister,
-                        new Eviction.Plan(evicted, heir, roster()::shutOut, !excused.isEmpty()),
+                        new Eviction.Plan(evicted, heir, roster()::shutOut, List.copyOf(excused)),
                         done)
                 .start();
     }
@@ -384,7 +387,8 @@ public final class Inventory {
      * which nodes have yet to learn of this one.
      */
     private void change(
-            Call call, RosterChange change, Reservation reserved, BooleanSupplier stands, Consumer<Set<Integer>> then) {
+            Call call, RosterChange change, Reservation reserved, BooleanSupplier stands, Consumer<Reach> then) {
+        List<NodeInfo> asked = roster().nodes();
         Runnable write = () -> editor.applyAndReport(change.at(reserved), applied -> {
             String problem = applied.problem();
             if (problem != null) {
@@ -395,7 +399,7 @@ public final class Inventory {
                 call.done()
                         .accept(ServerChange.TOO_FEW); // They are back, so nothing else would keep it from succeeding.
             } else {
-                then.accept(applied.unreached());
+                then.accept(new Reach(asked, applied.unreached()));
             }
         });
         editor.reserve(reserved, saved -> {

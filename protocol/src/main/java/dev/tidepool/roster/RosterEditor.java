@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,6 +87,15 @@ public final class RosterEditor {
         upload.start(() -> done.accept(upload.shortfall() == null));
     }
 
+    /**
+     * Has each node save its own removal, and tells {@code done} which did not. It must come before anyone else hears: bars
+     * pass over a removed node, which must by then have stopped answering for them.
+     */
+    public void dismiss(List<Integer> nodes, Consumer<Set<Integer>> done) {
+        saveOnEach(
+                nodes, node -> List.of(RosterChange.removalEntry(node)), (unreached, newer) -> done.accept(unreached));
+    }
+
     private void writeEverywhere(RosterChange change, Set<Long> enforced, int round, Consumer<Applied> done) {
         writeInTurn(change, problem -> {
             if (problem != null || enforced.isEmpty()) {
@@ -121,10 +131,15 @@ public final class RosterEditor {
                 .sorted()
                 .map(key -> Objects.requireNonNull(view.ledger.get(key)))
                 .toList();
+        saveOnEach(view.nodeIds(), node -> entries, done);
+    }
+
+    private void saveOnEach(
+            List<Integer> nodes, IntFunction<List<Entry>> entries, BiConsumer<Set<Integer>, List<Entry>> done) {
         var unreached = new TreeSet<Integer>();
         var newer = new ArrayList<Entry>();
         BiConsumer<Integer, Runnable> save = (node, next) -> {
-            var upload = new Upload(rpc, entries, false, List.of(node));
+            var upload = new Upload(rpc, entries.apply(node), false, List.of(node));
             upload.start(() -> {
                 if (upload.shortfall() != null) {
                     unreached.add(node);
@@ -133,7 +148,7 @@ public final class RosterEditor {
                 next.run();
             });
         };
-        BoundedWork.over(view.nodeIds(), NODES_AT_ONCE, save, () -> done.accept(unreached, newer));
+        BoundedWork.over(nodes, NODES_AT_ONCE, save, () -> done.accept(unreached, newer));
     }
 
     /**

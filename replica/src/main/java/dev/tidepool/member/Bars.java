@@ -41,7 +41,7 @@ public final class Bars {
                 && (decided.generation() == old.generation()
                         || (decided.generation() == old.generation() + 1
                                 && old.membership().seatOf(node) != null));
-        if ((old == null || !stayed || BarNotice.mayLieBetween(old, decided))
+        if ((old == null || !stayed || BarNotice.mayLieBetween(node, old, decided))
                 && !decided.isSystem()
                 && !decided.deleted()
                 && decided.membership().seatOf(node) != null) {

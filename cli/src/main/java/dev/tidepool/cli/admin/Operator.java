@@ -121,6 +121,20 @@ public final class Operator implements AutoCloseable {
         change(change);
     }
 
+    /** See {@link RosterEditor#dismiss}. */
+    public void dismiss(List<NodeInfo> nodes) {
+        List<Integer> ids = nodes.stream().map(NodeInfo::id).toList();
+        Set<Integer> unreached = connection.await(done -> editor.dismiss(ids, done));
+        for (NodeInfo node : nodes) {
+            if (unreached.contains(node.id())) {
+                throw new CommandFailure(
+                        Exit.UNKNOWN,
+                        node.name()
+                                + " did not confirm that it saved its removal. Repeat the command, or stop the node for good and give --lost");
+            }
+        }
+    }
+
     /** Returns the names of the nodes that have yet to learn of what they are to enforce. */
     public List<String> change(RosterChange change) {
         fetchRoster();

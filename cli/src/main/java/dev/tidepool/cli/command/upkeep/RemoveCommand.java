@@ -72,6 +72,7 @@ public final class RemoveCommand extends ClusterCommand {
             if (!silent.isEmpty()) {
                 weighLoss(operator.costOfRemoving(silent));
             }
+            operator.dismiss(running);
             operator.setRole(nodes, NodeRole.REMOVED);
         }
         noteInClusterFile();

@@ -150,7 +150,7 @@ Each page says what was tried.
 | [stolen-credential-lives-on](bugs/stolen-credential-lives-on.md) | Expiry does not always end a stolen credential |
 | [unexplained-on-the-fleet](bugs/unexplained-on-the-fleet.md) | Three results on the fleet were never explained |
 
-### Fixed in part (37)
+### Fixed in part (38)
 
 Each page says what is left.
 
@@ -183,6 +183,7 @@ Each page says what is left.
 | [recover-revives-barred-primary](bugs/recover-revives-barred-primary.md) | `recover catalog` made volumes whose primary was barred |
 | [recovery-with-wrong-clocks](bugs/recovery-with-wrong-clocks.md) | A recovery trusts the clocks, and the operator's word on the copies |
 | [removed-old-nodes-ignore-cluster-file](bugs/removed-old-nodes-ignore-cluster-file.md) | Removed nodes of 0.5.0 granted a promote to a new credential |
+| [renewed-member-defers-attach-after-bar](bugs/renewed-member-defers-attach-after-bar.md) | After a bar that missed three nodes, attaches hung beside a renewed member |
 | [resume-skips-slack](bugs/resume-skips-slack.md) | `rollout --resume` restarted a cell's fourth member |
 | [rollout-passes-wrong-answers](bugs/rollout-passes-wrong-answers.md) | A rollout can pass a release that answers wrongly, and two could run at once |
 | [silent-node-blocks-bar](bugs/silent-node-blocks-bar.md) | One silent node kept `bar` from succeeding |
@@ -194,7 +195,7 @@ Each page says what is left.
 | [up-starts-removed-nodes](bugs/up-starts-removed-nodes.md) | Removed nodes that started first granted promotes |
 | [watch-misses-deletion](bugs/watch-misses-deletion.md) | A watch followed the next volume of its name |
 
-### Fixed (214)
+### Fixed (217)
 
 | page | bug |
 | --- | --- |
@@ -232,6 +233,7 @@ Each page says what is left.
 | [clean-up-defeats-other-creations](bugs/clean-up-defeats-other-creations.md) | The clean-up of lost cells defeated the creation of other volumes |
 | [cleaner-deletes-store-id](bugs/cleaner-deletes-store-id.md) | A cleaner deleted `store.id`, and the next start voided the log |
 | [client-ignores-new-seeds](bugs/client-ignores-new-seeds.md) | A running client ignored the seeds of a replaced credential |
+| [client-returns-to-stalled-node](bugs/client-returns-to-stalled-node.md) | A new client kept asking nodes that gave it no list of nodes |
 | [counted-lift-ties-later-bar](bugs/counted-lift-ties-later-bar.md) | After one change from a fast clock, a failed lift undid a later bar or removal |
 | [crash-loop-voids-oldest-seats](bugs/crash-loop-voids-oldest-seats.md) | 257 unclean starts voided the seats of a log from before 0.4.0 |
 | [create-ignores-timeout](bugs/create-ignores-timeout.md) | `create` and `bar` ignored their timeouts |
@@ -329,6 +331,7 @@ Each page says what is left.
 | [remove-counts-wiped-node](bugs/remove-counts-wiped-node.md) | `remove --lost` counted a wiped node as a survivor |
 | [remove-server-races-attach](bugs/remove-server-races-attach.md) | A removed server became a secondary |
 | [remove-takes-full-node](bugs/remove-takes-full-node.md) | `remove` took a node that held all its seats |
+| [removed-node-lets-barred-server-in](bugs/removed-node-lets-barred-server-in.md) | A removed node that still ran let a barred server in |
 | [removed-server-token](bugs/removed-server-token.md) | A revoked token worked at a node that had missed the revocation |
 | [repair-waits-out-storm](bugs/repair-waits-out-storm.md) | A dead node's seats took 13 s in a storm |
 | [repeated-bars-outrun-clock](bugs/repeated-bars-outrun-clock.md) | Repeated bars ran ahead of the clock |
@@ -368,6 +371,7 @@ Each page says what is left.
 | [simulator-vouches-for-restored-disk](bugs/simulator-vouches-for-restored-disk.md) | The simulator's operator vouched for a restored disk |
 | [slack-check-believes-one-member](bugs/slack-check-believes-one-member.md) | A stop's slack rested on one member's row |
 | [slow-link-never-finds-moved-cell](bugs/slow-link-never-finds-moved-cell.md) | Behind a slow link, a client never found a moved cell |
+| [slow-links-defer-attaches](bugs/slow-links-defer-attaches.md) | Over slow links, rebooted members never voted for an attach |
 | [slow-names-hold-up-good-ones](bugs/slow-names-hold-up-good-ones.md) | Slow host names held up the good ones after a restart |
 | [stale-drain-undoes-removal](bugs/stale-drain-undoes-removal.md) | `drain` or `undrain` brought a removed node back |
 | [stale-mark-voids-good-disks](bugs/stale-mark-voids-good-disks.md) | A stale mark voided a good log |

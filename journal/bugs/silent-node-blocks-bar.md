@@ -16,7 +16,7 @@
 We reasoned about the first three, and built none.
 
 **Fix.** The command decides a `BarNotice` in each cell of a silent node. That is a write that changes nothing, and whose id shows in the receipts.
-A member defers attaches in a cell once it learns a notice, skips more receipts than the state keeps, or gets a seat. Its `BarCheck` ends that by pulling the rosters of three other nodes, and a row makes it outlast a restart.
+A member defers attaches in a cell once it learns a notice [that names it](renewed-member-defers-attach-after-bar.md), skips more receipts than the state keeps, or gets a seat. Its `BarCheck` ends that by pulling the rosters of three other nodes, and a row makes it outlast a restart.
 So three nodes may lack a bar. A rebooted node [counts for less](bar-leaves-no-room-for-old-disk.md). Counting machines instead [was tried, and withdrawn](eighth-machine-lets-barred-server-in.md). Such a member also defers where it would veto, as it may have missed an `unbar`.
 
 Two more things were needed:

@@ -4,7 +4,10 @@ import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** Brings a ledger level with one node's copy, a page at a time. The other side keeps no state for it. */
@@ -19,6 +22,8 @@ public final class Pull {
     private final Ledger ledger;
     private final int groups;
     private final Priority priority;
+    /** Nodes that offered a copy and then gave no page. Each try at one costs seconds, so others go first. */
+    private final Set<Integer> stalled = new HashSet<>();
 
     /** Pulls only the first {@code groups} groups. */
     public Pull(Rpc rpc, Topic topic, Ledger ledger, int groups, Priority priority) {
@@ -37,7 +42,9 @@ public final class Pull {
     /** Pulls from the first of the nodes to answer. A silent one delays the next only by one resend's pause. */
     public void fromAny(List<Integer> nodes, boolean newcomer, Consumer<Result> done) {
         var question = new Topic.Compare(ledger.root(), newcomer);
-        rpc.askWhoever(nodes, topic.compare, priority, question, COMPARE_TIMEOUT_NS, (node, summary) -> {
+        List<Integer> inOrder =
+                nodes.stream().sorted(Comparator.comparing(stalled::contains)).toList();
+        rpc.askWhoever(inOrder, topic.compare, priority, question, COMPARE_TIMEOUT_NS, (node, summary) -> {
             if (summary == null) {
                 done.accept(Result.NO_ANSWER);
             } else if (summary.offered()) {
@@ -66,8 +73,10 @@ public final class Pull {
         }
         rpc.ask(List.of(node), topic.pull, priority, new Topic.Wanted(first, digests), PAGE_TIMEOUT_NS, page -> {
             if (page == null || page.nextBucket() <= first) {
+                stalled.add(node);
                 done.accept(Result.NO_ANSWER);
             } else {
+                stalled.remove(node);
                 ledger.merge(page.entries());
                 pullOn(node, theirs, page.nextBucket(), done);
             }

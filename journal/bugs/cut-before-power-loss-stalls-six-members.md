@@ -18,3 +18,8 @@ A node could save that its ticks go unanswered. The image in B would say the sam
 A node could stop voting while no witness answers, which rules out B. That breaks the promise that members need not reach each other, in a far commoner fault.
 
 **Tests.** `RebootTest.sixMembersCommitThoughThreeLostTheirNetworkBeforeTheirPower` is A, and an expected failure. `countingThoseThreeWouldLoseAWrite` is B.
+
+**An attempt to refute this** left it standing. A second model looked, on paper, for a trace of B's write.
+Whatever the three save after the image goes back with it, and the other three hear nothing in either history. The gap between the last tick and the boot is the same if A's power fails at the moment of B's images.
+The caller could carry the ticks to a witness before it confirms, but in B it reaches only those four members, which must commit alone.
+So only the seventh member and that caller can tell. B does need three old disks in one cell, so waiting in A is a choice of safety over an answer.

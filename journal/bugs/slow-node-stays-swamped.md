@@ -31,6 +31,6 @@ On real processes, with a needed node that ran 5% of the time, one run each gave
 
 **Still open.** The test also asks for a p99 under 1 s. The longest waits come when the slow node lags in a shard and drives its swap, so that four members each send it the shard's state. The simulated core has no lanes, and takes 250 ms for one such message.
 
-**Cost.** A swap that meets a client's vote in a cell with a swamped member may wait 2 s for its next try, even if the cell has no slack. Clients take a node that is short of CPU for a crowded one, and hold back their other work. An accept that really is stuck is given up later in a queue. Nodes of 0.5.0 do not report their lateness.
+**Cost.** A swap that meets a client's vote in a cell with a swamped member may wait 2 s for its next try. A cell with no slack waits only [for others like it](disks-die-faster-than-repair.md). Clients take a node that is short of CPU for a crowded one, and hold back their other work. An accept that really is stuck is given up later in a queue. Nodes of 0.5.0 do not report their lateness.
 
 **Test.** `StarvationTest.aNeededNodeThatIsSwampedRecovers`, whose last check is an expected failure.

@@ -85,6 +85,9 @@ final class Link {
         } else {
             remember(call);
         }
+        if (taken && call.urgent && awaited == null && mustHurry()) {
+            pause(0);
+        }
         sendWhenFree();
         return taken;
     }
@@ -135,6 +138,11 @@ final class Link {
 
     private ArrayDeque<Entry> lineOf(StepCall call) {
         return call.urgent ? urgent : waiting;
+    }
+
+    /** An answer is also late if the node is far, was paused or has a slow disk. A rest helps only one that is swamped. */
+    private boolean mustHurry() {
+        return !urgent.isEmpty() && !links.rpc.congestion().isSwamped(node);
     }
 
     private boolean takesSteps() {
@@ -235,7 +243,7 @@ final class Link {
             }
             if (awaited == this) {
                 putBack();
-                end(pauseNs);
+                end(mustHurry() ? 0 : pauseNs);
             }
         }
 

@@ -5,6 +5,7 @@ import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Batch;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Location;
+import dev.tidepool.cell.Membership;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.driver.Driver;
 import dev.tidepool.driver.Outcome;
@@ -30,9 +31,13 @@ public final class CellDriver {
     /** Apart, so that no swap waits behind the reads of cells that do not answer. */
     private final RoundGate swaps;
 
+    /** Apart again, so that cells with slack neither delay these nor have them turned away. */
+    private final RoundGate swapsWithoutSlack;
+
     public CellDriver(Driver driver, Replicas replicas, RosterView roster, Rpc rpc) {
         reads = new RoundGate(rpc);
         swaps = new RoundGate(rpc);
+        swapsWithoutSlack = new RoundGate(rpc);
         this.roster = roster;
         this.driver = driver;
         this.replicas = replicas;
@@ -51,11 +56,14 @@ public final class CellDriver {
 
     /** Gives the cell's newest state, having finished any slot left open; or null. */
     public void read(Route route, Consumer<@Nullable CellState> done) {
-        run(route, Transaction.READ, done);
+        run(reads, route, Transaction.READ, done);
     }
 
-    void run(Route route, Action action, Consumer<@Nullable CellState> done) {
-        RoundGate gate = action instanceof Action.Reseat ? swaps : reads;
+    void reseat(CellState state, Membership next, boolean hasNoSlack, Consumer<@Nullable CellState> done) {
+        run(hasNoSlack ? swapsWithoutSlack : swaps, new Route(state), new Action.Reseat(next), done);
+    }
+
+    private void run(RoundGate gate, Route route, Action action, Consumer<@Nullable CellState> done) {
         gate.enter(route.location().nodes(), ended -> submit(route, action, ended, done), () -> done.accept(null));
     }
 

@@ -14,7 +14,6 @@ import dev.tidepool.consensus.Vote;
 import dev.tidepool.driver.BallotCustody;
 import dev.tidepool.driver.MemberReply;
 import dev.tidepool.driver.ReplyLife;
-import dev.tidepool.driver.Route;
 import dev.tidepool.driver.Tally;
 import dev.tidepool.env.FaultHandler;
 import dev.tidepool.env.Scheduler;
@@ -143,7 +142,7 @@ final class Reconfiguration {
         } else if (phase != null) {
             count(phase, next);
         } else if (next != null) {
-            driver.run(new Route(state), new Action.Reseat(next), this::end);
+            driver.reseat(state, next, hasNoSlack, this::end);
         }
     }
 

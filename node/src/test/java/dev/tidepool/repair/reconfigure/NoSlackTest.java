@@ -1,0 +1,97 @@
+package dev.tidepool.repair.reconfigure;
+
+import static dev.tidepool.env.Scheduler.MS;
+import static dev.tidepool.env.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Membership;
+import dev.tidepool.cell.Seat;
+import dev.tidepool.driver.Driver;
+import dev.tidepool.repair.Pool;
+import dev.tidepool.testing.KnownBug;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What may hold up the swap of a cell that one more loss would stop. All times are simulated. */
+class NoSlackTest {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void aFarMemberGetsNoRestBetweenTheSteps(int seed) {
+        var pool = new Pool(seed, 24, 12, 3, 300);
+        pool.network.distance(drivers(pool).get(3), 200 * MS);
+        pool.clock.runFor(10 * SECOND);
+        List<Integer> line = drivers(pool);
+        var health = pool.at(line.get(0)).node().health();
+        CellState weak = wipeTheLastThreeDrivers(pool);
+        // The time runs from when the first driver knows of all three, which can itself take seconds.
+        pool.within(
+                15 * SECOND,
+                () -> weak.membership().seats().stream()
+                                .filter(seat -> health.incarnation(seat.node()) != seat.incarnation())
+                                .count()
+                        == 3);
+        assertThat(isSwappedWithin(pool, weak, 2 * SECOND)).isTrue();
+    }
+
+    @Test
+    void aContendedSwapPassesThoseOfCellsWithSlack() {
+        var pool = new Pool(1, 24, 12, 3, 2);
+        var node = pool.at(pool.members(0).get(0)).node();
+        var driver = new CellDriver(
+                new Driver(pool.client, (lost, priority) -> {}),
+                node.replicas(),
+                node.roster().view(),
+                pool.client);
+        CellState weak = pool.newest(pool.routes.get(0).cell());
+        CellState cutOff = pool.newest(pool.routes.get(1).cell());
+        var unreachable = new ArrayList<>(pool.members(1));
+        unreachable.removeAll(pool.members(0));
+        assertThat(unreachable).hasSizeGreaterThanOrEqualTo(Seat.MAJORITY);
+        pool.network.cut(from -> from < 0, unreachable::contains);
+        for (int i = 0; i < 200; i++) {
+            driver.reseat(cutOff, sameSeats(cutOff), false, state -> {});
+        }
+        driver.reseat(weak, sameSeats(weak), true, state -> {});
+        assertThat(isSwappedWithin(pool, weak, SECOND)).isTrue();
+    }
+
+    /** The swap needs all four members that are left, and only a member drives. */
+    @Test
+    void itIsMendedThoughNoMemberReachesAllTheOthers() {
+        var pool = new Pool(1, 24, 12, 3, 1);
+        List<Integer> line = drivers(pool);
+        for (List<Integer> pair : List.of(line.subList(0, 2), line.subList(2, 4))) {
+            pool.network.cut(pair.get(0)::equals, pair.get(1)::equals);
+        }
+        boolean mended = isSwappedWithin(pool, wipeTheLastThreeDrivers(pool), 30 * SECOND);
+        KnownBug.expect(
+                "disks-die-faster-than-repair",
+                "mended",
+                () -> assertThat(mended).as("mended").isTrue());
+    }
+
+    private static Membership sameSeats(CellState state) {
+        return new Membership(state.generation() + 1, state.membership().seats());
+    }
+
+    private static CellState wipeTheLastThreeDrivers(Pool pool) {
+        drivers(pool).subList(Seat.MAJORITY, Seat.PER_CELL).forEach(pool::startEmpty);
+        return pool.newest(pool.routes.get(0).cell());
+    }
+
+    private static boolean isSwappedWithin(Pool pool, CellState before, long limitNs) {
+        pool.clock.runFor(limitNs);
+        return pool.newest(before.cell()).generation() > before.generation();
+    }
+
+    private static List<Integer> drivers(Pool pool) {
+        var line = new ArrayList<>(pool.members(0));
+        Collections.rotate(line, -Math.floorMod(pool.routes.get(0).cell(), Seat.PER_CELL));
+        return line;
+    }
+}

@@ -150,7 +150,7 @@ Each page says what was tried.
 | [stolen-credential-lives-on](bugs/stolen-credential-lives-on.md) | Expiry does not always end a stolen credential |
 | [unexplained-on-the-fleet](bugs/unexplained-on-the-fleet.md) | Three results on the fleet were never explained |
 
-### Fixed in part (38)
+### Fixed in part (40)
 
 Each page says what is left.
 
@@ -165,6 +165,7 @@ Each page says what is left.
 | [cut-node-keeps-mended-cells-short](bugs/cut-node-keeps-mended-cells-short.md) | Beside a partly cut-off node, `status` went on calling mended cells short |
 | [dead-neighbours-fill-send-buffer](bugs/dead-neighbours-fill-send-buffer.md) | A dead rack on the same subnet filled an agent's send buffer |
 | [deaf-secondary-takes-over](bugs/deaf-secondary-takes-over.md) | A secondary that could only send deposed a healthy primary |
+| [disks-die-faster-than-repair](bugs/disks-die-faster-than-repair.md) | Disks died faster than repair replaced them |
 | [far-attach-forgotten-at-first-try](bugs/far-attach-forgotten-at-first-try.md) | A far caller's keyed attach ends as `forgotten` at its first try |
 | [full-member-stops-growth](bugs/full-member-stops-growth.md) | One full member stopped the growth of all its volumes |
 | [key-marks-run-out](bugs/key-marks-run-out.md) | The marks of a volume's keys could be lost |
@@ -190,12 +191,13 @@ Each page says what is left.
 | [slow-machine-stalls-renewal](bugs/slow-machine-stalls-renewal.md) | A zone's renewal did not end beside one slow machine |
 | [slow-node-stays-swamped](bugs/slow-node-stays-swamped.md) | A slow node that quorums need stayed swamped |
 | [small-faults](bugs/small-faults.md) | Six small mismatches between the API and its manual |
+| [suspect-node-takes-seats-unrenewed](bugs/suspect-node-takes-seats-unrenewed.md) | Repair moved good seats to a suspect node, and nothing renewed them |
 | [timed-out-bar-runs-on-after-unbar](bugs/timed-out-bar-runs-on-after-unbar.md) | A bar that had timed out ran on after an `unbar` |
 | [unreadable-state-blocks-recovery](bugs/unreadable-state-blocks-recovery.md) | One state that throws stopped every recovery |
 | [up-starts-removed-nodes](bugs/up-starts-removed-nodes.md) | Removed nodes that started first granted promotes |
 | [watch-misses-deletion](bugs/watch-misses-deletion.md) | A watch followed the next volume of its name |
 
-### Fixed (217)
+### Fixed (216)
 
 | page | bug |
 | --- | --- |
@@ -383,7 +385,6 @@ Each page says what is left.
 | [standing-vouch-shared-machines](bugs/standing-vouch-shared-machines.md) | The standing vouch did not apply to four members on two machines |
 | [stranger-spoils-keys](bugs/stranger-spoils-keys.md) | Any server's token could stop another volume's keyed writes |
 | [survivors-never-compare-rosters](bugs/survivors-never-compare-rosters.md) | Four rebooted members waited by chance for the standing vouch |
-| [suspect-node-takes-seats-unrenewed](bugs/suspect-node-takes-seats-unrenewed.md) | Repair moved good seats to a suspect node, and nothing renewed them |
 | [take-over-forgets-volume](bugs/take-over-forgets-volume.md) | Two recoveries forgot a volume, and an epoch got two primaries |
 | [thread-limit-kills-agent](bugs/thread-limit-kills-agent.md) | Two seconds at a thread limit left an agent dead, but running |
 | [timed-out-unbar-undoes-later-bar](bugs/timed-out-unbar-undoes-later-bar.md) | An `unbar` that had timed out ran on, and undid a later `bar` |

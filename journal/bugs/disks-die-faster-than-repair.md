@@ -25,6 +25,20 @@ No cell was lost, but one went 18 s with three lost disks. So it cannot be said 
 
 **Not shown.** That other drivers' batches for cells with slack crowd such a cell out at a member. They do add to the late answers and the swamping above.
 
+**On real nodes the fix saved no cell.** These are single runs of seed 7. Each pair ran side by side on the same six cores.
+
+| run | before | after |
+| --- | --- | --- |
+| 4,000 volumes, rate 20, 125 s: median time of a swap with no slack | 1,254 ms | 72 ms |
+| The same: cells lost | 0 | 0 |
+| 20,000 volumes, the first 162 s, with the cores overwhelmed: cells with four lost disks | 848 | 908 |
+| The same: swaps | 14,935 | 12,550 |
+
+One pair cannot tell whether the last two rows are noise or a cost. Another run with the fix shared its cores with builds and tests, had lost 77 cells after 455 s, and was stopped.
+Contended swaps still failed there after 2 s each, as the gate's refusals do.
+
+**Next to try.** Let a swap with no slack wait for its place beside a swamped member, and not be turned away. Let a node that was offered a seat drive the swap: amid the two cuts a new generation is decided after 5 s, but with the same seats.
+
 **Cost.** A far or slow node gets its batches back to back while cells with no slack need it. A swamped member may get two contended swaps from a node at once, in place of one.
 
 **Tests.** `NoSlackTest.aFarMemberGetsNoRestBetweenTheSteps` and `aContendedSwapPassesThoseOfCellsWithSlack`. The first counts from when the driver knows of the losses: counted from the wipes, two of its seeds took 6 and 10 s even with the fix.

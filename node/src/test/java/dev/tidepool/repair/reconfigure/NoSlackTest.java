@@ -35,7 +35,7 @@ class NoSlackTest {
                                 .filter(seat -> health.incarnation(seat.node()) != seat.incarnation())
                                 .count()
                         == 3);
-        assertThat(isSwappedWithin(pool, weak, 2 * SECOND)).isTrue();
+        assertThat(getsASeatWithin(pool, weak, 2 * SECOND)).isTrue();
     }
 
     @Test
@@ -57,7 +57,7 @@ class NoSlackTest {
             driver.reseat(cutOff, sameSeats(cutOff), false, state -> {});
         }
         driver.reseat(weak, sameSeats(weak), true, state -> {});
-        assertThat(isSwappedWithin(pool, weak, SECOND)).isTrue();
+        pool.within(SECOND, () -> pool.newest(weak.cell()).generation() > weak.generation());
     }
 
     /** The swap needs all four members that are left, and only a member drives. */
@@ -68,7 +68,7 @@ class NoSlackTest {
         for (List<Integer> pair : List.of(line.subList(0, 2), line.subList(2, 4))) {
             pool.network.cut(pair.get(0)::equals, pair.get(1)::equals);
         }
-        boolean mended = isSwappedWithin(pool, wipeTheLastThreeDrivers(pool), 30 * SECOND);
+        boolean mended = getsASeatWithin(pool, wipeTheLastThreeDrivers(pool), 30 * SECOND);
         KnownBug.expect(
                 "disks-die-faster-than-repair",
                 "mended",
@@ -84,9 +84,12 @@ class NoSlackTest {
         return pool.newest(pool.routes.get(0).cell());
     }
 
-    private static boolean isSwappedWithin(Pool pool, CellState before, long limitNs) {
+    private static boolean getsASeatWithin(Pool pool, CellState before, long limitNs) {
         pool.clock.runFor(limitNs);
-        return pool.newest(before.cell()).generation() > before.generation();
+        return !pool.newest(before.cell())
+                .membership()
+                .seats()
+                .equals(before.membership().seats());
     }
 
     private static List<Integer> drivers(Pool pool) {

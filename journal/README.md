@@ -197,7 +197,7 @@ Each page says what is left.
 | [up-starts-removed-nodes](bugs/up-starts-removed-nodes.md) | Removed nodes that started first granted promotes |
 | [watch-misses-deletion](bugs/watch-misses-deletion.md) | A watch followed the next volume of its name |
 
-### Fixed (216)
+### Fixed (218)
 
 | page | bug |
 | --- | --- |
@@ -361,10 +361,12 @@ Each page says what is left.
 | [revocation-undone-by-older-one](bugs/revocation-undone-by-older-one.md) | An earlier revocation undid a later one |
 | [revoked-token-blocks-retire](bugs/revoked-token-blocks-retire.md) | A revoked token held up `keys retire` |
 | [revoked-watch-goes-on](bugs/revoked-watch-goes-on.md) | A watch outlived the revocation of its credential or token |
+| [running-agent-ignores-credentials-removals](bugs/running-agent-ignores-credentials-removals.md) | A running agent took a new credential, but not its list of removed nodes |
 | [running-client-needs-first-seeds](bugs/running-client-needs-first-seeds.md) | A running client could not create or bar once its first seeds were gone |
 | [sample-confirms-torn-block-after-restart](bugs/sample-confirms-torn-block-after-restart.md) | The Java sample confirmed a torn block after a restart |
 | [sample-read-taken-back-after-kill](bugs/sample-read-taken-back-after-kill.md) | The samples showed data that a failover took back |
 | [sealed-cell-loses-to-older-unclaimed](bugs/sealed-cell-loses-to-older-unclaimed.md) | After a second loss, `recover catalog` gave names to older cells of a killed `restore` |
+| [second-power-cut-stalls-six-members](bugs/second-power-cut-stalls-six-members.md) | Six members did not commit after a slow return and a second reboot |
 | [seeds-locks-nodes-out-of-file](bugs/seeds-locks-nodes-out-of-file.md) | `seeds` took the group's access from the cluster file |
 | [server-404-turns-into-409](bugs/server-404-turns-into-409.md) | A server's 404 turns into a refusal once the name is used again |
 | [server-token-fences-catalog](bugs/server-token-fences-catalog.md) | A server's token could keep a name from being created |

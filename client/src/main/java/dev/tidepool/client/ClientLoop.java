@@ -196,8 +196,11 @@ public final class ClientLoop implements AutoCloseable {
         return List.copyOf(byName.values());
     }
 
-    void takeSeeds(AccessFile latest) {
-        run(() -> seeds.take(latest.seeds()));
+    void takeNodes(AccessFile latest) {
+        run(() -> {
+            latest.removed().forEach(name -> transport.addresses().ban(NodeInfo.idOf(name)));
+            seeds.take(latest.seeds());
+        });
     }
 
     /** Use it only on the loop. */

@@ -49,7 +49,7 @@ record SavedLocations(List<Seed> nodes, List<Route> routes, Map<String, String> 
         cluster.seeds().forEach(seed -> byName.put(seed.name(), seed));
         nodes.forEach(node -> byName.put(node.name(), node));
         ClientLoop home = ClientLoop.open(cluster.withSeeds(List.copyOf(byName.values())), bind, lastFound);
-        home.takeSeeds(cluster);
+        home.takeNodes(cluster);
         return home;
     }
 

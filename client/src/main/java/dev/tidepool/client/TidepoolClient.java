@@ -244,7 +244,7 @@ public final class TidepoolClient implements Operations<CompletableFuture<Reply>
                 file, home.cluster(), home.transport(), news -> ClientLog.log(Level.INFO, news), latest -> {
                     // Until the file has been read, the seeds are all saved nodes.
                     if (!latest.equals(home.cluster())) {
-                        home.takeSeeds(latest);
+                        home.takeNodes(latest);
                     }
                     return choice.apply(latest);
                 });

@@ -228,7 +228,7 @@ public final class DiskCheck {
             beginVoting();
             advance();
             // A renewed seat needs ticks, and those move the end that the witnesses are asked about.
-            if (!trust.awaitsProof() || (!proving && !(isEarly() && couldBeConfirmed()))) {
+            if (!trust.awaitsProof() || (!proving && !awaitsReturningWitnesses())) {
                 trust.askForRenewalUnlessProven();
             }
             Standing standing = trust.ofOldSeats();
@@ -284,6 +284,13 @@ public final class DiskCheck {
         }
         // Witnesses that started with this node need a moment to become credible.
         return proving || (!waitedEnough && couldBeConfirmed());
+    }
+
+    /** A hold has an end, but a witness that runs may be beyond a cut for good. */
+    private boolean awaitsReturningWitnesses() {
+        return evidence.couldBeConfirmedBy(evidence.awaited().stream()
+                .filter(witness -> isEarly() ? isAlive(witness) : health.state(witness) == NodeState.HELD)
+                .count());
     }
 
     private boolean isEarly() {

@@ -78,7 +78,14 @@ class ShardRebuildTest {
     }
 
     @Test
-    void soIsOneBetweenCellsThatDifferOnlyInTheirKeys() {
+    void oneBetweenCellsThatDifferOnlyInTheirEpochsIsMadeAndListed() {
+        var rebuild = new ShardRebuild(wreck(emptyShard), List.of(wreck(live), wreck(unclaimed)));
+        assertThat(rebuild.tied()).isEmpty();
+        assertThat(rebuild.contested()).containsExactly("v");
+    }
+
+    @Test
+    void oneBetweenCellsThatDifferOnlyInTheirKeysIsTheOperators() {
         var restored =
                 new CellState(2, 0, live.membership(), "v", live.record(), 0, false, written.keys(), live.receipts());
         assertThat(new ShardRebuild(wreck(emptyShard), List.of(wreck(live), wreck(restored))).tied())

@@ -6,12 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidepool.consensus.Standing;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.store.Trust;
+import dev.tidepool.testing.KnownBug;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** A node reboots out of touch, and cannot reach three living witnesses that might yet speak for it. */
+/** A node reboots out of touch, and cannot reach three witnesses that might yet speak for it. */
 class SilentWitnessesTest extends DiskStories {
     private static final int VOLUMES = 60;
 
@@ -19,23 +20,24 @@ class SilentWitnessesTest extends DiskStories {
     private List<Integer> silent;
 
     @BeforeEach
-    void losePower() {
+    void chooseWitnesses() {
         pool = new Pool(3, 36, 12, 3, VOLUMES);
         suspect = pool.members(0).get(0);
         pool.clock.runFor(5 * SECOND);
         var trust = (DiskTrust) pool.at(suspect).node().replicas().trust();
         silent = List.copyOf(trust.lineage.witnesses).subList(6, 9);
-        pool.losePowerOutOfTouch(List.of(suspect));
     }
 
     @Test
     void itsSeatsAreRenewedWithoutThem() {
+        pool.losePowerOutOfTouch(List.of(suspect));
         startSuspect();
         pool.within(150 * SECOND, () -> standingOfSeat(suspect).isProven());
     }
 
     @Test
     void noGoodSeatMovesToItMeanwhile() {
+        pool.losePowerOutOfTouch(List.of(suspect));
         pool.within(60 * SECOND, () -> seats() == 0);
         startSuspect();
         for (int second = 0; second < 55; second++) {
@@ -44,6 +46,48 @@ class SilentWitnessesTest extends DiskStories {
         }
         pool.within(120 * SECOND, () -> seats() > 0);
         assertThat(standingOfNewSeats().isProven()).isTrue();
+    }
+
+    @Test
+    void thoseThatLostPowerTooCanSpeakForItAfterASecondReboot() {
+        int before = pool.at(suspect).node().replicas().trust().incarnation();
+        List<Integer> racks = loseItWithTheirRacks();
+        pool.start(suspect);
+        pool.clock.runFor(85 * SECOND);
+        pool.losePower(suspect);
+        racks.forEach(pool::start);
+        pool.start(suspect);
+        pool.clock.runFor(20 * SECOND);
+        assertThat(pool.at(suspect).node().replicas().trust().standing(before)).isEqualTo(Standing.UNWITNESSED);
+    }
+
+    @Test
+    void itAsksForRenewalWhileThoseAreOff() {
+        loseItWithTheirRacks();
+        pool.start(suspect);
+        pool.clock.runFor(100 * SECOND);
+        KnownBug.expect(
+                "suspect-node-takes-seats-unrenewed",
+                "renewed",
+                () -> assertThat(standingOfNewSeats().isProven()).as("renewed").isTrue());
+    }
+
+    /** Only the three have heard its last ticks. */
+    private List<Integer> loseItWithTheirRacks() {
+        List<Integer> racks = IntStream.range(0, 12)
+                .mapToObj(pool::idsIn)
+                .filter(rack -> rack.stream().anyMatch(silent::contains))
+                .flatMap(List::stream)
+                .filter(node -> node != suspect)
+                .toList();
+        pool.network.cut(node -> node == suspect, node -> !silent.contains(node));
+        pool.clock.runFor(2 * SECOND);
+        pool.losePower(suspect);
+        pool.clock.runFor(SECOND);
+        racks.forEach(pool::losePower);
+        pool.network.heal();
+        pool.clock.runFor(5 * SECOND);
+        return racks;
     }
 
     private void startSuspect() {

@@ -142,11 +142,14 @@ Each page says what was tried.
 | [slow-after-flood](bugs/slow-after-flood.md) | Some operations still wait for seconds after a flood |
 | [storm-repair-slows-clients](bugs/storm-repair-slows-clients.md) | The repair of two deaths in a storm slows clients too much |
 
-### Open, with no fix tried (3)
+### Open, with no fix tried (6)
 
 | page | bug |
 | --- | --- |
+| [ended-recovery-blocks-rollouts](bugs/ended-recovery-blocks-rollouts.md) | A `recover` that ended by itself leaves a hold, which now stops every later rollout |
+| [late-reboot-loses-its-hold](bugs/late-reboot-loses-its-hold.md) | A rollout frees nodes whose reboot it has asked for, but not seen |
 | [operator-token-not-revocable](bugs/operator-token-not-revocable.md) | An operator's or monitor's token cannot be revoked |
+| [resume-waits-on-its-own-hold](bugs/resume-waits-on-its-own-hold.md) | `rollout --resume` waits for slack that its own old hold keeps repair from making |
 | [stolen-credential-lives-on](bugs/stolen-credential-lives-on.md) | Expiry does not always end a stolen credential |
 | [unexplained-on-the-fleet](bugs/unexplained-on-the-fleet.md) | Three results on the fleet were never explained |
 

@@ -410,3 +410,14 @@ The hosts differ, and we did not play the older commit beside the new one. So we
 
 In `stale`, the promotes' p99 was 151 and 121 ms. In `zone`, the returning zone's longest check took 456, 547 and 656 ms.
 `start` cost a node 7.3, 6.3 and 6.5 s of CPU. `footprint` and etcd without cores of its own were not measured again.
+
+## On the way to 0.6.0
+
+`waves` with seed 9601, three times in turns with 0.5.0. Waits are in ms, and each row has those of 0.5.0 first. The [manual](../docs/benchmark.md#what-the-fixes-of-060-cost) has the latest.
+
+| commit | the promotes' p50 | their p99 | the attaches' p99 |
+| --- | --- | --- | --- |
+| `2f1fbceb` | 14, 25, 14; 62, 63, 74 | 235, 298, 215; 510, 596, 464 | 26, 40, 30; 220, 233, 187 |
+| `338cfafb` | 18, 19, 19; 128, 101, 107 | 270, 270, 257; 702, 515, 683 | 32, 33, 33; 357, 260, 272 |
+
+A whole run took 1.38 times the CPU of 0.5.0, at `338cfafb` and at `1d562b0d`.

@@ -750,3 +750,15 @@ The fourteen small cases that failed on 0.4.0 pass at `9105950`.
 
 **A zone that waited raised no alert of its own.** `status` and `explain` said why no cell could commit, and `vouch zone:NAME` freed them. But the nodes' metrics, and the replay's record of health, counted the members as healthy.
 `78dc6c7` added `TidepoolNodesAwaitWitnesses`. `tidepool_cells` still counts them so.
+
+# A check for 0.6.0, at `77a28170`
+
+A model that wrote none of the code recorded 355,487 tries through Java, the agent, HTTP and gRPC. That took 30 minutes in three runs, with seeds 80212 to 80214 and 471 faults. Its checker caught 61 of 61 planted faults.
+
+- 604 of 605 volumes' histories were linearizable, and the search gave up on one. No write was lost, and no epoch had two primaries.
+- 9 of 15,543 keys that were answered twice changed their answer: a [creation's](bugs/keyed-create-bad-input-changes-answer.md), a [promote's](bugs/keyed-promote-retry-changes-answer.md) or a [404](bugs/keyed-404-without-fence.md).
+- Of 5,847 promotes with a majority always in reach, six timed out. All were of names that were deleted again and again, and seemed to wait for the catalog.
+- The first run ended with all 15 nodes up and 14 cells unable to commit. That fits [too many suspects](bugs/cut-before-power-loss-stalls-six-members.md) beside a wiped member, but was not confirmed. Twelve of its promotes' timeouts were not traced.
+- Five drains stalled or took over 150 s amid faults. Five attempts did not repeat that.
+
+Another model passed the cold upgrade from 0.5.0 at that commit, with 20,395 operations. Behaviour has changed since, so neither is a check of the release.

@@ -117,7 +117,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 
 Models found them all. Each page says which part was under test. The [README](../README.md#known-issues) describes the open ones for users.
 
-### Argued to be impossible to fix (8)
+### Argued to be impossible to fix (7)
 
 Each page has the argument, and says whether a second model tried to refute it.
 
@@ -126,7 +126,6 @@ Each page has the argument, and says whether a second model tried to refute it.
 | [cut-before-power-loss-stalls-six-members](bugs/cut-before-power-loss-stalls-six-members.md) | Six members do not commit if three lost their network before their power |
 | [four-members-wait-for-vouch](bugs/four-members-wait-for-vouch.md) | Four members do not commit if one of them has rebooted |
 | [lost-ticks-void-a-zone](bugs/lost-ticks-void-a-zone.md) | Disks that lose their last syncs void an idle zone |
-| [old-agent-cannot-attach-after-fast-clocks](bugs/old-agent-cannot-attach-after-fast-clocks.md) | An agent of 0.5.0 cannot re-mirror a volume that took keys from the future |
 | [old-release-keeps-its-faults](bugs/old-release-keeps-its-faults.md) | Programs of an earlier release keep its faults |
 | [resumed-node-forgets-votes](bugs/resumed-node-forgets-votes.md) | A node that is resumed from a snapshot of its memory forgets its votes |
 | [two-old-disks](bugs/two-old-disks.md) | Two old disks in one cell give an epoch two primaries |
@@ -142,14 +141,15 @@ Each page says what was tried.
 | [slow-after-flood](bugs/slow-after-flood.md) | Some operations still wait for seconds after a flood |
 | [storm-repair-slows-clients](bugs/storm-repair-slows-clients.md) | The repair of two deaths in a storm slows clients too much |
 
-### Open, with no fix tried (6)
+### Open, with no fix tried (7)
 
 | page | bug |
 | --- | --- |
-| [ended-recovery-blocks-rollouts](bugs/ended-recovery-blocks-rollouts.md) | A `recover` that ended by itself leaves a hold, which now stops every later rollout |
+| [ended-recovery-blocks-rollouts](bugs/ended-recovery-blocks-rollouts.md) | A `recover` that ended by itself leaves a hold, which stops later rollouts |
 | [late-reboot-loses-its-hold](bugs/late-reboot-loses-its-hold.md) | A rollout frees nodes whose reboot it has asked for, but not seen |
+| [old-agent-cannot-attach-after-fast-clocks](bugs/old-agent-cannot-attach-after-fast-clocks.md) | An agent of 0.5.0 cannot re-mirror a volume that took keys from the future |
 | [operator-token-not-revocable](bugs/operator-token-not-revocable.md) | An operator's or monitor's token cannot be revoked |
-| [resume-waits-on-its-own-hold](bugs/resume-waits-on-its-own-hold.md) | `rollout --resume` waits for slack that its own old hold keeps repair from making |
+| [resume-waits-on-its-own-hold](bugs/resume-waits-on-its-own-hold.md) | `rollout --resume` waits for slack that its own hold keeps repair from making |
 | [stolen-credential-lives-on](bugs/stolen-credential-lives-on.md) | Expiry does not always end a stolen credential |
 | [unexplained-on-the-fleet](bugs/unexplained-on-the-fleet.md) | Three results on the fleet were never explained |
 

@@ -1,12 +1,11 @@
-# `rollout --resume` waits for slack that its own old hold keeps repair from making
+# `rollout --resume` waits for slack that its own hold keeps repair from making
 
-Severity: medium (repair is stalled, by the code for up to 10 minutes, while cells have 5 members). Seen on 62f7a1db. New with the fence.
-Promise: P26/B13; runbooks, "After a rollout was killed in a step ... run it again from the same machine". The 10 minutes are documented, but that remedy fails.
-Trigger: nine nodes. A rollout is killed in a step of two, and two other nodes die. The held nodes are the only spares.
-In the first run 421 of 564 cells stayed short, 300 at five members. `--resume` stopped with "some cell would still lack slack", and left the hold.
-`status` says "Repair is replacing its seats", and never names a hold. (`--back` with its short timeout did get on once, by restarting the held nodes.)
-Cause: Steps.java:75 checks slack before it touches the fence, and an inherited hold is dropped only in `fence.take` (line 90). A new StopFence has `held` empty, so `close()` frees nothing.
-Proposed fix, not tried: at the start of a run, send LEAVE for its own id to all nodes. Show holds in `status`.
-Repeated: 2 of 2 (once by hand, once by the script). Control (adds --take-over): all cells whole and a step taken, 1 of 1.
+**Found by** a model that tested the fence of rollouts, which caused it. It is open, and no fix was tried.
 
-Found by a model that tested the fence of rollouts. Open: there is no fix and no test yet.
+**How it shows.** Of nine nodes, two are held by a rollout that was killed in a step, and two others die. 421 of 564 cells stayed short, 300 of them at five members. `--resume` stopped for lack of slack, and `status` named no hold. `--take-over` ends it, and so do 10 minutes.
+
+**Cause.** A held node takes no new seat, even in the place of a dead member. A resumed run checks slack before it touches its old hold.
+
+**To try.** Let a held node replace dead members, which costs no cell its slack. Dropping the old hold at the start is unsafe alone, as those nodes may still reboot. By reading, a resumed run that picks another step does that today.
+
+**Test.** `StopTurnTest.aDeadMemberIsReplacedThoughAKilledRolloutHoldsTheOnlySpare`, an expected failure.

@@ -1,6 +1,7 @@
 package dev.tidepool.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.tidepool.cli.admin.Canary;
 import dev.tidepool.cli.admin.Operator;
@@ -186,6 +187,19 @@ class RolloutTest {
     void aCommandThatRestartsNothingIsNotTakenForDone() throws InterruptedException {
         yard.awaitOk("status");
         assertThat(rollWith("--timeout 3", "true").exitsWith(Exit.UNHEALTHY)).contains("n1 has not restarted");
+    }
+
+    @Test
+    void aNodeWhoseRestartMayStillComeStaysHeld() throws IOException, InterruptedException {
+        aCommandThatRestartsNothingIsNotTakenForDone();
+        try (var operator = new Operator(ClusterFile.read(yard.file))) {
+            operator.members();
+            var other = RolloutFile.fresh(own.resolve("elsewhere"), 0, Unit.Kind.NODE)
+                    .fence(operator);
+            boolean held = other.take(Set.of()).rival().isPresent();
+            other.freeAll();
+            assumeTrue(held, "known bug late-reboot-loses-its-hold");
+        }
     }
 
     @Test

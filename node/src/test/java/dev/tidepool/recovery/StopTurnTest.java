@@ -7,8 +7,10 @@ import dev.tidepool.repair.Pool;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterView;
+import dev.tidepool.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -43,10 +45,7 @@ class StopTurnTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aDrainMovesNoSeatToANodeThatIsAboutToStop(boolean rolloutIsKilled) {
-        int spare = roster.nodeIds().stream()
-                .filter(node -> !pool.members(0).contains(node))
-                .findFirst()
-                .orElseThrow();
+        int spare = spare();
         take(first, spare);
         String drained =
                 Objects.requireNonNull(roster.node(pool.members(0).get(0))).name();
@@ -60,6 +59,41 @@ class StopTurnTest {
             first.leave(Set.of(spare), () -> {});
         }
         pool.within(90 * SECOND, () -> pool.members(0).contains(spare));
+    }
+
+    @Test
+    void aDeadMemberIsReplacedThoughAKilledRolloutHoldsTheOnlySpare() {
+        int spare = spare();
+        take(first, spare);
+        pool.kill(pool.members(0).get(0));
+        pool.clock.runFor(60 * SECOND);
+        KnownBug.expect(
+                "resume-waits-on-its-own-hold",
+                "the members",
+                () -> assertThat(pool.members(0)).as("the members").contains(spare));
+    }
+
+    @Test
+    void aRecoveryFreesANodeWhoseAnswerItMissed() {
+        int silent = pool.id(0);
+        var recovery = new Turn(new RollCall(pool.client, roster), "ended");
+        pool.network.cut(node -> node == silent, node -> node < 0);
+        pool.<Optional<String>>await(done -> recovery.take(false, done));
+        pool.network.heal();
+        recovery.leave(() -> {});
+        pool.clock.runFor(30 * SECOND);
+        Optional<String> rival = take(first, pool.id(1)).rival();
+        KnownBug.expect(
+                "ended-recovery-blocks-rollouts",
+                "the rival",
+                () -> assertThat(rival).as("the rival").isEmpty());
+    }
+
+    private int spare() {
+        return roster.nodeIds().stream()
+                .filter(node -> !pool.members(0).contains(node))
+                .findFirst()
+                .orElseThrow();
     }
 
     private StopTurn.Answer take(StopTurn turn, int node) {

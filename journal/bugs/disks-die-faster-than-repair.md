@@ -37,9 +37,20 @@ No cell was lost, but one went 18 s with three lost disks. So it cannot be said 
 One pair cannot tell whether the last two rows are noise or a cost. Another run with the fix shared its cores with builds and tests, had lost 77 cells after 455 s, and was stopped.
 Contended swaps still failed there after 2 s each, as the gate's refusals do.
 
+A third model ran three more pairs of unpatched builds, with 20,000 volumes for 300 s on four cores each. `verify` passed all six, but both builds collapsed after about 220 s. That shows no gain, and does not rule out a cost.
+
+| | before | after |
+| --- | --- | --- |
+| cells with no quorum at 150 to 195 s | 36, 20, 48 | 50, 95, 7 |
+| the same at the end | 6,851, 7,327, 10,330 | 11,861, 8,306, 11,407 |
+| cells lost, read only in the third pair | 6,467 | 2,713 |
+
 **Next to try.** Let a swap with no slack wait for its place beside a swamped member, and not be turned away. Let a node that was offered a seat drive the swap: amid the two cuts a new generation is decided after 5 s, but with the same seats.
 
 **Cost.** A far or slow node gets its batches back to back while cells with no slack need it. A swamped member may get two contended swaps from a node at once, in place of one.
 
 **Tests.** `NoSlackTest.aFarMemberGetsNoRestBetweenTheSteps` and `aContendedSwapPassesThoseOfCellsWithSlack`. The first counts from when the driver knows of the losses: counted from the wipes, two of its seeds took 6 and 10 s even with the fix.
 `itIsMendedThoughNoMemberReachesAllTheOthers` is an expected failure.
+
+The third model found that the first test's seed 3 passes without the fix, and that seed 10 takes 19.6 s with it, for a cause that was not traced. So `soTheCellGetsASeatSoonAfterItsLosses` counts from the wipes, on three seeds that took 7 to 11 s before, and `andOnEverySeed` is an expected failure.
+No test would notice if `Reconfiguration` stopped telling the gate that a swap is urgent.

@@ -22,9 +22,7 @@ class NoSlackTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3})
     void aFarMemberGetsNoRestBetweenTheSteps(int seed) {
-        var pool = new Pool(seed, 24, 12, 3, 300);
-        pool.network.distance(drivers(pool).get(3), 200 * MS);
-        pool.clock.runFor(10 * SECOND);
+        Pool pool = withAFarMember(seed);
         List<Integer> line = drivers(pool);
         var health = pool.at(line.get(0)).node().health();
         CellState weak = wipeTheLastThreeDrivers(pool);
@@ -36,6 +34,20 @@ class NoSlackTest {
                                 .count()
                         == 3);
         assertThat(getsASeatWithin(pool, weak, 2 * SECOND)).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4, 5})
+    void soTheCellGetsASeatSoonAfterItsLosses(int seed) {
+        Pool pool = withAFarMember(seed);
+        assertThat(getsASeatWithin(pool, wipeTheLastThreeDrivers(pool), 2 * SECOND))
+                .as("mended")
+                .isTrue();
+    }
+
+    @Test
+    void andOnEverySeed() {
+        KnownBug.expect("disks-die-faster-than-repair", "mended", () -> soTheCellGetsASeatSoonAfterItsLosses(10));
     }
 
     @Test
@@ -73,6 +85,13 @@ class NoSlackTest {
                 "disks-die-faster-than-repair",
                 "mended",
                 () -> assertThat(mended).as("mended").isTrue());
+    }
+
+    private static Pool withAFarMember(int seed) {
+        var pool = new Pool(seed, 24, 12, 3, 300);
+        pool.network.distance(drivers(pool).get(3), 200 * MS);
+        pool.clock.runFor(10 * SECOND);
+        return pool;
     }
 
     private static Membership sameSeats(CellState state) {

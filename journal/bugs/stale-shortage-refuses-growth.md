@@ -12,6 +12,6 @@
 
 **Cost.** A caller's first growing write after a shortage takes 100 ms more. A full member that is over 100 ms slower than the quorum no longer stops growth, and past 90% it stays behind.
 
-**Left.** One creation asks about 21 nodes again. If over that many were full, and only others have room, it still ends as `full`.
+**A later fix.** One creation asked only about 21 nodes again, since each seven used up one of its rounds. With 30 full nodes and 10 that had room again, it failed. Asking again now costs no round, and each node is asked once.
 
-**Test.** `FullNodesTest.aVolumeGrowsOnceItsMembersHaveRoomAgain`, and the two after it.
+**Test.** `FullNodesTest.aVolumeGrowsOnceItsMembersHaveRoomAgain`, and the three after it.

@@ -342,6 +342,23 @@ class FullNodesTest {
     }
 
     @Test
+    void alsoIfThirtyOthersAreStillFull() {
+        var pool = new Pool(2, 40, 10, 1, 3);
+        var creator =
+                new Creator(pool.client, pool.at(pool.id(0)).node().roster().view());
+        var volume = new NewVolume("new", "s0", "s1");
+        fill(pool, pool.running.keySet(), FULL);
+        for (int i = 0; i < 10; i++) {
+            var early = new NewVolume("early" + i, "s" + i, "s" + (i + 1) % 10);
+            assertThat(pool.<Creation>await(done -> creator.create(early, done)))
+                    .isEqualTo(Creation.FULL);
+        }
+        fill(pool, pool.running.keySet().stream().skip(30).toList(), 10);
+        assertThat(pool.<Creation>await(done -> creator.create(volume, done)).status())
+                .isEqualTo(Creation.Status.CREATED);
+    }
+
+    @Test
     void fullNodesKeepTheSeatsThatStopAnotherRackFromHavingAMajority() {
         var pool = new Pool(14, 12, 3, 1, 12);
         fill(pool, pool.idsIn(0), 200);

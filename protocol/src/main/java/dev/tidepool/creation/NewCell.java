@@ -9,9 +9,11 @@ import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.limits.Shortages;
 import dev.tidepool.topology.Site;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +35,7 @@ final class NewCell implements Courier.Recipient<Optional<Seat>> {
     private final Plan plan;
     private final Consumer<@Nullable CellState> done;
     private final @Nullable Seat[] granted = new Seat[Seat.PER_CELL];
+    private final Set<Integer> unhelpful = new HashSet<>();
     private List<Integer> nodes = List.of();
     private int awaited;
     private int rounds;
@@ -68,10 +71,11 @@ final class NewCell implements Courier.Recipient<Optional<Seat>> {
             done.accept(null);
             return;
         }
-        rounds++;
         // Those that were full go first, so that a creation which they refuse leaves no rows on the others.
+        // That counts as no round, or many that are still full would hide the few that have room again.
         offerTo(node -> !placer.isFit(node));
         if (awaited == 0) {
+            rounds++;
             offerTo(node -> true);
         }
     }
@@ -86,7 +90,7 @@ final class NewCell implements Courier.Recipient<Optional<Seat>> {
     }
 
     private boolean mayBeFit(int node) {
-        return placer.mayBeFit(node, startNs);
+        return placer.mayBeFit(node, startNs) && (placer.isFit(node) || !unhelpful.contains(node));
     }
 
     @Override
@@ -98,6 +102,8 @@ final class NewCell implements Courier.Recipient<Optional<Seat>> {
         }
         if (seat != null && seat.isPresent()) {
             shortages.forgetUpTo(node, startNs);
+        } else {
+            unhelpful.add(node);
         }
         if (--awaited > 0) {
             return;

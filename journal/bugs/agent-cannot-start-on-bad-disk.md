@@ -12,4 +12,4 @@
 
 **Cost.** A folder `agent.sock.new` stays beside the socket. Another process can still take the inode in the moment that it is free.
 
-**Test.** `AgentTest.leavesRoomForItsNextSocketWhereNoOtherUserCanReach`. The read-only disk has none, as it takes a mount.
+**Test.** `AgentTest.leavesRoomForItsNextSocketWhereNoOtherUserCanReach`. The read-only disk is an expected failure in `testing/kernel/machine`.

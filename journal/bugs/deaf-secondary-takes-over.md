@@ -14,4 +14,4 @@
 
 **Cost.** In the samples, I/O stalls for 2 s instead of 1 when a primary dies.
 
-**Test.** `CopyTest.aPrimaryGivesUpOnItsPeerWellBeforeASecondaryDoes`. The race itself was run on real processes, with both samples.
+**Test.** `CopyTest.aPrimaryGivesUpOnItsPeerWellBeforeASecondaryDoes`. The race itself was run on real processes, with both samples. `SoundCallersTest.secondaryThatCannotHearDoesNotDeposeItsPrimary` is the expected failure.

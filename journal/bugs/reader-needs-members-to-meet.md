@@ -16,7 +16,7 @@ A member leads only in a slot that has a vote, and whose promise has stood for h
 **Later fixes.** A [far reader](far-reader-outlives-ticket.md) got no answer, and one that broke the protocol could [hold off a writer](hoarded-tickets-hold-off-writer.md).
 Seals also failed during a key rotation: they were signed twice, and the checker made the inner signature with its own active key. A prefix now sets them apart from attestations.
 
-**Left.** The read fails if the leader vetoes the value for a bar. This was worked through by reading, and has no test. A quorum without the voters answers the read already, so only an override of the veto would help.
+**Left.** The read fails if the leader vetoes the value for a bar. So it does at a round trip of 4 s, where two trips outlast the longest ticket. Each is an expected failure in `LedRoundTest`. A quorum without the voters answers the read already, so only an override of the veto would help.
 A proposer overrides once no other quorum has answered. A leader would have to take the reader's word for that, and then any reader could defeat a bar.
 
 **Test.** `SoundCallersTest.readerThatWouldNeedABallotIsAnsweredWithNoWordBetweenNodes`, and `LedRoundTest` for readers that race or lie, and for two keys.

@@ -24,8 +24,10 @@ import dev.tidepool.consensus.Vote;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.env.Signer;
+import dev.tidepool.roster.RosterChange;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.Priority;
+import dev.tidepool.testing.KnownBug;
 import dev.tidepool.wire.Bytes;
 import dev.tidepool.wire.Writable;
 import java.util.ArrayList;
@@ -165,6 +167,27 @@ class LedRoundTest {
     }
 
     @Test
+    void andOneAtFourSeconds() {
+        expectNoAnswer(readFrom(4 * SECOND, 300 * SECOND));
+    }
+
+    @Test
+    void andOneWhoseOpenVoteNamesABarredServer() {
+        cluster.pool.network.heal();
+        leaveAVoteOpen();
+        cluster.pool.change(new RosterChange().barServer("s2", true));
+        cluster.cutNodesFromEachOther();
+        expectNoAnswer(reader.run("v0", Request.of(Transaction.READ, 30 * SECOND)));
+    }
+
+    private static void expectNoAnswer(Outcome read) {
+        KnownBug.expect(
+                "reader-needs-members-to-meet",
+                "NO_MAJORITY",
+                () -> assertThat(read).isInstanceOf(Outcome.Answered.class));
+    }
+
+    @Test
     void aReaderIsAnsweredWhileMembersSignWithDifferentKeys() {
         for (int i = 0; i < members.size(); i++) {
             cluster.pool.at(members.get(i)).node().access().use(cluster::nowSeconds, new OneOfTwoKeys(i % 2));
@@ -206,11 +229,19 @@ class LedRoundTest {
     }
 
     private Outcome readFrom(long roundTripNs) {
+        return readFrom(roundTripNs, 30 * SECOND);
+    }
+
+    private Outcome readFrom(long roundTripNs, long timeoutNs) {
+        leaveAVoteOpen();
+        cluster.pool.network.distance(reader.id, roundTripNs / 2);
+        return reader.run("v0", Request.of(Transaction.READ, timeoutNs));
+    }
+
+    private void leaveAVoteOpen() {
         vote(members.subList(0, 3), new Ballot(5, 2), OLDER);
         vote(members.subList(3, 4), new Ballot(6, 2), OLDER);
         cluster.plant(members, Consensus.PREPARE, new Prepare(cluster.cell, 0, new Ballot(9, 2), 1, null, null));
-        cluster.pool.network.distance(reader.id, roundTripNs / 2);
-        return reader.run("v0", Request.of(Transaction.READ, 30 * SECOND));
     }
 
     /**

@@ -30,6 +30,7 @@ import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Denial;
 import dev.tidepool.rpc.Priority;
+import dev.tidepool.testing.KnownBug;
 import dev.tidepool.volumes.Volumes;
 import dev.tidepool.wire.Bytes;
 import java.util.List;
@@ -160,6 +161,20 @@ class SoundCallersTest {
         leaveASlotThatNeedsABallot();
         assertThat(cluster.reader().answer(Transaction.READ).record().secondary())
                 .isEqualTo("s3");
+    }
+
+    @Test
+    void secondaryThatCannotHearDoesNotDeposeItsPrimary() {
+        Guarded.Party deaf = cluster.server("s1");
+        cluster.pool.network.cut(from -> true, to -> to == deaf.id);
+        assertThat(deaf.run(new Action.Promote("s1", 1))).isInstanceOf(Outcome.Unknown.class);
+
+        String primary = cluster.server("s0")
+                .answer(new Action.Promote("s0", 1))
+                .record()
+                .primary();
+        KnownBug.expect(
+                "deaf-secondary-takes-over", "s1", () -> assertThat(primary).isEqualTo("s0"));
     }
 
     @Test

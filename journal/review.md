@@ -170,6 +170,7 @@ The others are as strict. `HalfMove` and `CoverageTest` also cut the new relay, 
 | `led.*` | [Hold off a writer](bugs/hoarded-tickets-hold-off-writer.md) with hoarded tickets, which this reading missed. So can a reader. Neither chooses the value |
 | `catalog.carry` | Make a node read 8 shards in 2 s |
 | `key.mark` | Nothing. In its own it could [use up the marks](bugs/key-marks-run-out.md), and can still put the keys of others in doubt |
+| `key.proxy` | Leave [a few refusals](bugs/small-faults.md) among a volume's receipts |
 | `claim`, `receipt.dated`, `roster.deny-server` | Read |
 
 **The simulator's [restored disks](bugs/simulator-vouches-for-restored-disk.md)** hide no bug. Without that change, seed 7938 of its commit vouches for a restored disk, which the promises rule out.

@@ -20,7 +20,7 @@ This reads the cluster's clock. If most clocks are set back and the members are 
 But after clocks had been an hour fast, a deposed primary's first try with a right key was `forgotten`, and that bound holds for all of a node's volumes (`clocksThatWereSetBackShutOutNoRightKey`).
 
 **What is left.** In one history a key is refused under fast clocks, they are set back, the members die and are replaced, and the key comes again at its own time. In another a right clock has just made it. The new members have seen the same in both.
-A write with no epoch is [still `forbidden`](small-faults.md).
+A write with no epoch needs [a receipt](small-faults.md).
 
 **Test.** `KeyedRequestsTest.aServerWithNoCopyGetsTheSameRecordInEachTry`, and those after it up to `aFloodOfRefusalsPushesOutOnlyItsOwnServers`.
 `norIfTheClocksWereSetBack` is an expected failure.

@@ -7,10 +7,23 @@
 | The retry of a keyed attach changed its reason | Fixed with [keyed-refusal-changes-reason](keyed-refusal-changes-reason.md) |
 | The retry of a granted keyed create was bad input after a bar | Fixed with [retry-changes-answer](retry-changes-answer.md) |
 | A primary could attach its own stand-in | Fixed as [own-stand-in-attached](own-stand-in-attached.md) |
-| A deposed server's write with no epoch was forbidden, with no record | The answer now has the record, but is still no refusal: see below |
+| A deposed server's write with no epoch was forbidden, with no record | It is now refused, within limits: see below |
 | A request whose target was a whole URL got 404 | The scheme and host were taken for part of the path, and are now cut off, at no cost. `IntakeTest.aTargetMayBeAWholeUrl` |
 | `create` and `bar` ignored timeouts | Fixed as [create-ignores-timeout](create-ignores-timeout.md) |
 
-**Why a write with no epoch stays forbidden.** Its server may be primary again when a late try arrives, so a refusal would have to stop that try. A receipt would, but a server with no copy must [leave none](stranger-spoils-keys.md).
-[The members' notes](agent-refusal-not-kept.md) were weighed on paper, and not used. Every primary's keyed write with no epoch would have to ask them first, and would be `forgotten` after restarts. An agent of 0.5.0, which does not ask, would apply a write that had been refused.
-`forbidden` speaks only of one try, and is true. `KeyedRequestsTest.aDeposedServersWriteWithNoEpochIsRefused` is the expected failure.
+## A write with no epoch
+
+**Cause.** Its server may be primary again when a late try arrives, so a refusal must stop that try. A receipt does, but a server with no copy [gets no slot](stranger-spoils-keys.md).
+
+**Fix.** Its driver asks a member to run the write (`ProxyWrite`), and then finds the receipt. Every release obeys that receipt, and it passes to newcomers and into the tombstone.
+The member takes only a transaction that needs the asker to be primary. It works out the key's id itself, and waits for the key's time.
+
+**Not built.** A [note](agent-refusal-not-kept.md) or a [mark](key-marks-run-out.md) would cost every primary's write with no epoch a round trip. A refused write could still be applied, by an agent of 0.5.0 or the name's next volume.
+
+**Cost.** Four more round trips and a slot for that refusal. Any server can now add about 16 receipts to any volume every minute or two, and more as the volume's own writes push them out.
+If no member runs it, as while all have 0.5.0, the write is `unknown` after 3 s, with the reason `forbidden`.
+
+**What is left.** So that strangers do no harm, the write stays `forbidden` in three cases: the volume keeps 16 refusals of the last two minutes, its refusals would hold over 1 KiB of reads, or the key is older than a minute or than the horizon.
+That answer has the record, speaks only of one try, and is true.
+
+**Test.** In `KeyedRequestsTest`, from `aDeposedServersWriteWithNoEpochIsRefused` to `aMemberRunsOnlyWhatTheServerMayAsk`. `oneThatReadsMuchIsRefusedToo` is an expected failure.

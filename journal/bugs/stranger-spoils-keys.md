@@ -8,7 +8,7 @@
 
 **Fix.** A request now carries the token's server to the proposer, which treats it as that server's credential is treated. If the record does not name the server, the request gets no ballot and no slot. It is answered from a receipt or a read.
 
-**Cost.** Such a refusal has no receipt, so [its retry showed a later record](agent-refusal-not-kept.md) until the members took notes. A write that might still succeed, as one with no epoch, is `forbidden` with the record, where it was `refused`.
+**Cost.** Such a refusal has no receipt, so [its retry showed a later record](agent-refusal-not-kept.md) until the members took notes. A write that might still succeed is `forbidden` with the record, where it was `refused`. [A few with no epoch](small-faults.md) are now refused again.
 A server that was attached since the node last saw the volume pays one more round trip.
 
 **Test.** `KeyedRequestsTest.aServerWithNoCopyLeavesNoTraceInAVolumeOrInTheCatalog`.

@@ -38,6 +38,7 @@ import dev.tidepool.repair.RepairSettings;
 import dev.tidepool.repair.batch.StepService;
 import dev.tidepool.retry.DroppedReceipts;
 import dev.tidepool.retry.KeyMarks;
+import dev.tidepool.retry.ProxyWrites;
 import dev.tidepool.retry.RefusalNotes;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.Protocol;
@@ -188,6 +189,7 @@ public final class Node {
         clock = new ClusterClock(rpc, view::nodeIds, config.wallClockUs());
         new KeyMarks(store, replicas, rpc, () -> view.protocol() >= Protocol.V4, clock::nowUs).serve(dispatcher);
         new RefusalNotes(store, replicas, scheduler, clock::nowUs).serve(dispatcher);
+        new ProxyWrites(replicas, volumes, clock::nowUs).serve(dispatcher);
         roster.start();
         health.start();
         diskCheck.start();

@@ -11,6 +11,7 @@ import dev.tidepool.driver.Effort;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
+import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.volumes.Volumes;
@@ -28,6 +29,9 @@ public final class KeyedRequests {
     /** It reads a key, so that its receipt differs from that of `exists`. */
     private static final Transaction BAD_INPUT = new Transaction(
             Transaction.REFUSAL.conditions(), List.of(Bytes.utf8("bad input")), Transaction.REFUSAL.writes());
+
+    /** A member first waits for the key's time, which may be 2 s ahead. */
+    private static final long PROXY_PATIENCE_NS = 3 * Scheduler.SECOND;
 
     private final Means means;
 
@@ -51,7 +55,7 @@ public final class KeyedRequests {
 
     /** For any write but a promote, which no horizon may stop. */
     public void write(String name, Request request, Consumer<Outcome> done) {
-        new FirstAnswer(means, name, request, (next, then) -> writeOrFence(name, next, then), done).start();
+        new FirstAnswer(means, name, request, (next, then) -> writeOrAskMember(name, next, then), done).start();
     }
 
     /** Whether the key may reach a cell under its own stamp. */
@@ -78,6 +82,37 @@ public final class KeyedRequests {
                 .start(
                         isDue(key) ? key.stamp() : clock.isKnown() ? clock.nowUs() : 1,
                         outcome -> fenceIfDenied(name, request, deadlineNs, outcome, again, done));
+    }
+
+    private void writeOrAskMember(String name, Request request, Consumer<Outcome> done) {
+        long deadlineNs = nowNs() + request.timeoutNs();
+        writeOrFence(name, request, outcome -> {
+            CellState state = outcome.reason() == Outcome.Reason.FORBIDDEN ? stateOf(name) : null;
+            ProxyWrite write = state == null ? null : ProxyWrite.of(request, state.cell());
+            if (state == null
+                    || write == null
+                    || !write.fitsIn(state, means.clock().nowUs())) {
+                done.accept(outcome);
+                return;
+            }
+            Runnable again = () ->
+                    writeOrFence(name, request.within(deadlineNs - nowNs()), second -> done.accept(unhinted(second)));
+            // Half of the time is kept for finding the receipt.
+            long patienceNs = Math.min(Math.max(0, deadlineNs - nowNs()) / 2, PROXY_PATIENCE_NS);
+            means.rpc()
+                    .ask(
+                            state.membership().nodes(),
+                            ProxyWrite.METHOD,
+                            request.priority(),
+                            write,
+                            patienceNs,
+                            reply -> again.run());
+        });
+    }
+
+    private @Nullable CellState stateOf(String name) {
+        Route route = means.volumes().route(name);
+        return route == null ? null : route.state();
     }
 
     private void writeOrFence(String name, Request request, Consumer<Outcome> done) {
@@ -171,10 +206,7 @@ public final class KeyedRequests {
     }
 
     private void submit(String name, Request request, Consumer<Outcome> done) {
-        var target = new KeyedWrite.Target((next, then) -> means.submit(name, next, then), () -> {
-            Route route = means.volumes().route(name);
-            return route == null ? null : route.state();
-        });
+        var target = new KeyedWrite.Target((next, then) -> means.submit(name, next, then), () -> stateOf(name));
         new KeyedWrite(
                         means.rpc(),
                         means.clock()::askAfresh,

@@ -17,17 +17,23 @@ import dev.tidepool.creation.NewVolume;
 import dev.tidepool.driver.Driver;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
+import dev.tidepool.env.Claims;
+import dev.tidepool.env.Role;
 import dev.tidepool.node.Node;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.roster.RosterChange;
+import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.store.Table;
 import dev.tidepool.testing.KnownBug;
+import dev.tidepool.testing.SimHost;
 import dev.tidepool.topology.Site;
 import dev.tidepool.volumes.Volumes;
 import dev.tidepool.wire.Bytes;
 import java.util.HashSet;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -544,10 +550,79 @@ class KeyedRequestsTest {
     @Test
     void aDeposedServersWriteWithNoEpochIsRefused() {
         pool.answer(0, new Action.Promote("s1", 1));
-        var asPrimary = new Transaction(
-                List.of(new Condition.PrimaryIs("s0")), List.of(), List.of(new Transaction.Write(KEY, KEY)));
-        Outcome outcome = write("v0", withKey(asPrimary).forServer("s0"));
+        Request write = withNoEpoch("s0", 0, List.of());
+        var refused = new Result(Verdict.REFUSED, new VolumeRecord(2, "s1", null), List.of());
+        assertThat(result(write("v0", write))).isEqualTo(refused);
+
+        pool.answer(0, new Action.Attach("s1", 2, "s0"));
+        pool.answer(0, new Action.Promote("s0", 3));
+        restart(otherMembers());
+        assertThat(result(write("v0", write))).as("a late try").isEqualTo(refused);
+        assertThat(result(write("v0", withNoEpoch("s0", 0, List.of(KEY)))))
+                .isEqualTo(new Result(Verdict.OK, new VolumeRecord(4, "s0", null), List.of(Bytes.EMPTY)));
+    }
+
+    @Test
+    void theNamesNextVolumeDoesNotApplyItEither() {
+        Request write = withNoEpoch("s0", 1_900_000, List.of());
+        pool.answer(0, new Action.Promote("s1", 1));
+        assertThat(result(write("v0", write)).verdict()).isEqualTo(Verdict.REFUSED);
+        assertThat(node.clock().nowUs()).isGreaterThanOrEqualTo(write.key().stamp());
+        pool.await((Consumer<Outcome> done) -> node.submit("v0", Request.of(new Action.Delete(), SECOND), done));
+        create("v0", "s1", null);
+        assertThat(write("v0", write).reason()).isEqualTo(Outcome.Reason.FORGOTTEN);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {-59_000_000, 0, 1_900_000})
+    void aFloodOfSuchWritesPushesOutNoReceipt(long aheadUs) {
+        pool.clock.runFor(60 * SECOND);
+        Request own = putOf("s0", 1, 0);
+        result(write("v0", own));
+        for (int i = 0; i < 1_000; i++) {
+            keyed.write("v0", withNoEpoch("s3", aheadUs, List.of()), outcome -> {});
+            pool.clock.runFor(i % 100 == 99 ? 3 * SECOND : 0);
+        }
+        CellState state = pool.answer(0, Transaction.READ).state();
+        assertThat(state.receipts().find(own.key().id())).isNotNull();
+        assertThat(state.receipts().recent())
+                .hasSizeBetween(1 + ProxyWrite.MAX_RECENT_REFUSALS, 7 + ProxyWrite.MAX_RECENT_REFUSALS);
+    }
+
+    @Test
+    void oneThatReadsMuchIsRefusedToo() {
+        pool.answer(0, Transaction.put("s0", 1, KEY, Bytes.utf8("x".repeat(7_000))));
+        Outcome outcome = write("v0", withNoEpoch("s3", 0, List.of(KEY)));
+        assertThat(pool.answer(0, Transaction.READ).state().receipts().sizeBytes())
+                .isLessThan(1_024);
         KnownBug.expect("small-faults", "FORBIDDEN", () -> result(outcome));
+    }
+
+    @Test
+    void aMemberRunsOnlyWhatTheServerMayAsk() {
+        SimHost host = pool.network.start(-1_000);
+        var stranger = new Rpc(host, host, new SplittableRandom(1));
+        host.claim(Claims.of(Role.SERVER, "s3", 0, Integer.MAX_VALUE));
+        long cell = pool.routes.get(0).cell();
+        BiConsumer<String, Action> ask = (server, action) -> {
+            var write = new ProxyWrite(cell, server, "key", node.clock().nowUs() - 1_000_000, action);
+            stranger.tell(pool.members(0), ProxyWrite.METHOD, Priority.CLIENT, write);
+            pool.clock.runFor(SECOND);
+        };
+        ask.accept("s0", withNoEpoch("s0", 0, List.of()).action());
+        ask.accept("s3", withNoEpoch("s0", 0, List.of()).action());
+        ask.accept("s3", Transaction.cas(KEY, Bytes.EMPTY, KEY));
+        ask.accept("s3", new Action.Delete());
+        assertThat(pool.newest(cell).slot()).isZero();
+        ask.accept("s3", withNoEpoch("s3", 0, List.of()).action());
+        assertThat(pool.newest(cell).receipts().recent()).hasSize(1);
+    }
+
+    private Request withNoEpoch(String server, long aheadUs, List<Bytes> reads) {
+        var action = new Transaction(
+                List.of(new Condition.PrimaryIs(server)), reads, List.of(new Transaction.Write(KEY, KEY)));
+        var write = new ProxyWrite(0, server, "key" + ++lastId, node.clock().nowUs() + aheadUs, action);
+        return withKey(action).withKey(write.keyIn("v0")).forServer(server);
     }
 
     @Test

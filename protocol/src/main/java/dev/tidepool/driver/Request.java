@@ -84,8 +84,17 @@ public record Request(
      * @param stamp the time of the first try in microseconds since 1970. A wrong clock can only cause "unknown", but
      *     one that is far ahead causes it for others too, so whoever takes keys from outside must refuse those.
      * @param absentFrom a decided state up to which the request is known not to have been applied
+     * @param text as its caller wrote it, if it came from outside
      */
-    public record Key(long id, long stamp, @Nullable CellState absentFrom) {
+    public record Key(
+            long id,
+            long stamp,
+            @Nullable CellState absentFrom,
+            @Nullable String text) {
+        public Key(long id, long stamp, @Nullable CellState absentFrom) {
+            this(id, stamp, absentFrom, null);
+        }
+
         public Key(long id, long stamp) {
             this(id, stamp, null);
         }

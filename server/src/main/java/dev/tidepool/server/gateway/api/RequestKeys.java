@@ -1,12 +1,10 @@
 package dev.tidepool.server.gateway.api;
 
 import dev.tidepool.driver.Request;
+import dev.tidepool.retry.KeyIds;
 import dev.tidepool.server.gateway.access.Caller;
 import dev.tidepool.server.gateway.http.Problem;
 import dev.tidepool.wire.Writable;
-import java.nio.ByteBuffer;
-import java.security.GeneralSecurityException;
-import java.security.MessageDigest;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -26,17 +24,13 @@ final class RequestKeys {
 
     private RequestKeys() {}
 
-    /** The id covers the caller and all of the request, so a key that is used again for something else is another key. */
     static Request.Key of(@Nullable String header, Caller caller, Writable order) {
         if (header == null) {
             throw malformed("a write needs an " + HEADER + " header, the same in each try");
         }
         boolean quoted = header.length() > 1 && header.startsWith("\"") && header.endsWith("\"");
         String key = quoted ? header.substring(1, header.length() - 1) : header;
-        long stamp = stampOf(key);
-        Writable identity = out ->
-                out.text(caller.role().label()).text(caller.name()).text(key).value(order);
-        return new Request.Key(ByteBuffer.wrap(sha256(identity.encode())).getLong() | 1, stamp);
+        return new Request.Key(KeyIds.of(caller.role().label(), caller.name(), key, order), stampOf(key), null, key);
     }
 
     private static long stampOf(String key) {
@@ -56,13 +50,5 @@ final class RequestKeys {
 
     private static Problem malformed(String what) {
         return Problem.badInput(what + ": a UUIDv7, or SECONDS.FRACTION-ID, as from `echo $(date +%s.%N)-$RANDOM`");
-    }
-
-    private static byte[] sha256(byte[] bytes) {
-        try {
-            return MessageDigest.getInstance("SHA-256").digest(bytes);
-        } catch (GeneralSecurityException e) {
-            throw new IllegalStateException("every JDK has SHA-256", e);
-        }
     }
 }

@@ -21,6 +21,10 @@ public final class DroppedReceipts implements Replicas.Listener {
     /** 8,000 receipts with no values: several seconds of the busiest volume. */
     private static final int MAX_BYTES_PER_CELL = 512 << 10;
 
+    /** Beyond those bytes, this many refusals are kept by their ids alone. */
+    private static final int MAX_REFUSAL_IDS = 4_096;
+
+    private static final int REFUSAL_ID_BYTES = 40;
     private static final int RECEIPT_BYTES = 64;
     private static final int RESULT_BYTES = 192;
     private static final int VALUE_BYTES = 40;
@@ -100,14 +104,17 @@ public final class DroppedReceipts implements Replicas.Listener {
                 kept != null ? kept : history.find(question.id()),
                 history.horizon,
                 scheduler.nowNs() - history.completeSinceNs,
-                history.refusalHorizon);
+                history.refusalHorizonFor(question.id()));
     }
 
     private record Dropped(long id, long stamp, Result result, long atNs, int bytes) {}
 
+    private record Refusal(long id, long stamp) {}
+
     /** All that one cell dropped, with no gap, up to the node's state of it. */
     private static final class History {
         final ArrayDeque<Dropped> dropped = new ArrayDeque<>(2);
+        final ArrayDeque<Refusal> olderRefusals = new ArrayDeque<>(0);
         long horizon;
         long refusalHorizon;
         long completeSinceNs;
@@ -133,15 +140,28 @@ public final class DroppedReceipts implements Replicas.Listener {
             }
             dropped.add(new Dropped(receipt.id(), receipt.stamp(), result, nowNs, size));
             bytes += size;
-            while (bytes > MAX_BYTES_PER_CELL) {
+            while (bytes - REFUSAL_ID_BYTES * olderRefusals.size() > MAX_BYTES_PER_CELL) {
                 Dropped oldest = dropped.remove();
                 bytes -= oldest.bytes();
                 horizon = Math.max(horizon, oldest.stamp());
                 if (oldest.result().verdict() != Verdict.OK) {
-                    refusalHorizon = Math.max(refusalHorizon, oldest.stamp());
+                    keepId(oldest);
                 }
                 completeSinceNs = oldest.atNs();
             }
+        }
+
+        private void keepId(Dropped refusal) {
+            olderRefusals.add(new Refusal(refusal.id(), refusal.stamp()));
+            if (olderRefusals.size() > MAX_REFUSAL_IDS) {
+                refusalHorizon = Math.max(refusalHorizon, olderRefusals.remove().stamp());
+            } else {
+                bytes += REFUSAL_ID_BYTES;
+            }
+        }
+
+        long refusalHorizonFor(long id) {
+            return olderRefusals.stream().anyMatch(each -> each.id() == id) ? horizon : refusalHorizon;
         }
 
         @Nullable

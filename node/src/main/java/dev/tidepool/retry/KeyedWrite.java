@@ -20,6 +20,7 @@ public final class KeyedWrite {
     public static final long MAX_AHEAD_US = 2_000_000;
 
     private static final long NS_PER_US = 1_000;
+    private static final int MAX_LOST_STATES = 4;
 
     private final Rpc rpc;
     private final Consumer<LongConsumer> askTimeUs;
@@ -34,6 +35,9 @@ public final class KeyedWrite {
 
     /** If it is spoiled: no try of the key was taken before this, unless most clocks were fast then. */
     private long earliestTryNs;
+
+    /** How often the party's cache had let go of the state that an inquiry needs. Another round fetches it. */
+    private int lostStates;
 
     /** How to run a request on the volume, and the newest state of it that this has brought. */
     public record Target(BiConsumer<Request, Consumer<Outcome>> submit, Supplier<@Nullable CellState> state) {}
@@ -67,9 +71,14 @@ public final class KeyedWrite {
                 done.accept(outcome);
             } else if (unknown.reason() == Outcome.Reason.FORGOTTEN && known != null) {
                 new Inquiry(known, unknown).start();
+            } else if (unknown.reason() == Outcome.Reason.FORGOTTEN && ++lostStates < MAX_LOST_STATES) {
+                submit(absentFrom);
             } else {
                 // A hint would say that this try had no effect, but it may have asked for votes before the inquiry.
-                done.accept(absentFrom == null ? unknown : new Outcome.Unknown(unknown.reason(), unknown.effort()));
+                done.accept(
+                        absentFrom == null && lostStates == 0
+                                ? unknown
+                                : new Outcome.Unknown(unknown.reason(), unknown.effort()));
             }
         });
     }

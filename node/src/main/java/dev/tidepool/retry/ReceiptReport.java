@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param result null if neither that state nor the member's memory has the command's receipt
  * @param horizon no receipt that the member lacks has a higher stamp
  * @param completeForNs no receipt that it lacks was dropped more recently
- * @param refusalHorizon no refusal that it lacks has a higher stamp
+ * @param refusalHorizon if it lacks a refusal of this command, that has no higher stamp
  */
 record ReceiptReport(
         @Nullable CellState state, @Nullable Result result, long horizon, long completeForNs, long refusalHorizon)

@@ -11,6 +11,7 @@ import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.Verdict;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.consensus.Standing;
+import dev.tidepool.retry.KeyedWrite;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.testing.KnownBug;
 import dev.tidepool.wire.Bytes;
@@ -122,8 +123,41 @@ class KeyedWriteTest {
 
     @Test
     void aFarAttachIsGrantedBesideAsManyRefusals() {
-        Outcome first = farAttachBesideWritesThatRead(7_000, List.of(new Condition.EpochIs(9)));
+        assertOk(farAttachBesideWritesThatRead(7_000, List.of(new Condition.EpochIs(9))));
+    }
+
+    @Test
+    void andBesideMoreThanTheMembersKeepIdsOf() {
+        var attach = new Action.Attach("east", 1, "north");
+        Request.Key refused = newKey(0);
+        run(refused, Transaction.REFUSAL);
+        Request.Key slow = newKey(0);
+        for (int i = 0; i < 13_000; i++) {
+            run(newKey(0), Transaction.REFUSAL);
+        }
+        assertForgotten(run(refused, attach));
+        Outcome first = run(slow, attach);
         KnownBug.expect("far-attach-forgotten-at-first-try", "FORGOTTEN", () -> assertOk(first));
+    }
+
+    @Test
+    void anAttachIsGrantedThoughItsRouteLostItsState() {
+        Request.Key key = newKey(0);
+        writeMany(70, 0);
+        var route = new Route(((Outcome.Answered) client.run(Transaction.READ)).state());
+        var outcomes = new ArrayList<Outcome>();
+        var target = new KeyedWrite.Target(
+                (request, then) -> client.driver.submit(route, request, outcome -> {
+                    if (outcomes.isEmpty()) {
+                        route.dropState();
+                    }
+                    outcomes.add(outcome);
+                    then.accept(outcome);
+                }),
+                route::state);
+        Request attach = Request.of(new Action.Attach("east", 1, "north"), OneCell.TIMEOUT_NS);
+        assertOk(client.await(
+                done -> new KeyedWrite(client.rpc, then -> then.accept(nowUs()), target, attach, key, done).start()));
     }
 
     /** The writes overtake the attach while it is on its way. */

@@ -118,8 +118,8 @@ final class OneCell {
     final class Client {
         final int id;
         final SimHost host;
-        private final Rpc rpc;
-        private final Driver driver;
+        final Rpc rpc;
+        final Driver driver;
         private final Route route = new Route("v", firstLocation, FIRST);
 
         private Client(int id) {

@@ -200,7 +200,7 @@ Each page says what is left.
 | [up-starts-removed-nodes](bugs/up-starts-removed-nodes.md) | Removed nodes that started first granted promotes |
 | [watch-misses-deletion](bugs/watch-misses-deletion.md) | A watch followed the next volume of its name |
 
-### Fixed (218)
+### Fixed (221)
 
 | page | bug |
 | --- | --- |
@@ -256,6 +256,7 @@ Each page says what is left.
 | [drain-stuck-after-lost-packet](bugs/drain-stuck-after-lost-packet.md) | One lost datagram held up a later drain |
 | [drain-stuck-on-deleted](bugs/drain-stuck-on-deleted.md) | A node that missed a deletion could not be drained |
 | [drain-stuck-on-leaked-follow-up](bugs/drain-stuck-on-leaked-follow-up.md) | A drain stayed at its last replicas after cuts had healed |
+| [dropped-state-skips-inquiry](bugs/dropped-state-skips-inquiry.md) | A keyed write was `forgotten` without asking the members |
 | [earlier-unbar-beats-later-bar](bugs/earlier-unbar-beats-later-bar.md) | A failed `unbar` from a fast clock undid a later `bar` |
 | [eighth-machine-lets-barred-server-in](bugs/eighth-machine-lets-barred-server-in.md) | A barred server got copies after an eighth machine had joined in a cut |
 | [erase-deletes-other-clusters-key](bugs/erase-deletes-other-clusters-key.md) | `down --erase` deleted another cluster's key |
@@ -296,6 +297,7 @@ Each page says what is left.
 | [loser-hangs-with-four-members](bugs/loser-hangs-with-four-members.md) | The loser's keyed promote got no answer from four members, one of them restarted |
 | [lost-mark-grants-refused-promote](bugs/lost-mark-grants-refused-promote.md) | A promote that was refused as early was granted once its mark was gone |
 | [lost-output-exits-0](bugs/lost-output-exits-0.md) | Commands exited with 0 when their output was lost |
+| [merged-marks-stop-promote](bugs/merged-marks-stop-promote.md) | Merged marks stopped a promote that was never refused |
 | [mount-guard-misses-symlink](bugs/mount-guard-misses-symlink.md) | The guard against an unmounted disk missed a mount point with a link in it |
 | [mount-guard-refuses-subvolume](bugs/mount-guard-refuses-subvolume.md) | The guard against an unmounted disk refused a mounted subvolume |
 | [move-stuck-after-heal](bugs/move-stuck-after-heal.md) | A moving cell stayed dead for ten minutes after a cut |
@@ -310,6 +312,7 @@ Each page says what is left.
 | [old-remove-fails-on-new-nodes](bugs/old-remove-fails-on-new-nodes.md) | `remove` of 0.5.0 reported a failure against nodes of 0.6.0 |
 | [once-a-copy-refuses-vouch](bugs/once-a-copy-refuses-vouch.md) | A node that was once a copy refused a plain vouch for ever |
 | [one-address-drops-large-packets](bugs/one-address-drops-large-packets.md) | An address that drops only large packets stayed in use |
+| [other-404s-stop-keyed-create](bugs/other-404s-stop-keyed-create.md) | Writes to other missing names made a keyed creation `forgotten` |
 | [outsiders-promote-never-answered](bugs/outsiders-promote-never-answered.md) | The promote of a server with no copy was never answered |
 | [overwritten-segment-unnoticed](bugs/overwritten-segment-unnoticed.md) | A segment that was overwritten in place went unnoticed |
 | [own-stand-in-attached](bugs/own-stand-in-attached.md) | A primary could attach its own stand-in |

@@ -12,6 +12,6 @@ A creation whose key is under its name's horizon looks at the key's own fence be
 
 **A wrong guess.** A fence on the volume's name alone stops no creation of an unused name. Had it done so, a `create` after any 404 for that name would be `forgotten` over a few milliseconds of clock skew.
 
-**Cost.** That 400 takes two writes to the catalog, and can wait half a second for each. A creation can take one more look-up. Fences are merged, so an old key for a fenced name can be `forgotten` though it was never tried. A node of 0.5.0 does not look at the key's fence.
+**Cost.** That 400 takes two writes to the catalog, and can wait half a second for each. A creation can take one more look-up. Fences are [merged](other-404s-stop-keyed-create.md), so a key that is older than another's 400 can be `forgotten` though it was never tried. A node of 0.5.0 does not look at the key's fence.
 
 **Test.** In `KeyedRequestsTest`, from `norIsItBadInputOnceItsVolumeIsDeleted` to `norIsATryThatWasUnderWay`.

@@ -12,3 +12,4 @@
 Meanwhile a keyed write to a missing name of that shard waits, or ends as unknown. Nodes of 0.5.0 ignore the message.
 
 **Test.** `CreationTest.fencesDoNotStarveACreationThatMeetsADeadNode` and `norOneWhoseEveryTryIsSlow`.
+`KeyedRequestsTest.aDeadCreatorsHoldDelaysOnlyA404AndEnds` shows that a dead creator's hold delays no volume and no other creation. It was left at 10 s, since a shorter one would starve slow creators again.

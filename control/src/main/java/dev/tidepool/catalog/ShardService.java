@@ -108,11 +108,17 @@ final class ShardService {
     private Amend bounded(Amend asked) {
         return map.protocol() < Protocol.V4
                 ? asked
-                : new Amend(asked.amendments().stream()
-                        .map(each -> each instanceof Amendment.Disown disown
-                                ? new Amendment.Dismiss(disown.name(), disown.cell())
-                                : each)
-                        .toList());
+                : new Amend(
+                        asked.amendments().stream().map(ShardService::atLevel4).toList());
+    }
+
+    private static Amendment atLevel4(Amendment asked) {
+        if (asked instanceof Amendment.Disown disown) {
+            return new Amendment.Dismiss(disown.name(), disown.cell());
+        }
+        return asked instanceof Amendment.Fence fence
+                ? new Amendment.Fence(fence.name(), fence.horizon(), true)
+                : asked;
     }
 
     private void onBury(LookUp request, Responder<Routed<Entries>> responder) {

@@ -62,6 +62,26 @@ class UnusedNamesTest {
         }
     }
 
+    @Test
+    void refusedCreationsKeepTheirFencesAcrossTheRiseOfTheLevel() {
+        for (int i = 1; i <= 600; i++) {
+            // A node whose roster lags still sends the old form.
+            amend(new Amendment.Fence(nameOf(i), i, i > 200 && i < 400));
+            for (int earlier = 1; earlier <= i; earlier++) {
+                assertThat(entry(nameOf(earlier)).horizon()).isGreaterThanOrEqualTo(earlier);
+            }
+            if (i == 200) {
+                assertThat(entry(UnusedNames.REFUSAL_PREFIX))
+                        .as("as 0.5.0 merges")
+                        .isEqualTo(entry("other"));
+            }
+        }
+    }
+
+    private static String nameOf(int i) {
+        return (i % 50 == 0 ? UnusedNames.REFUSAL_PREFIX : "typo-") + i;
+    }
+
     private void amend(Amendment amendment) {
         shard = new Amend(List.of(amendment)).applyTo(shard).state();
     }

@@ -3,6 +3,7 @@ package dev.tidepool.retry;
 import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidepool.catalog.FenceHold;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Condition;
@@ -165,6 +166,31 @@ class KeyedRequestsTest {
             answers.remove(Creation.Status.UNKNOWN);
             assertThat(answers).hasSize(1);
         }
+    }
+
+    @Test
+    void writesToOtherMissingNamesPutNoCreationInDoubt() {
+        Request.Key refused = newKey();
+        assertThat(create("bad", "new", refused)).isEqualTo(Creation.Status.BAD_INPUT);
+        Request.Key good = newKey();
+        for (int i = 0; i < 1_000; i++) {
+            assertNoSuchVolume(write("typo" + i, withKey(new Action.Delete())));
+        }
+        pool.change(new RosterChange().addServer("new", new Site("z0", "r3")));
+        assertThat(create("good", "s1", good)).isEqualTo(Creation.Status.CREATED);
+        assertThat(create("bad", "new", refused)).isEqualTo(Creation.Status.UNKNOWN);
+    }
+
+    @Test
+    void aDeadCreatorsHoldDelaysOnlyA404AndEnds() {
+        new FenceHold("never", 0).tell(node.rpc(), node.roster().view());
+        pool.clock.runFor(SECOND);
+        assertThat(result(write("v0", putOf("s0", 1, 0).within(SECOND))).verdict())
+                .isEqualTo(Verdict.OK);
+        assertThat(create("other", "s1", newKey())).isEqualTo(Creation.Status.CREATED);
+        Request delete = withKey(new Action.Delete());
+        assertThat(write("never", delete.within(SECOND))).isInstanceOf(Outcome.Unknown.class);
+        assertNoSuchVolume(write("never", delete));
     }
 
     private Gateway farGateway() {
@@ -464,6 +490,17 @@ class KeyedRequestsTest {
     void norOneOfTheirOwnServerWhoseClockIsSlow() {
         Request slow = barredAndUnbarred(70).withKey(newKey(-4_000_000));
         assertThat(result(promote(slow)).record()).isEqualTo(new VolumeRecord(2, "s1", null));
+    }
+
+    @Test
+    void norOneWhoseKeyLiesBetweenThoseOfRightAndOfFastClocks() {
+        barredAndUnbarred(0);
+        pool.clocksAheadUs = 3_600_000_000L;
+        pool.clock.runFor(5 * SECOND);
+        Request barred = barredAndUnbarred(70);
+        pool.clocksAheadUs = 0;
+        pool.clock.runFor(5 * SECOND);
+        assertThat(result(promote(barred.withKey(newKey()))).record()).isEqualTo(new VolumeRecord(2, "s1", null));
     }
 
     @Test

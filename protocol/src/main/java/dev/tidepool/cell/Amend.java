@@ -48,6 +48,7 @@ public record Amend(List<Amendment> amendments) implements Action {
         var changes = new TreeMap<Bytes, Bytes>();
         boolean fenced = false;
         boolean dismissed = false;
+        boolean atLevel4 = false;
         int limit = state.maxKeyBytes();
         for (int i = 0; i < amendments.size(); i++) {
             Amendment amendment = amendments.get(i);
@@ -59,6 +60,7 @@ public record Amend(List<Amendment> amendments) implements Action {
                 changes.put(key, Bytes.wrap(after.encode()));
                 fenced |= amendment instanceof Amendment.Fence;
                 dismissed |= amendment instanceof Amendment.Dismiss;
+                atLevel4 |= dismissed || (amendment instanceof Amendment.Fence fence && fence.atLevel4());
                 limit = fenced || amendment instanceof Amendment.Claim ? MAX_BYTES_AFTER_CLAIM : limit;
             }
         }
@@ -66,7 +68,7 @@ public record Amend(List<Amendment> amendments) implements Action {
             return Effect.of(Verdict.OK, state);
         }
         Keys keys = state.keys().with(changes);
-        keys = fenced || (dismissed && keys.sizeBytes() > ROOMY_BYTES) ? UnusedNames.bounded(keys) : keys;
+        keys = fenced || (dismissed && keys.sizeBytes() > ROOMY_BYTES) ? UnusedNames.bounded(keys, atLevel4) : keys;
         keys = dismissed && keys.sizeBytes() > MAX_BYTES_AFTER_CLAIM ? UnusedNames.allMerged(keys) : keys;
         return keys.sizeBytes() > limit ? Effect.of(Verdict.TOO_LARGE, state) : Effect.of(Verdict.OK, state.with(keys));
     }

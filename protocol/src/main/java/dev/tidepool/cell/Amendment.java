@@ -21,7 +21,7 @@ public sealed interface Amendment extends Writable {
             case Move.CODE -> new Move(name, Location.read(in));
             case Bury.CODE -> new Bury(name, in.int64(), in.varint(), in.varint());
             case Disown.CODE -> new Disown(name, in.int64());
-            case Fence.CODE -> new Fence(name, in.varint());
+            case Fence.CODE, Fence.CODE_AT_LEVEL_4 -> new Fence(name, in.varint(), code != Fence.CODE);
             case Replace.CODE -> new Replace(name, in.int64(), Location.read(in));
             case Dismiss.CODE -> new Dismiss(name, in.int64());
             default -> throw new MalformedException("unknown amendment " + code);
@@ -140,9 +140,18 @@ public sealed interface Amendment extends Writable {
         }
     }
 
-    /** Keeps every later volume of a free name from applying commands up to this stamp. It needs protocol level 2. */
-    record Fence(String name, long horizon) implements Amendment {
+    /**
+     * Keeps every later volume of a free name from applying commands up to this stamp. It needs protocol level 2.
+     *
+     * @param atLevel4 whether all members can keep refused creations apart from other {@link UnusedNames}
+     */
+    record Fence(String name, long horizon, boolean atLevel4) implements Amendment {
         static final int CODE = 5;
+        static final int CODE_AT_LEVEL_4 = 8;
+
+        public Fence(String name, long horizon) {
+            this(name, horizon, false);
+        }
 
         @Override
         public CatalogEntry applyTo(CatalogEntry entry) {
@@ -153,7 +162,7 @@ public sealed interface Amendment extends Writable {
 
         @Override
         public void write(WireWriter out) {
-            out.int8(CODE).text(name).varint(horizon);
+            out.int8(atLevel4 ? CODE_AT_LEVEL_4 : CODE).text(name).varint(horizon);
         }
     }
 }

@@ -63,18 +63,20 @@ public record CatalogEntry(
 
     /** The entries of these names in a shard's keys, in order. */
     public static List<CatalogEntry> findAll(Keys shard, List<String> names) {
-        Function<Bytes, Bytes> find = shard::get;
-        if (names.size() > FEW_NAMES) {
-            var index = new HashMap<Bytes, Bytes>();
-            shard.forEach(index::put);
-            find = key -> index.getOrDefault(key, Bytes.EMPTY);
-        }
-        CatalogEntry unlisted = UnusedNames.entryIn(shard);
+        Function<Bytes, Bytes> find = names.size() > FEW_NAMES ? indexOf(shard) : shard::get;
+        Function<String, CatalogEntry> unlisted = UnusedNames.entriesIn(shard);
         return names.stream()
-                .map(Bytes::utf8)
-                .map(find)
-                .map(value -> value.isEmpty() ? unlisted : decode(value))
+                .map(name -> {
+                    Bytes value = find.apply(Bytes.utf8(name));
+                    return value.isEmpty() ? unlisted.apply(name) : decode(value);
+                })
                 .toList();
+    }
+
+    private static Function<Bytes, Bytes> indexOf(Keys shard) {
+        var index = new HashMap<Bytes, Bytes>();
+        shard.forEach(index::put);
+        return key -> index.getOrDefault(key, Bytes.EMPTY);
     }
 
     /**

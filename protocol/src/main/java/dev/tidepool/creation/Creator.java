@@ -3,6 +3,7 @@ package dev.tidepool.creation;
 import dev.tidepool.catalog.CatalogClient;
 import dev.tidepool.catalog.ShardMap;
 import dev.tidepool.catalog.Shards;
+import dev.tidepool.cell.UnusedNames;
 import dev.tidepool.creation.Creation.Status;
 import dev.tidepool.driver.Request;
 import dev.tidepool.env.Deadline;
@@ -173,7 +174,7 @@ public final class Creator {
      * 404 raises it, and must not stop a creation from a slightly slow clock.
      */
     public static String refusalName(Request.Key key) {
-        return "refused-creation-" + Long.toHexString(key.id());
+        return UnusedNames.REFUSAL_PREFIX + Long.toHexString(key.id());
     }
 
     private static void checkForm(NewVolume volume) {

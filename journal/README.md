@@ -131,25 +131,22 @@ Each page has the argument, and says whether a second model tried to refute it.
 | [two-old-disks](bugs/two-old-disks.md) | Two old disks in one cell give an epoch two primaries |
 | [vouch-for-old-disk](bugs/vouch-for-old-disk.md) | A vouch for an old disk gives an epoch two primaries |
 
-### Open, after a fix failed (3)
+### Open, after a fix failed (4)
 
 Each page says what was tried.
 
 | page | bug |
 | --- | --- |
+| [old-agent-cannot-attach-after-fast-clocks](bugs/old-agent-cannot-attach-after-fast-clocks.md) | An agent of 0.5.0 cannot re-mirror a volume that took keys from the future |
 | [rogue-holder-grants-twice](bugs/rogue-holder-grants-twice.md) | A server that breaks the protocol can have its own volume's epoch granted twice |
 | [slow-after-flood](bugs/slow-after-flood.md) | Some operations still wait for seconds after a flood |
 | [storm-repair-slows-clients](bugs/storm-repair-slows-clients.md) | The repair of two deaths in a storm slows clients too much |
 
-### Open, with no fix tried (7)
+### Open, with no fix tried (3)
 
 | page | bug |
 | --- | --- |
-| [ended-recovery-blocks-rollouts](bugs/ended-recovery-blocks-rollouts.md) | A `recover` that ended by itself leaves a hold, which stops later rollouts |
-| [late-reboot-loses-its-hold](bugs/late-reboot-loses-its-hold.md) | A rollout frees nodes whose reboot it has asked for, but not seen |
-| [old-agent-cannot-attach-after-fast-clocks](bugs/old-agent-cannot-attach-after-fast-clocks.md) | An agent of 0.5.0 cannot re-mirror a volume that took keys from the future |
 | [operator-token-not-revocable](bugs/operator-token-not-revocable.md) | An operator's or monitor's token cannot be revoked |
-| [resume-waits-on-its-own-hold](bugs/resume-waits-on-its-own-hold.md) | `rollout --resume` waits for slack that its own hold keeps repair from making |
 | [stolen-credential-lives-on](bugs/stolen-credential-lives-on.md) | Expiry does not always end a stolen credential |
 | [unexplained-on-the-fleet](bugs/unexplained-on-the-fleet.md) | Three results on the fleet were never explained |
 
@@ -200,7 +197,7 @@ Each page says what is left.
 | [up-starts-removed-nodes](bugs/up-starts-removed-nodes.md) | Removed nodes that started first granted promotes |
 | [watch-misses-deletion](bugs/watch-misses-deletion.md) | A watch followed the next volume of its name |
 
-### Fixed (221)
+### Fixed (226)
 
 | page | bug |
 | --- | --- |
@@ -220,6 +217,7 @@ Each page says what is left.
 | [attach-starves-writers-and-repair](bugs/attach-starves-writers-and-repair.md) | After one attach, a busy client outbid all other writers |
 | [back-blocked-by-one-dead-node](bugs/back-blocked-by-one-dead-node.md) | One dead node on a live machine blocked `rollout --back` |
 | [back-restarts-revived-nodes](bugs/back-restarts-revived-nodes.md) | `rollout --back` restarted running nodes with no check of slack |
+| [back-trusts-unconfirmed-hold](bugs/back-trusts-unconfirmed-hold.md) | `rollout --back` trusted a hold that was never confirmed |
 | [backup-from-stale-roster](bugs/backup-from-stale-roster.md) | A backup took its servers from one stale node |
 | [backup-lacks-new-server](bugs/backup-lacks-new-server.md) | A backup lacked a server that its volumes named |
 | [bad-sector-stops-node](bugs/bad-sector-stops-node.md) | One bad sector kept a node from starting |
@@ -259,6 +257,7 @@ Each page says what is left.
 | [dropped-state-skips-inquiry](bugs/dropped-state-skips-inquiry.md) | A keyed write was `forgotten` without asking the members |
 | [earlier-unbar-beats-later-bar](bugs/earlier-unbar-beats-later-bar.md) | A failed `unbar` from a fast clock undid a later `bar` |
 | [eighth-machine-lets-barred-server-in](bugs/eighth-machine-lets-barred-server-in.md) | A barred server got copies after an eighth machine had joined in a cut |
+| [ended-recovery-blocks-rollouts](bugs/ended-recovery-blocks-rollouts.md) | A `recover` that ended by itself leaves a hold, which stops later rollouts |
 | [erase-deletes-other-clusters-key](bugs/erase-deletes-other-clusters-key.md) | `down --erase` deleted another cluster's key |
 | [error-in-sync-thread-hangs-disk](bugs/error-in-sync-thread-hangs-disk.md) | An unchecked error in the sync thread hung the disk for good |
 | [failed-bar-carries-lift-past-bar](bugs/failed-bar-carries-lift-past-bar.md) | One failed bar carries a counted lift past a later bar |
@@ -288,6 +287,7 @@ Each page says what is left.
 | [killed-start-forgets-doubt](bugs/killed-start-forgets-doubt.md) | A start that was killed at once forgot that its folder was restored |
 | [known-server-refused-after-promote](bugs/known-server-refused-after-promote.md) | The attach after a failover was refused a server that exists |
 | [large-open-vote-stalls-promote](bugs/large-open-vote-stalls-promote.md) | The open vote of an oversized write held up a promote |
+| [late-reboot-loses-its-hold](bugs/late-reboot-loses-its-hold.md) | A rollout frees nodes whose reboot it has asked for, but not seen |
 | [list-misses-moving-volume](bugs/list-misses-moving-volume.md) | A complete list lacked a moving volume |
 | [list-passes-over-unreadable-row](bugs/list-passes-over-unreadable-row.md) | A list passed over a replica that it could not read |
 | [load-hides-moved-cell](bugs/load-hides-moved-cell.md) | Load on other nodes hid a moved cell |
@@ -362,6 +362,7 @@ Each page says what is left.
 | [restore-skips-plan-rows](bugs/restore-skips-plan-rows.md) | `restore` skipped rows of its plan, and exited 0 |
 | [restore-under-running-node-is-trusted](bugs/restore-under-running-node-is-trusted.md) | A restore under a running node, and a crash just after it, left an old folder that was trusted |
 | [restore-under-slow-clock](bugs/restore-under-slow-clock.md) | A restore in place went unnoticed after the clock was set back |
+| [resume-waits-on-its-own-hold](bugs/resume-waits-on-its-own-hold.md) | `rollout --resume` waits for slack that its own hold keeps repair from making |
 | [retry-changes-answer](bugs/retry-changes-answer.md) | A keyed retry got another answer than the first |
 | [reused-name-old-pair-acknowledges](bugs/reused-name-old-pair-acknowledges.md) | A deleted volume's pair served the next volume of that name |
 | [revocation-undone-by-older-one](bugs/revocation-undone-by-older-one.md) | An earlier revocation undid a later one |
@@ -378,6 +379,7 @@ Each page says what is left.
 | [server-token-fences-catalog](bugs/server-token-fences-catalog.md) | A server's token could keep a name from being created |
 | [shedding-gives-machine-majority](bugs/shedding-gives-machine-majority.md) | Seats that left full nodes gave one machine a majority |
 | [shorter-credential-ignored](bugs/shorter-credential-ignored.md) | An agent ignored a credential that expires sooner |
+| [silent-step-takes-no-fence](bugs/silent-step-takes-no-fence.md) | A step for nodes that were down stopped no other rollout |
 | [simulator-vouches-for-restored-disk](bugs/simulator-vouches-for-restored-disk.md) | The simulator's operator vouched for a restored disk |
 | [slack-check-believes-one-member](bugs/slack-check-believes-one-member.md) | A stop's slack rested on one member's row |
 | [slow-link-never-finds-moved-cell](bugs/slow-link-never-finds-moved-cell.md) | Behind a slow link, a client never found a moved cell |

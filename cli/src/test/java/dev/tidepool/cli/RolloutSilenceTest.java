@@ -63,6 +63,38 @@ class RolloutSilenceTest {
     }
 
     @Test
+    void aStepForNodesThatAreDownStopsOtherRollouts() throws IOException {
+        String rival = """
+                exec "$1" --enable-native-access=ALL-UNNAMED -XX:TieredStopAtLevel=1 -cp "$2" dev.tidepool.cli.Tidepool \\
+                  rollout --cluster "$3" --slack 0 -- false
+                """;
+        yard.ok("down --node n7");
+        Run.of(
+                        "rollout",
+                        "--cluster",
+                        yard.file,
+                        "--record",
+                        recordOf("\"m7\""),
+                        "--back",
+                        "--soak",
+                        0,
+                        "--",
+                        "sh",
+                        "-c",
+                        rival,
+                        "step",
+                        Path.of(System.getProperty("java.home"), "bin", "java"),
+                        System.getProperty("java.class.path"),
+                        yard.file)
+                .exitsWith(Exit.UNHEALTHY);
+        assertThat(folder.resolve("record.log")).content().contains("a rollout is taking a step");
+        assertThat(Run.of("rollout", "--cluster", yard.file, "--slack", 0, "--", "false")
+                        .exitsWith(Exit.UNHEALTHY))
+                .as("after its end")
+                .contains("exited with 1");
+    }
+
+    @Test
     void aDeadNodeOnALiveMachineHoldsUpNoOtherMachine() throws IOException, InterruptedException {
         yard.ok("repair stop");
         Path topology = folder.resolve("n8.csv");

@@ -1,10 +1,10 @@
 package dev.tidepool.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.tidepool.cli.admin.Canary;
 import dev.tidepool.cli.admin.Operator;
+import dev.tidepool.cli.admin.StopFence;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.cli.rollout.RolloutFile;
 import dev.tidepool.cli.rollout.Unit;
@@ -17,12 +17,15 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Seven real nodes under load, so that every cell is on all of them. */
 @SuppressWarnings("NullAway.Init")
@@ -60,6 +63,11 @@ class RolloutTest {
     @AfterEach
     void noRequestHasFailed() throws InterruptedException {
         load.awaitRound();
+    }
+
+    @AfterEach
+    void freeNodes() throws IOException {
+        asAnotherRollout(StopFence::freeAll);
     }
 
     @AfterAll
@@ -165,6 +173,9 @@ class RolloutTest {
         assertThat(rollWith("--resume").exitsWith(Exit.UNHEALTHY))
                 .as("after a killed run of its own")
                 .contains("exited with 1");
+        assertThat(rollWith("--resume --take-over", own.resolve("absent")).exitsWith(Exit.UNHEALTHY))
+                .as("a program that never started holds nothing")
+                .contains("Cannot run program");
         yard.ok("create open s1 s2");
     }
 
@@ -189,17 +200,22 @@ class RolloutTest {
         assertThat(rollWith("--timeout 3", "true").exitsWith(Exit.UNHEALTHY)).contains("n1 has not restarted");
     }
 
+    @ParameterizedTest
+    @CsvSource({"true,n1 has not restarted", "false,exited with 1"})
+    void aNodeWhoseRestartMayStillComeStaysHeld(String program, String reason)
+            throws IOException, InterruptedException {
+        yard.awaitOk("status");
+        assertThat(rollWith("--timeout 3", program).exitsWith(Exit.UNHEALTHY)).contains(reason);
+        asAnotherRollout(fence -> assertThat(fence.take(Set.of()).rival()).isPresent());
+    }
+
     @Test
-    void aNodeWhoseRestartMayStillComeStaysHeld() throws IOException, InterruptedException {
-        aCommandThatRestartsNothingIsNotTakenForDone();
-        try (var operator = new Operator(ClusterFile.read(yard.file))) {
-            operator.members();
-            var other = RolloutFile.fresh(own.resolve("elsewhere"), 0, Unit.Kind.NODE)
-                    .fence(operator);
-            boolean held = other.take(Set.of()).rival().isPresent();
-            other.freeAll();
-            assumeTrue(held, "known bug late-reboot-loses-its-hold");
-        }
+    void aResumedRolloutCountsTheNodesOfItsFailedStepAsStopping() throws IOException {
+        roll("--by machine", "restart-first").exitsWith(Exit.UNHEALTHY);
+        assertThat(roll("--resume", "restart-but-m5").exitsWith(Exit.UNHEALTHY)).contains("exited with 255");
+        assertThat(notes())
+                .as("m1 needs the new command first, but has no slack beside m5 and m2")
+                .containsExactly("forward m1", "forward m5 m2", "forward m5");
     }
 
     @Test
@@ -211,6 +227,14 @@ class RolloutTest {
             var canary = new Canary(operator);
             assertThat(canary.test(NodeInfo.idOf("n1"), others)).isEmpty();
             assertThat(canary.test(NodeInfo.idOf("absent"), others)).contains("it grants no seat");
+        }
+    }
+
+    private void asAnotherRollout(Consumer<StopFence> work) throws IOException {
+        try (var operator = new Operator(ClusterFile.read(yard.file))) {
+            operator.members();
+            work.accept(RolloutFile.fresh(own.resolve("elsewhere"), 0, Unit.Kind.NODE)
+                    .fence(operator));
         }
     }
 

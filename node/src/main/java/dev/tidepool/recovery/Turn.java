@@ -31,7 +31,12 @@ public final class Turn {
      */
     public void take(boolean takeOver, Consumer<Optional<String>> done) {
         // Two that take over at once are both granted by every node, so only a second look tells who kept it.
-        pushAll(takeOver ? Verb.TAKE_OVER : Verb.TAKE, granted -> pushAll(Verb.LOOK, done));
+        Runnable take = () -> pushAll(takeOver ? Verb.TAKE_OVER : Verb.TAKE, granted -> pushAll(Verb.LOOK, done));
+        if (nodes.roster.protocol() < Protocol.V4) {
+            take.run(); // Nodes would still take the states of a paused run that was swept.
+        } else {
+            new Turnstiles(nodes.rpc, nodes.roster).sweep(self, swept -> take.run());
+        }
     }
 
     /** Asks again before a change. One node's word is enough, as a rival does nothing until it has them all. */

@@ -55,12 +55,23 @@ public final class Turnstile {
             return new Holder((random << 2) | 2, description);
         }
 
-        boolean isRollout() {
+        /** A rollout's, at a node that it does not mean to stop. */
+        static Holder ofNotice(long random, String description) {
+            return new Holder(random << 2, description);
+        }
+
+        boolean stopsNode() {
             return (id & 3) == 2;
         }
 
+        /** Whether its run takes it at every node, as with a recovery or a notice. */
+        boolean isClusterWide() {
+            return !stopsNode() && !equals(NOBODY);
+        }
+
         String objection() {
-            return (isRollout() ? "a rollout is taking a step: " : "another recovery has not finished: ") + description;
+            return ((id & 1) == 0 ? "a rollout is taking a step: " : "another recovery has not finished: ")
+                    + description;
         }
 
         static Holder read(WireReader in) {
@@ -99,7 +110,7 @@ public final class Turnstile {
 
     /** A seat that this node took now would be missing from the rollout's check of slack. */
     public boolean expectsStop() {
-        return holder.isRollout() && scheduler.nowNs() - pushedNs < STOP_EXPECTED_NS;
+        return holder.stopsNode() && scheduler.nowNs() - pushedNs < STOP_EXPECTED_NS;
     }
 
     public void serve(Dispatcher dispatcher, BiConsumer<Install, Responder<Install.Report>> installs) {

@@ -7,11 +7,12 @@ import dev.tidepool.repair.Pool;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterView;
-import dev.tidepool.testing.KnownBug;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -67,14 +68,51 @@ class StopTurnTest {
         take(first, spare);
         pool.kill(pool.members(0).get(0));
         pool.clock.runFor(60 * SECOND);
-        KnownBug.expect(
-                "resume-waits-on-its-own-hold",
-                "the members",
-                () -> assertThat(pool.members(0)).as("the members").contains(spare));
+        assertThat(pool.members(0)).contains(spare);
     }
 
     @Test
-    void aRecoveryFreesANodeWhoseAnswerItMissed() {
+    void aDeadMemberLetsNoDrainOntoHeldNodes() {
+        var nine = new Pool(1, 9, 9, 1, 1);
+        List<Integer> members = nine.members(0);
+        RosterView view = nine.at(members.get(2)).node().roster().view();
+        var spares = new TreeSet<>(view.nodeIds());
+        members.forEach(spares::remove);
+        nine.<StopTurn.Answer>await(done -> new StopTurn(nine.client, view, 1, "first").take(spares, done));
+        nine.change(new RosterChange()
+                .setRole(Objects.requireNonNull(view.node(members.get(1))).name(), NodeRole.DRAINING));
+        nine.kill(members.get(0));
+        nine.clock.runFor(60 * SECOND);
+        assertThat(nine.members(0)).contains(members.get(1));
+    }
+
+    @Test
+    void aResumedRunKeepsTheNodesOfItsEarlierStep() {
+        take(first, pool.id(0));
+        var resumed = new StopTurn(pool.client, roster, 1, "first");
+        assertThat(take(resumed, pool.id(1)).inherited()).containsExactly(pool.id(0));
+        assertThat(take(resumed, pool.id(0)).added()).isEmpty();
+    }
+
+    @Test
+    void aNoticeStopsOthersUntilItsOwnRolloutGoesOn() {
+        pool.await(first::postNotice);
+        assertThat(take(second, pool.id(1)).rival()).contains("a rollout is taking a step: first");
+        assertThat(take(first, pool.id(0)).rival()).isEmpty();
+        pool.<Boolean>await(done -> first.leave(Set.of(pool.id(0)), () -> done.accept(true)));
+        assertThat(take(second, pool.id(1)).rival()).isEmpty();
+    }
+
+    @Test
+    void silenceDoesNotShowThatARecoveryHasEnded() {
+        assertThat(recover()).isEmpty();
+        pool.network.cut(node -> node >= 0 && node != pool.id(1), node -> node < 0);
+        assertThat(take(first, pool.id(1)).rival()).isPresent();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNodeThatMissedTheEndOfARecoveryStopsNoLaterRun(boolean laterIsRecovery) {
         int silent = pool.id(0);
         var recovery = new Turn(new RollCall(pool.client, roster), "ended");
         pool.network.cut(node -> node == silent, node -> node < 0);
@@ -82,11 +120,12 @@ class StopTurnTest {
         pool.network.heal();
         recovery.leave(() -> {});
         pool.clock.runFor(30 * SECOND);
-        Optional<String> rival = take(first, pool.id(1)).rival();
-        KnownBug.expect(
-                "ended-recovery-blocks-rollouts",
-                "the rival",
-                () -> assertThat(rival).as("the rival").isEmpty());
+        assertThat(laterIsRecovery ? recover() : take(first, pool.id(1)).rival())
+                .isEmpty();
+    }
+
+    private Optional<String> recover() {
+        return pool.await(done -> new Turn(new RollCall(pool.client, roster), "running").take(false, done));
     }
 
     private int spare() {

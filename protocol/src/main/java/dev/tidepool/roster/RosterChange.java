@@ -139,6 +139,11 @@ public final class RosterChange {
         return set(RosterView.REPAIR_STOPPED, Boolean.toString(stopped));
     }
 
+    /** A hold that may have come too late. It keeps the level down, but no node may go back on its word. */
+    public RosterChange holdUpgradeUnconfirmed() {
+        return set(RosterView.UPGRADE_HELD, RosterView.UNCONFIRMED);
+    }
+
     public RosterChange holdUpgrade(boolean held) {
         return set(RosterView.UPGRADE_HELD, Boolean.toString(held));
     }

@@ -50,6 +50,8 @@ public final class RosterView {
     /** The setting that is {@code true} while an operator keeps the protocol level from rising. */
     static final String UPGRADE_HELD = "upgrade.held";
 
+    static final String UNCONFIRMED = "unconfirmed";
+
     /** Starts the setting that is {@code true} while a server is barred. */
     public static final String BAR_PREFIX = "server.barred.";
 
@@ -138,6 +140,11 @@ public final class RosterView {
     }
 
     public boolean upgradeHeld() {
+        return upgradeHoldConfirmed() || UNCONFIRMED.equals(setting(UPGRADE_HELD));
+    }
+
+    /** Whether the hold is known to have come before any rise of the level. */
+    public boolean upgradeHoldConfirmed() {
         return Boolean.parseBoolean(setting(UPGRADE_HELD));
     }
 

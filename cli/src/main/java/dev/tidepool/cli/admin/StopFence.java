@@ -3,6 +3,7 @@ package dev.tidepool.cli.admin;
 import dev.tidepool.recovery.StopTurn;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Set;
 
 /** One rollout's {@link StopTurn}, with calls that wait. */
@@ -10,6 +11,7 @@ public final class StopFence implements AutoCloseable {
     private final Connection connection;
     private final StopTurn turn;
     private Set<Integer> held = Set.of();
+    private boolean posted;
 
     public StopFence(Operator operator, long id, Path record) throws IOException {
         String description = "its record is " + record + " on " + Rescue.hostName();
@@ -18,18 +20,32 @@ public final class StopFence implements AutoCloseable {
     }
 
     public StopTurn.Answer take(Set<Integer> step) {
-        held = step;
-        return connection.await(done -> turn.take(step, done));
+        StopTurn.Answer answer = connection.await(done -> turn.take(step, done));
+        held = answer.added();
+        return answer;
+    }
+
+    public StopTurn.Answer postNotice() {
+        posted = true;
+        return connection.await(turn::postNotice);
+    }
+
+    public List<Integer> inherited() {
+        return connection.await(turn::inherited);
     }
 
     public void leave() {
         Set<Integer> step = held;
         held = Set.of();
         connection.<Boolean>await(done -> turn.leave(step, () -> done.accept(true)));
+        if (posted) {
+            posted = false;
+            connection.<Boolean>await(done -> turn.withdrawNotice(() -> done.accept(true)));
+        }
     }
 
-    /** The nodes stay held after this run, as its command may yet stop them. */
-    public void abandon() {
+    /** From now on only their restart frees the nodes, whatever becomes of this run. */
+    public void keepUntilRestart() {
         held = Set.of();
     }
 

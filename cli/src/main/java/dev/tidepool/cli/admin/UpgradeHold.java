@@ -18,9 +18,10 @@ public final class UpgradeHold {
 
     private UpgradeHold() {}
 
-    /** For a rollout, whose way back must work with any node dead. A hold that is on was proven when it was set. */
+    /** For a rollout, whose way back must work with any node dead. So a confirmed hold is not proven again. */
     public static boolean keep(Operator operator) throws InterruptedException {
-        return operator.protocol() < Protocol.LATEST && (operator.fromRoster(RosterView::upgradeHeld) || set(operator));
+        return operator.protocol() < Protocol.LATEST
+                && (operator.fromRoster(RosterView::upgradeHoldConfirmed) || set(operator));
     }
 
     /** False if the level has risen already. */
@@ -40,11 +41,17 @@ public final class UpgradeHold {
                     raiser.name() + " does not answer, and may have raised the protocol level. Nothing was changed, and"
                             + " no node may go back; try again once it answers or is removed");
         }
-        operator.change(new RosterChange().holdUpgrade(true));
         if (mayRise) {
+            if (!operator.fromRoster(RosterView::upgradeHoldConfirmed)) {
+                operator.change(new RosterChange().holdUpgradeUnconfirmed());
+            }
             awaitHold(operator, raiser);
         }
-        return operator.protocol() < Protocol.LATEST;
+        if (operator.protocol() >= Protocol.LATEST) {
+            return false;
+        }
+        operator.change(new RosterChange().holdUpgrade(true));
+        return true;
     }
 
     /** Once it has the hold it raises nothing, so its roster then has the last word. */

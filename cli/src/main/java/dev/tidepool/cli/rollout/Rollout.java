@@ -103,7 +103,7 @@ public final class Rollout {
                 int most = taken == 0 ? 1 : settings.mostUnits();
                 // Starting what the command has brought down is the way out for a cell that has no slack.
                 List<Unit> step = isLeftDown(next.get(0))
-                        ? steps.confirmDown(first(most, next))
+                        ? steps.confirmDown(first(most, next), fence)
                         : steps.clear(next, most, left, fence, patience);
                 if (step.isEmpty()) {
                     continue;

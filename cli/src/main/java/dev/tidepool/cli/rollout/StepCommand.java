@@ -29,9 +29,10 @@ public record StepCommand(List<String> words, Path log) {
         } catch (IOException e) {
             throw new Halt(String.valueOf(e.getMessage()));
         }
+        // Even a command that fails may have asked for a reboot.
+        fence.keepUntilRestart();
         // It is not killed, since half a step may be worse than a late one.
         if (!process.waitFor(timeout.toMillis(), TimeUnit.MILLISECONDS)) {
-            fence.abandon();
             throw new Halt("the command still runs after " + timeout.toSeconds() + " s, as process " + process.pid()
                     + ". See that it has ended before you go on");
         }

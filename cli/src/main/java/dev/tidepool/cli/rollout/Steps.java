@@ -12,7 +12,9 @@ import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.topology.Words;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -56,7 +58,8 @@ final class Steps {
      * The plan is from the catalog, and knows of no failure. So the nodes' own count has the last word. The step is
      * empty after a pause, if no part of the plan leaves every cell its slack just now.
      *
-     * @param left those of which one with quarantined replicas may go out of turn, as its cells may have no slack until then
+     * @param left those that may go out of turn if they are still held or have quarantined replicas, as their cells may
+     *     have no slack until then
      * @param fence holds the step's nodes afterwards
      */
     List<Unit> clear(List<Unit> candidates, int most, List<Unit> left, StopFence fence, Patience patience)
@@ -66,13 +69,21 @@ final class Steps {
         for (int size = planned.size(); size > 0; size /= 2) {
             tries.add(planned.subList(0, size));
         }
+        List<Integer> inherited = fence.inherited();
+        List<Unit> held = left.stream()
+                .filter(unit -> !Collections.disjoint(unit.ids(), inherited))
+                .limit(most)
+                .toList();
+        if (!held.isEmpty()) {
+            tries.add(held);
+        }
         List<Unit> ailing = left.stream().filter(Unit::hasQuarantine).toList();
         if (!ailing.isEmpty()) {
             tries.add(List.of(ailing.get(ailingTries++ % ailing.size())));
         }
         var check = new SlackCheck(lookout::whatIf, () -> Harvester.touchAll(operator, READ_TIMEOUT), slack);
         for (List<Unit> step : tries) {
-            if (check.allows(Unit.scopes(step))) {
+            if (check.allows(stopping(step, inherited))) {
                 if (holds(step, fence, check)) {
                     return step;
                 }
@@ -80,30 +91,52 @@ final class Steps {
             }
         }
         patience.pauseOrHalt("some cell would still lack slack: see `tidepool what-if "
-                + planned.get(0).scope() + "`");
+                + planned.get(0).scope() + "`"
+                + (inherited.isEmpty()
+                        ? ""
+                        : ". An earlier step may still restart " + Words.some(names(inherited))
+                                + ". If you know that it will not, give --take-over"));
         return List.of();
     }
 
     /** Only a check behind the fence counts. The one before it keeps a rollout that waits from closing nodes to repair. */
     private boolean holds(List<Unit> step, StopFence fence, SlackCheck check) throws Halt {
-        List<NodeInfo> nodes = operator.members().nodes();
+        operator.members();
         StopTurn.Answer answer = fence.take(Unit.idsOf(step));
-        if (answer.rival().isPresent()) {
-            throw new Halt(answer.rival().get() + ". Wait for it, or if you know that it has ended, give --take-over");
-        }
+        requireNoRival(answer);
         Set<Integer> unheard = Set.copyOf(answer.unheard());
-        var stopping = new ArrayList<>(Unit.scopes(step));
-        nodes.stream()
-                .filter(node -> unheard.contains(node.id()))
-                .forEach(node -> stopping.add(new Scope(Scope.Level.NODE, node.name())));
+        var mayStop = new HashSet<>(unheard);
+        mayStop.addAll(answer.inherited());
         return step.stream()
                         .allMatch(unit -> Collections.disjoint(unit.part(true).ids(), unheard))
-                && check.allows(stopping);
+                && check.allows(stopping(step, mayStop));
+    }
+
+    private static void requireNoRival(StopTurn.Answer answer) throws Halt {
+        if (answer.rival().isPresent()) {
+            throw new Halt(answer.rival().get()
+                    + ". Wait for it, or if you know that it has ended and left no restart pending, give --take-over");
+        }
+    }
+
+    private List<Scope> stopping(List<Unit> step, Collection<Integer> others) {
+        var scopes = new ArrayList<>(Unit.scopes(step));
+        names(others).forEach(name -> scopes.add(new Scope(Scope.Level.NODE, name)));
+        return scopes;
+    }
+
+    private List<String> names(Collection<Integer> nodes) {
+        return operator.members().nodes().stream()
+                .filter(node -> nodes.contains(node.id()))
+                .map(NodeInfo::name)
+                .toList();
     }
 
     /** Lets silent units pass with no check of slack, but only if the nodes that answer cannot reach them either. */
-    List<Unit> confirmDown(List<Unit> silent) throws Halt {
+    List<Unit> confirmDown(List<Unit> silent, StopFence fence) throws Halt {
         Operator.Members members = operator.members();
+        // They may come up by themselves before the command stops them, and another rollout would count on them.
+        requireNoRival(fence.postNotice());
         Set<String> suspects = Unit.nodeNamesOf(silent);
         Set<Integer> answering = lookout.vitals().keySet();
         Optional<String> objection = operator.objectionToLosing(

@@ -109,7 +109,7 @@ public final class WayBack {
         if (silent.isEmpty()) {
             return;
         }
-        steps.confirmDown(silent);
+        steps.confirmDown(silent, fence);
         try {
             take(silent, command, fence);
         } catch (Halt halt) {

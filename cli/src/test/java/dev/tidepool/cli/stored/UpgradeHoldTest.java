@@ -7,6 +7,7 @@ import dev.tidepool.cli.admin.Operator;
 import dev.tidepool.cli.admin.Topology;
 import dev.tidepool.cli.admin.UpgradeHold;
 import dev.tidepool.csv.Node;
+import dev.tidepool.roster.RosterChange;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.transport.ClusterFile;
 import java.io.IOException;
@@ -32,6 +33,16 @@ class UpgradeHoldTest {
     @Test
     void anyOtherMayBe() throws IOException, InterruptedException {
         without(1, operator -> assertThat(UpgradeHold.set(operator)).isTrue());
+    }
+
+    @Test
+    void aRolloutTrustsOnlyAHoldThatWasConfirmed() throws IOException, InterruptedException {
+        without(0, operator -> {
+            operator.change(new RosterChange().holdUpgradeUnconfirmed());
+            assertThatThrownBy(() -> UpgradeHold.keep(operator)).hasMessageContaining("may have raised");
+            operator.change(new RosterChange().holdUpgrade(true));
+            assertThat(UpgradeHold.keep(operator)).isTrue();
+        });
     }
 
     private interface Body {

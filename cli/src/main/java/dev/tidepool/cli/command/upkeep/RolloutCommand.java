@@ -57,7 +57,8 @@ public final class RolloutCommand extends ClusterCommand {
 
     @Option(
             names = "--take-over",
-            description = "Give your word that the rollout or recovery which holds some nodes has ended.")
+            description =
+                    "Give your word that the rollout or recovery which holds some nodes has ended, and left no restart pending.")
     private boolean takeOver;
 
     @Option(

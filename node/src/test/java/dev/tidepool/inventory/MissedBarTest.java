@@ -426,6 +426,35 @@ class MissedBarTest {
         assertThat(attachAfterTheNotice()).isEqualTo(FIRST);
     }
 
+    @Test
+    void norIsANodeWhoseCloneAnswersInItsName() {
+        int cloned = outsiders(1).get(0);
+        pool.change(new RosterChange().stopRepair(true));
+        pool.network.isolate(away::contains);
+        Runnable putBack = pool.replaceWithClone(cloned);
+        pool.clock.runFor(20 * SECOND);
+        Status status = change(inventory::bar);
+
+        var apart = new ArrayList<>(away);
+        apart.add(cloned);
+        reachedOnlyByCallers(apart);
+        putBack.run();
+        pool.clock.runFor(SECOND);
+        assertThat(status == Status.OK && !attachAfterTheNotice().equals(FIRST))
+                .as("a copy after a bar that succeeded")
+                .isFalse();
+    }
+
+    @Test
+    void besideACloneTwoNodesMayStillBeSilent() {
+        pool.change(new RosterChange().stopRepair(true));
+        pool.network.isolate(away.subList(0, 2)::contains);
+        pool.replaceWithClone(outsiders(1).get(0));
+        pool.clock.runFor(20 * SECOND);
+        assertThat(change(inventory::bar)).isEqualTo(Status.OK);
+        assertThat(change(inventory::unbar)).isEqualTo(Status.OK);
+    }
+
     /** The caller never sent it the bar, and cannot tell whether the rosters that it copied had it. */
     @Test
     void aNodeThatJoinsMeanwhileIsNoUncountedMiss() {

@@ -34,7 +34,7 @@ class RenewedMemberTest {
         RosterView view = pool.at(near.get(0)).node().roster().view();
         var inventory = new Inventory(pool.client, new ShardMap(view, null), view::nodes, near, node -> {});
         assertThat(pool.<ServerChange>await(done -> inventory.bar("s3", done)).status())
-                .isEqualTo(ServerChange.Status.OK);
+                .isEqualTo(ServerChange.Status.UNKNOWN);
     }
 
     @Test

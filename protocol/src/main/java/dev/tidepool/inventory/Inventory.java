@@ -168,7 +168,7 @@ public final class Inventory {
                         report -> call.done()
                                 .accept(
                                         stands.getAsBoolean()
-                                                ? unbarred(server, unexcused(reach.missed()), report)
+                                                ? unbarred(server, tooMany(reach.missed()), report)
                                                 : undone(server))));
     }
 
@@ -232,6 +232,14 @@ public final class Inventory {
         return fetch && unreached.size() <= RosterEditor.MOST_MISSED ? Set.of() : unreached;
     }
 
+    /** Those that keep a change from succeeding. A node's twin misses it unseen, so one that may exist is counted. */
+    private Set<Integer> tooMany(Set<Integer> unreached) {
+        boolean oneMore = unreached.size() == RosterEditor.MOST_MISSED
+                && roster().nodeIds().stream()
+                        .anyMatch(node -> !unreached.contains(node) && roster().mayHaveTwin(node));
+        return oneMore ? unreached : unexcused(unreached);
+    }
+
     /** Has the members veto the server, and then takes it out of every record. */
     private void shutOut(
             Call call, RosterChange mark, Reservation reserved, BooleanSupplier stands, Consumer<ShutOut> then) {
@@ -241,7 +249,7 @@ public final class Inventory {
         String standIn = Names.standInFor(server);
         change(call, mark, reserved, stands, reach -> {
             Consumer<Eviction.Report> conclude = report -> allNaming(standIn, "", new ArrayList<>(), sole -> {
-                var ended = new ShutOut(server, enforced, unexcused(reach.missed()), report, sole);
+                var ended = new ShutOut(server, enforced, tooMany(reach.missed()), report, sole);
                 ifItStands(call, stands, ended.unreached().isEmpty(), () -> then.accept(ended));
             });
             evict(server, standIn, true, reach, stands, conclude);

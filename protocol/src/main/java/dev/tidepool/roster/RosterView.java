@@ -204,6 +204,11 @@ public final class RosterView {
         return incarnation == null ? 0 : incarnation;
     }
 
+    /** Whether an earlier incarnation had the node's name. If the later one is a clone, it may run on beyond a cut. */
+    public boolean mayHaveTwin(int node) {
+        return ledger.version(Kind.INCARNATION.key(node)) > 1;
+    }
+
     public @Nullable Site server(String name) {
         Server server = read(Kind.SERVER.key(name), Server::read);
         return server != null && server.name().equals(name) ? server.site() : null;

@@ -30,6 +30,9 @@ final class DuelBackoff {
     /** Bounds an urgent proposer's pause at 32 phases. */
     private static final int MAX_DOUBLINGS = 5;
 
+    /** Rivals that spoil each other's votes again and again are slower than their pauses allow for. */
+    private static final int MAX_STALEMATE_DOUBLINGS = 3;
+
     private static final long MAX_PHASE_NS = 100 * Scheduler.MS;
     private static final long MAX_TURN_NS = Scheduler.SECOND;
 
@@ -51,6 +54,11 @@ final class DuelBackoff {
     private Ballot lastRival = Ballot.NONE;
     private int collisions;
     private boolean givingWay;
+
+    /** How often the proposer has had its promises in the open slot, and how long the last ones took. */
+    private int accepts;
+
+    private long promisesNs;
 
     DuelBackoff(RandomGenerator random, ProtocolMode mode) {
         this.random = random;
@@ -96,7 +104,7 @@ final class DuelBackoff {
 
     /** The pause before trying again. {@code stoodNs} is for how long the rival has been known to hold the slot. */
     long outbidBy(Ballot rival, long stoodNs, Ballot own, boolean promote, long phaseNs, boolean proposed) {
-        long unitNs = Math.min(Math.max(Scheduler.MS, phaseNs), MAX_PHASE_NS);
+        long unitNs = unitNs(phaseNs);
         boolean needsDurable = own.isLight() && !Ballot.TOP_LIGHT.outranks(rival);
         // A rival that has not moved for so long has gone, and left only its promise.
         boolean leftOver = rival.isUrgent() ? stoodNs >= giveWayNs(rival) : rival.equals(lastRival) && collisions > 2;
@@ -108,6 +116,8 @@ final class DuelBackoff {
         if (givingWay) {
             return Math.max(GIVE_WAY_NS, 4 * unitNs) + backOffNs(unitNs, true);
         }
+        // The rival needs as long for its promises as this proposer did, and those may wait for disks.
+        unitNs = unitNs(Math.max(phaseNs, promisesNs)) << Math.min(Math.max(0, accepts - 2), MAX_STALEMATE_DOUBLINGS);
         if (own.isUrgent() || leftOver) {
             roundToBeat = Math.max(roundToBeat, rival.round());
         }
@@ -122,15 +132,27 @@ final class DuelBackoff {
                 + random.nextLong(spreadNs);
     }
 
+    private static long unitNs(long phaseNs) {
+        return Math.min(Math.max(Scheduler.MS, phaseNs), MAX_PHASE_NS);
+    }
+
+    /** A quorum has promised, after this long, and the proposer asks for votes. */
+    void promisedAfter(long phaseNs) {
+        promisesNs = phaseNs;
+        accepts++;
+    }
+
     /** The first is none. A proposer with a command in play must look again before the cell has dropped its receipt. */
     private long backOffNs(long unitNs, boolean brief) {
         int doublings = Math.min(collisions++, brief ? 1 : MAX_DOUBLINGS);
-        return doublings == 0 ? 0 : random.nextLong(unitNs << doublings);
+        return doublings == 0 ? 0 : random.nextLong(Math.min(unitNs << doublings, MAX_PHASE_NS << MAX_DOUBLINGS));
     }
 
     /** Members drop an ordinary promise with its slot. */
     void slotClosed() {
         collisions = 0;
+        accepts = 0;
+        promisesNs = 0;
         roundToBeat = urgentRound;
     }
 }

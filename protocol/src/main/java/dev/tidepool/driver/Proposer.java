@@ -330,6 +330,7 @@ final class Proposer {
         if (!custody.isUnbroken()) {
             nextRound();
         } else {
+            duels.promisedAfter(route.phaseNs());
             accept(before, vote, urgency, original);
         }
     }

@@ -26,6 +26,7 @@ import dev.tidepool.driver.Request;
 import dev.tidepool.env.Claims;
 import dev.tidepool.env.Role;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.limits.Gauges;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Denial;
@@ -160,6 +161,25 @@ class SoundCallersTest {
     void membersFinishASlotForAReaderThatWouldNeedABallot() {
         leaveASlotThatNeedsABallot();
         assertThat(cluster.reader().answer(Transaction.READ).record().secondary())
+                .isEqualTo("s3");
+    }
+
+    @Test
+    void recruitFailsOverThroughAFullMemberThatMissedItsAttach() {
+        List<Integer> members = cluster.members;
+        int full = members.get(0);
+        cluster.pool.at(full).node().limits().measured(new Gauges(1L << 30, 1, 1, 100));
+        Guarded.Party primary = cluster.server("s0");
+        primary.reachOnly(members.subList(1, 7));
+        primary.answer(Transaction.put("s0", 1, Bytes.utf8("k"), Bytes.utf8("x".repeat(200))));
+        primary.answer(new Action.Attach("s0", 1, "s3"));
+        cluster.pool.clock.runFor(SECOND);
+        assertThat(cluster.pool.at(full).node().replicas().state(cluster.cell)).isEqualTo(cluster.first);
+
+        Guarded.Party recruit = cluster.server("s3");
+        recruit.reachOnly(members.subList(0, 4));
+        cluster.cutNodesFromEachOther();
+        assertThat(recruit.answer(new Action.Promote("s3", 2)).record().primary())
                 .isEqualTo("s3");
     }
 

@@ -135,20 +135,57 @@ class FullNodesTest {
     void aMemberWithNoRoomStaysBehindUntilAFailoverNeedsIt() {
         var pool = new Pool(6, 7, 3, 1, 3);
         List<Integer> members = pool.members(0);
-        int full = members.get(0);
+        leaveBehind(pool, members.get(0));
+        pool.network.cut(from -> from == -1, members.subList(4, 7)::contains);
+        assertOk(pool, new Action.Promote("s1", 1));
+    }
+
+    @Test
+    void orUntilAnAttachOrAShrinkingWriteDoes() {
+        for (Action action : List.of(new Action.Attach("s0", 1, "s2"), put(1, 10))) {
+            var pool = new Pool(6, 7, 3, 1, 3);
+            leaveBehind(pool, pool.members(0).get(0));
+            pool.members(0).subList(4, 7).forEach(pool::kill);
+            assertOk(pool, action);
+        }
+    }
+
+    @Test
+    void orRepair() {
+        var pool = new Pool(6, 12, 12, 1, 1);
+        List<Integer> members = pool.members(0);
+        leaveBehind(pool, members.get(0));
+        members.subList(4, 7).forEach(pool::kill);
+        pool.within(15 * SECOND, () -> pool.running.keySet().containsAll(pool.members(0)));
+    }
+
+    @Test
+    void butNotWhileTheOthersAreEnough() {
+        var pool = new Pool(6, 7, 3, 1, 3);
+        int full = pool.members(0).get(0);
+        leaveBehind(pool, full);
+        pool.answer(1, new Action.Attach("s1", 1, "s0")); // So the caller hears who is full.
+        pool.clock.runFor(SECOND);
+        for (int i = 1; i <= 20; i++) {
+            assertOk(pool, put(1, 8_000 - i));
+            pool.clock.runFor(SECOND / 10);
+        }
+        assertThat(keyBytesAt(pool, full)).isZero();
+    }
+
+    private static void leaveBehind(Pool pool, int full) {
         fill(pool, List.of(full), EXHAUSTED);
-        long cell = pool.routes.get(0).cell();
         pool.network.cut(from -> from == full, to -> to == -1);
         assertOk(pool, put(1, 8_000));
         pool.clock.runFor(SECOND);
-        assertThat(Objects.requireNonNull(pool.at(full).node().replicas().state(cell))
-                        .keys()
-                        .sizeBytes())
-                .isZero();
-
+        assertThat(keyBytesAt(pool, full)).isZero();
         pool.network.heal();
-        pool.network.cut(from -> from == -1, members.subList(4, 7)::contains);
-        assertOk(pool, new Action.Promote("s1", 1));
+    }
+
+    private static int keyBytesAt(Pool pool, int node) {
+        CellState state =
+                pool.at(node).node().replicas().state(pool.routes.get(0).cell());
+        return Objects.requireNonNull(state).keys().sizeBytes();
     }
 
     @Test

@@ -237,11 +237,18 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
             return;
         }
         for (AskedMember member : members) {
-            if (isBehind(member) && member.carriedSlot < route.slot()) {
+            if (isBehind(member) && member.carriedSlot < route.slot() && !canStayBehind(member)) {
                 member.carriedSlot = route.slot();
                 ask(member);
             }
         }
+    }
+
+    /** A member with no room takes a carried state all the same, so it gets one only if the others prove too few. */
+    private boolean canStayBehind(AskedMember member) {
+        return priority != Priority.FAILOVER
+                && rpc.shortages().of(member.node) == Pressure.EXHAUSTED
+                && !needsThoseBehind();
     }
 
     @Override

@@ -81,7 +81,7 @@ public final class Acceptor {
 
     private Answer promise(Prepare prepare, boolean forFailover) {
         long cell = prepare.cell();
-        ReplicaRow row = replicas.row(cell, prepare.carried(), forFailover);
+        ReplicaRow row = replicas.row(cell, prepare.carried());
         if (row == null) {
             return Answer.NO_SUCH_CELL;
         }
@@ -116,7 +116,7 @@ public final class Acceptor {
     }
 
     private Answer vote(Accept accept, boolean forFailover) {
-        ReplicaRow row = replicas.row(accept.cell(), accept.carried(), forFailover);
+        ReplicaRow row = replicas.row(accept.cell(), accept.carried());
         if (row == null) {
             return Answer.NO_SUCH_CELL;
         }

@@ -83,7 +83,7 @@ final class Attestations {
         CellState state = CellState.read(in);
         int voteAt = in.position();
         Vote vote = in.optional(Vote::read);
-        Replica replica = replicas.catchUp(state.cell(), state);
+        Replica replica = replicas.catchUpForRound(state);
         if (vote != null && replica != null && state.equals(replica.state())) {
             remember(state.cell(), state.slot() + 1, vote, BYTES_PER_VOTE + in.position() - voteAt);
         }

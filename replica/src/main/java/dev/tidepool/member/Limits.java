@@ -112,13 +112,13 @@ public final class Limits {
         return !reached(Pressure.EXHAUSTED) || forFailover || before.isSystem() || !Growth.in(value, before);
     }
 
-    /** Whether the node takes in a newer state. If not it stays behind, like a member that missed the news. */
-    public boolean admitsState(@Nullable CellState held, CellState newer, boolean forFailover) {
+    /** Whether the node takes in a newer state. If not it stays behind, like a member that missed the news, until a round needs it. */
+    public boolean admitsState(@Nullable CellState held, CellState newer, boolean forRound) {
         if (!reached(Pressure.EXHAUSTED) || newer.isSystem()) {
             return true;
         }
         boolean grows = held == null ? Growth.bytes(newer) > 0 : Growth.between(held, newer);
-        boolean needed = forFailover || (held != null && held.generation() < newer.generation());
+        boolean needed = forRound || (held != null && held.generation() < newer.generation());
         return !grows || (needed && store.heapBytes() < ceilingBytes);
     }
 

@@ -188,25 +188,27 @@ public final class Replicas {
         return quarantine.callOrNull(cell, () -> catchUp(cell, decided, false));
     }
 
+    /** For a caller that needs this member's answer. */
     @Nullable
-    Replica catchUp(long cell, @Nullable CellState decided, boolean forFailover) {
+    Replica catchUpForRound(CellState decided) {
+        return quarantine.callOrNull(decided.cell(), () -> catchUp(decided.cell(), decided, true));
+    }
+
+    private @Nullable Replica catchUp(long cell, @Nullable CellState decided, boolean forRound) {
         Replica replica = read(cell);
-        return replica == null
-                        || decided == null
-                        || decided.cell() != cell
-                        || !hasRoomFor(replica, decided, forFailover)
+        return replica == null || decided == null || decided.cell() != cell || !hasRoomFor(replica, decided, forRound)
                 ? replica
                 : learn(replica, decided);
     }
 
     /** As {@link #catchUp}, without decoding a state that stays as it is. Null if the node has no state. */
     @Nullable
-    ReplicaRow row(long cell, @Nullable CellState decided, boolean forFailover) {
+    ReplicaRow row(long cell, @Nullable CellState decided) {
         ReplicaRow row = row(cell);
         if (decided == null || (row != null && row.slot() >= decided.slot())) {
             return row;
         }
-        catchUp(cell, decided, forFailover);
+        catchUp(cell, decided, true);
         return row(cell);
     }
 
@@ -224,9 +226,9 @@ public final class Replicas {
     }
 
     /** There is always room to close a slot that the node voted in, since the vote has taken that room already. */
-    boolean hasRoomFor(Replica replica, CellState decided, boolean forFailover) {
+    boolean hasRoomFor(Replica replica, CellState decided, boolean forRound) {
         CellState old = replica.state();
-        return limits.admitsState(old, decided, forFailover)
+        return limits.admitsState(old, decided, forRound)
                 || (old != null
                         && (old.slot() >= decided.slot()
                                 || (old.slot() + 1 == decided.slot()

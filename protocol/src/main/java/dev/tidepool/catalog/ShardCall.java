@@ -4,6 +4,7 @@ import dev.tidepool.catalog.CatalogMethods.Routed;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.driver.Effort;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.rpc.Congestion;
 import dev.tidepool.rpc.Denial;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.Priority;
@@ -90,6 +91,10 @@ final class ShardCall<Q extends Writable, R extends Writable> implements Rpc.Lis
                         : 0;
                 break;
             }
+        }
+        if (queuedNs > Congestion.AVOIDABLE_NS) {
+            List<Integer> others = contacts.toAsk(question.shardKey(), rpc.random());
+            queuedNs = rpc.congestion().worthWaitingNs(queuedNs, others, 1, Priority.CLIENT);
         }
         long pauseNs =
                 Math.min(question.hedgeNs() << Math.min((repeats - repeatsBeforeRedirect) / 2, 10), LONGEST_PAUSE_NS);

@@ -6,6 +6,7 @@ import dev.tidepool.consensus.AcceptorState;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.limits.Pressure;
 import dev.tidepool.limits.Shortage;
+import dev.tidepool.rpc.Congestion;
 import dev.tidepool.rpc.Denial;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.Pacing;
@@ -177,7 +178,11 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
 
     /** For how long an awaited member's silence may be only the queue that it has reported. */
     long mayBeQueuedNs() {
-        return QUEUE_MARGIN * likelyDelayNs();
+        long queueNs = likelyDelayNs();
+        if (queueNs > Congestion.AVOIDABLE_NS && priority != Priority.BACKGROUND) {
+            queueNs = rpc.congestion().worthWaitingNs(queueNs, silentNodes(), Seat.MAJORITY - heard(), priority);
+        }
+        return QUEUE_MARGIN * queueNs;
     }
 
     /** Time for the replies that are still on their way. */

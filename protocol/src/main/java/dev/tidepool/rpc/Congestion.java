@@ -25,6 +25,9 @@ public final class Congestion {
     /** After this many replies in a row with a queue, from as many nodes in all, unheard nodes are taken to have one too. */
     private static final int WIDESPREAD = 4;
 
+    /** Those that report no queue may be dead, so one this short is waited out. */
+    public static final long AVOIDABLE_NS = 250 * Scheduler.MS;
+
     private static final double LEAST_WEIGHT = 0.25;
 
     private final Scheduler scheduler;
@@ -96,12 +99,21 @@ public final class Congestion {
 
     /** How long a client's request is likely to queue, if it needs only so many of these nodes. */
     public long delayNs(List<Integer> nodes, int needed) {
+        return delayNs(nodes, needed, Priority.CLIENT);
+    }
+
+    /** How much of one node's queue to wait out, if so many of these nodes would do as well. */
+    public long worthWaitingNs(long queueNs, List<Integer> nodes, int needed, Priority priority) {
+        return Math.min(queueNs, Math.max(AVOIDABLE_NS, needed > 0 ? delayNs(nodes, needed, priority) : 0));
+    }
+
+    private long delayNs(List<Integer> nodes, int needed, Priority priority) {
         if (reports.isEmpty() || nodes.size() < needed) {
             return 0;
         }
         var delaysNs = new long[nodes.size()];
-        boolean widespread = isWidespread();
-        Arrays.setAll(delaysNs, i -> widespread ? guessNs(nodes.get(i)) : delayNs(nodes.get(i), Priority.CLIENT));
+        boolean widespread = priority == Priority.CLIENT && isWidespread();
+        Arrays.setAll(delaysNs, i -> widespread ? guessNs(nodes.get(i)) : delayNs(nodes.get(i), priority));
         Arrays.sort(delaysNs);
         return delaysNs[needed - 1];
     }

@@ -150,7 +150,7 @@ Each page says what was tried.
 | [stolen-credential-lives-on](bugs/stolen-credential-lives-on.md) | Expiry does not always end a stolen credential |
 | [unexplained-on-the-fleet](bugs/unexplained-on-the-fleet.md) | Three results on the fleet were never explained |
 
-### Fixed in part (40)
+### Fixed in part (41)
 
 Each page says what is left.
 
@@ -186,6 +186,7 @@ Each page says what is left.
 | [removed-old-nodes-ignore-cluster-file](bugs/removed-old-nodes-ignore-cluster-file.md) | Removed nodes of 0.5.0 granted a promote to a new credential |
 | [renewed-member-defers-attach-after-bar](bugs/renewed-member-defers-attach-after-bar.md) | After a bar that missed three nodes, attaches hung beside a renewed member |
 | [resume-skips-slack](bugs/resume-skips-slack.md) | `rollout --resume` restarted a cell's fourth member |
+| [retire-misses-cut-off-agent](bugs/retire-misses-cut-off-agent.md) | `keys retire` passed while a lagging agent was cut off |
 | [rollout-passes-wrong-answers](bugs/rollout-passes-wrong-answers.md) | A rollout can pass a release that answers wrongly, and two could run at once |
 | [silent-node-blocks-bar](bugs/silent-node-blocks-bar.md) | One silent node kept `bar` from succeeding |
 | [slow-machine-stalls-renewal](bugs/slow-machine-stalls-renewal.md) | A zone's renewal did not end beside one slow machine |
@@ -197,7 +198,7 @@ Each page says what is left.
 | [up-starts-removed-nodes](bugs/up-starts-removed-nodes.md) | Removed nodes that started first granted promotes |
 | [watch-misses-deletion](bugs/watch-misses-deletion.md) | A watch followed the next volume of its name |
 
-### Fixed (226)
+### Fixed (233)
 
 | page | bug |
 | --- | --- |
@@ -237,6 +238,7 @@ Each page says what is left.
 | [cleaner-deletes-store-id](bugs/cleaner-deletes-store-id.md) | A cleaner deleted `store.id`, and the next start voided the log |
 | [client-ignores-new-seeds](bugs/client-ignores-new-seeds.md) | A running client ignored the seeds of a replaced credential |
 | [client-returns-to-stalled-node](bugs/client-returns-to-stalled-node.md) | A new client kept asking nodes that gave it no list of nodes |
+| [cloned-node-lets-barred-server-in](bugs/cloned-node-lets-barred-server-in.md) | A cloned node let a barred server get copies |
 | [counted-lift-ties-later-bar](bugs/counted-lift-ties-later-bar.md) | After one change from a fast clock, a failed lift undid a later bar or removal |
 | [crash-loop-voids-oldest-seats](bugs/crash-loop-voids-oldest-seats.md) | 257 unclean starts voided the seats of a log from before 0.4.0 |
 | [create-ignores-timeout](bugs/create-ignores-timeout.md) | `create` and `bar` ignored their timeouts |
@@ -271,6 +273,8 @@ Each page says what is left.
 | [forecast-counts-quarantined-replica](bugs/forecast-counts-quarantined-replica.md) | `what-if` and `rollout` counted a quarantined replica as a voter |
 | [forgotten-refusal-is-granted](bugs/forgotten-refusal-is-granted.md) | A refused keyed attach can be granted to a later try, after fast clocks |
 | [frozen-gateway-applies-twice](bugs/frozen-gateway-applies-twice.md) | A node whose clocks stood still applied a keyed write twice |
+| [full-member-blocks-repair-and-attach](bugs/full-member-blocks-repair-and-attach.md) | A full member that was behind blocked repair and attaches |
+| [full-member-hangs-agents-promote](bugs/full-member-hangs-agents-promote.md) | A full member that was behind hung an agent's failover |
 | [full-shard-blocks-bar](bugs/full-shard-blocks-bar.md) | A full shard kept a server from being barred |
 | [half-deleted-blocks-safe](bugs/half-deleted-blocks-safe.md) | Deletions that stopped halfway blocked every rollout |
 | [handshakes-share-a-thread](bugs/handshakes-share-a-thread.md) | TLS handshakes shared the gateway's one thread |
@@ -284,6 +288,7 @@ Each page says what is left.
 | [keyed-promote-fast-clock](bugs/keyed-promote-fast-clock.md) | The retry of a granted promote was refused if its key was ahead |
 | [keyed-refusal-changes-reason](bugs/keyed-refusal-changes-reason.md) | A retry turned `barred` into `condition_failed` |
 | [keyed-write-twice](bugs/keyed-write-twice.md) | A key from a fast clock was applied again when its time came |
+| [keys-wait-undoes-seeds](bugs/keys-wait-undoes-seeds.md) | A waiting `keys` step wrote back an old cluster file |
 | [killed-start-forgets-doubt](bugs/killed-start-forgets-doubt.md) | A start that was killed at once forgot that its folder was restored |
 | [known-server-refused-after-promote](bugs/known-server-refused-after-promote.md) | The attach after a failover was refused a server that exists |
 | [large-open-vote-stalls-promote](bugs/large-open-vote-stalls-promote.md) | The open vote of an oversized write held up a promote |
@@ -363,11 +368,13 @@ Each page says what is left.
 | [restore-under-running-node-is-trusted](bugs/restore-under-running-node-is-trusted.md) | A restore under a running node, and a crash just after it, left an old folder that was trusted |
 | [restore-under-slow-clock](bugs/restore-under-slow-clock.md) | A restore in place went unnoticed after the clock was set back |
 | [resume-waits-on-its-own-hold](bugs/resume-waits-on-its-own-hold.md) | `rollout --resume` waits for slack that its own hold keeps repair from making |
+| [retire-takes-silence-for-no-tokens](bugs/retire-takes-silence-for-no-tokens.md) | `keys retire` took a node's silence to mean no old tokens |
 | [retry-changes-answer](bugs/retry-changes-answer.md) | A keyed retry got another answer than the first |
 | [reused-name-old-pair-acknowledges](bugs/reused-name-old-pair-acknowledges.md) | A deleted volume's pair served the next volume of that name |
 | [revocation-undone-by-older-one](bugs/revocation-undone-by-older-one.md) | An earlier revocation undid a later one |
 | [revoked-token-blocks-retire](bugs/revoked-token-blocks-retire.md) | A revoked token held up `keys retire` |
 | [revoked-watch-goes-on](bugs/revoked-watch-goes-on.md) | A watch outlived the revocation of its credential or token |
+| [rival-promotes-livelock-after-reboot](bugs/rival-promotes-livelock-after-reboot.md) | Rival promotes outbid each other until both timed out |
 | [running-agent-ignores-credentials-removals](bugs/running-agent-ignores-credentials-removals.md) | A running agent took a new credential, but not its list of removed nodes |
 | [running-client-needs-first-seeds](bugs/running-client-needs-first-seeds.md) | A running client could not create or bar once its first seeds were gone |
 | [sample-confirms-torn-block-after-restart](bugs/sample-confirms-torn-block-after-restart.md) | The Java sample confirmed a torn block after a restart |
@@ -384,6 +391,7 @@ Each page says what is left.
 | [slack-check-believes-one-member](bugs/slack-check-believes-one-member.md) | A stop's slack rested on one member's row |
 | [slow-link-never-finds-moved-cell](bugs/slow-link-never-finds-moved-cell.md) | Behind a slow link, a client never found a moved cell |
 | [slow-links-defer-attaches](bugs/slow-links-defer-attaches.md) | Over slow links, rebooted members never voted for an attach |
+| [slow-member-delays-resends](bugs/slow-member-delays-resends.md) | One slow member delayed the resends to the healthy ones |
 | [slow-names-hold-up-good-ones](bugs/slow-names-hold-up-good-ones.md) | Slow host names held up the good ones after a restart |
 | [stale-drain-undoes-removal](bugs/stale-drain-undoes-removal.md) | `drain` or `undrain` brought a removed node back |
 | [stale-mark-voids-good-disks](bugs/stale-mark-voids-good-disks.md) | A stale mark voided a good log |

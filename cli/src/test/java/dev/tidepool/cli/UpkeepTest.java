@@ -7,6 +7,8 @@ import dev.tidepool.transport.ClusterFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -90,12 +92,17 @@ class UpkeepTest {
         ClusterFile.read(operators).write(yard.file);
         yard.run("keys retire").exitsWith(Exit.REFUSED);
         yard.ok("keys activate --wait 60");
+        var waiting = CompletableFuture.supplyAsync(() -> yard.ok("keys retire --quiet 3 --wait 60"));
         Run clientLags = yard.run("keys retire --quiet 3 --wait 8");
         clientLags.exitsWith(Exit.REFUSED);
         assertThat(clientLags.err()).contains("under an old key");
 
+        ClusterFile.read(yard.file).withRemoved(List.of("gone")).write(yard.file);
         ClusterFile.read(yard.file).write(clientsFile);
-        assertThat(yard.ok("keys retire --quiet 3 --wait 60")).startsWith("keys [2], active 2");
+        assertThat(waiting.join()).startsWith("keys [2], active 2");
+        assertThat(ClusterFile.read(yard.file).removed())
+                .as("a change during the wait")
+                .contains("gone");
         yard.ok("keys status --wait 60");
         ClusterFile.read(yard.file).write(clientsFile);
         Run shutOut = Run.of("read", "v0", "--timeout", "1", "--cluster", operators);

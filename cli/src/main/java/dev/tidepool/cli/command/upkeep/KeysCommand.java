@@ -12,13 +12,10 @@ import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.transport.ClusterFile;
 import dev.tidepool.transport.KeyRing;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -69,8 +66,7 @@ public final class KeysCommand extends ClusterCommand {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        ClusterFile file = cluster.read();
-        KeyRing ring = file.keys();
+        KeyRing ring = cluster.read().keys();
         Step due = ring.keys().size() == 1
                 ? Step.ADD
                 : ring.keys().containsKey(ring.successorId()) ? Step.ACTIVATE : Step.RETIRE;
@@ -106,6 +102,11 @@ public final class KeysCommand extends ClusterCommand {
                                 Map.of(
                                         ring.activeId(),
                                         Objects.requireNonNull(ring.keys().get(ring.activeId()))));
+        ClusterFile file = cluster.read(); // Another command may have changed it during the wait.
+        if (!file.keys().equals(ring)) {
+            throw new CommandFailure(
+                    Exit.REFUSED, "the keys in " + cluster.path() + " changed meanwhile; see `tidepool keys status`");
+        }
         file.withKeys(next).write(cluster.path());
         console.result(
                 next + "\ncopy " + cluster.path() + " to every node and every Java client that has it",
@@ -118,68 +119,26 @@ public final class KeysCommand extends ClusterCommand {
         try (Operator operator = cluster.operator()) {
             List<NodeInfo> nodes = operator.members().nodes();
             while (true) {
+                var obstacles = new KeyObstacles(
+                        ring, nodes.stream().map(NodeInfo::name).toList());
                 Map<String, KeyUse> uses = operator.askAll(nodes, KeyUse.METHOD, Operator.SURVEY_PATIENCE);
-                var byObstacle = new TreeMap<String, List<String>>();
-                for (NodeInfo node : nodes) {
-                    String obstacle = obstacle(uses.get(node.name()), ring, due);
-                    if (obstacle != null) {
-                        byObstacle
-                                .computeIfAbsent(obstacle, first -> new ArrayList<>())
-                                .add(node.name());
-                    }
-                }
+                obstacles.checkRings(uses);
+                boolean last = System.nanoTime() - deadlineNs >= 0;
                 if (due == Step.RETIRE) {
-                    operator.askAll(nodes, TokenUse.METHOD, Operator.SURVEY_PATIENCE)
-                            .forEach((node, use) -> use.latest().stream()
-                                    .filter(holder -> holder.quietMs() < tokenQuietSeconds * 1_000L)
-                                    .forEach(holder -> byObstacle
-                                            .computeIfAbsent(
-                                                    "last shown a token under an old key by " + holder.who(),
-                                                    first -> new ArrayList<>())
-                                            .add(node)));
-                }
-                if (byObstacle.isEmpty() || System.nanoTime() - deadlineNs >= 0) {
-                    if (due == Step.RETIRE && !byObstacle.isEmpty()) {
-                        List<String> late = holdersOfOldKeys(Holders.seenBy(nodes, operator), ring);
-                        if (!late.isEmpty()) {
-                            byObstacle.put("using a credential under an old key", late);
-                        }
+                    obstacles.checkQuiet(uses, quietSeconds);
+                    obstacles.checkTokens(
+                            operator.askAll(nodes, TokenUse.METHOD, Operator.SURVEY_PATIENCE), tokenQuietSeconds);
+                    // The list of holders is long, so it is fetched only for a verdict.
+                    if (last || obstacles.list().isEmpty()) {
+                        obstacles.checkCredentials(Holders.seenBy(nodes, operator), quietSeconds);
                     }
-                    return byObstacle.entrySet().stream()
-                            .map(each -> each.getKey() + ": " + String.join(", ", each.getValue()))
-                            .toList();
+                }
+                if (last || obstacles.list().isEmpty()) {
+                    return obstacles.list();
                 }
                 Thread.sleep(POLL_MS);
             }
         }
-    }
-
-    private List<String> holdersOfOldKeys(Holders holders, KeyRing ring) {
-        return holders.all().stream()
-                .filter(each -> each.key() != ring.activeId() && each.refused() == null && each.quietS() < quietSeconds)
-                .map(Holders.Holder::who)
-                .distinct()
-                .sorted()
-                .toList();
-    }
-
-    private @Nullable String obstacle(@Nullable KeyUse use, KeyRing ring, Step due) {
-        if (use == null) {
-            return "silent, or without the active key";
-        }
-        boolean sameRing = use.activeId() == ring.activeId()
-                && use.keys().size() == ring.keys().size()
-                && use.keys().stream()
-                        .allMatch(key ->
-                                ring.keys().containsKey(key.id()) && ring.fingerprint(key.id()) == key.fingerprint());
-        if (!sameRing) {
-            return "without this cluster file";
-        }
-        boolean oldInUse = use.keys().stream()
-                .anyMatch(key -> key.id() != ring.activeId() && key.quietMs() < quietSeconds * 1_000L);
-        return due == Step.RETIRE && oldInUse
-                ? "started, or asked under an old key or its credentials, in the last " + quietSeconds + " s"
-                : null;
     }
 
     private static String wordFor(Step step) {

@@ -1,0 +1,96 @@
+package dev.tidepool.cli.command.upkeep;
+
+import dev.tidepool.cli.admin.Holders;
+import dev.tidepool.inspect.KeyUse;
+import dev.tidepool.inspect.TokenUse;
+import dev.tidepool.transport.KeyRing;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/** Who would be shut out by a step of a key rotation, by one round of the nodes' answers. */
+final class KeyObstacles {
+    private static final String SILENT = "silent, or without the active key";
+
+    /** A server that has gone quiet may only be cut off. With the default quiet, this is as long as nodes remember it. */
+    private static final int SERVER_QUIETS = 5;
+
+    private final KeyRing ring;
+    private final List<String> nodes;
+    private final Map<String, Set<String>> byObstacle = new TreeMap<>();
+
+    KeyObstacles(KeyRing ring, List<String> nodes) {
+        this.ring = ring;
+        this.nodes = nodes;
+    }
+
+    void checkRings(Map<String, KeyUse> uses) {
+        answering(uses).stream()
+                .filter(each -> !hasRing(each.getValue()))
+                .forEach(each -> add("without this cluster file", each.getKey()));
+    }
+
+    void checkQuiet(Map<String, KeyUse> uses, int quietSeconds) {
+        for (Map.Entry<String, KeyUse> each : answering(uses)) {
+            if (hasRing(each.getValue())
+                    && each.getValue().keys().stream()
+                            .anyMatch(key -> key.id() != ring.activeId() && key.quietMs() < quietSeconds * 1_000L)) {
+                add(
+                        "started, or asked under an old key or its credentials, in the last " + quietSeconds + " s",
+                        each.getKey());
+            }
+        }
+    }
+
+    void checkTokens(Map<String, TokenUse> uses, int quietSeconds) {
+        for (Map.Entry<String, TokenUse> each : answering(uses)) {
+            each.getValue().latest().stream()
+                    .filter(holder -> holder.quietMs() < quietSeconds * 1_000L)
+                    .forEach(holder -> add("last shown a token under an old key by " + holder.who(), each.getKey()));
+        }
+    }
+
+    void checkCredentials(Holders holders, long quietSeconds) {
+        holders.silent().forEach(node -> add(SILENT, node));
+        List<Holders.Holder> good =
+                holders.all().stream().filter(each -> each.refused() == null).toList();
+        Set<String> renewed = good.stream()
+                .filter(each -> each.key() == ring.activeId())
+                .map(Holders.Holder::who)
+                .collect(Collectors.toSet());
+        good.stream()
+                .filter(each -> each.key() != ring.activeId())
+                .filter(each -> each.quietS()
+                        < quietSeconds * (each.name() == null || renewed.contains(each.who()) ? 1 : SERVER_QUIETS))
+                .map(Holders.Holder::who)
+                .sorted()
+                .forEach(who -> add("using a credential under an old key", who));
+    }
+
+    List<String> list() {
+        return byObstacle.entrySet().stream()
+                .map(each -> each.getKey() + ": " + String.join(", ", each.getValue()))
+                .toList();
+    }
+
+    /** The others become an obstacle, whichever question they missed. */
+    private <T> List<Map.Entry<String, T>> answering(Map<String, T> answers) {
+        nodes.stream().filter(node -> !answers.containsKey(node)).forEach(node -> add(SILENT, node));
+        return List.copyOf(answers.entrySet());
+    }
+
+    private boolean hasRing(KeyUse use) {
+        return use.activeId() == ring.activeId()
+                && use.keys().size() == ring.keys().size()
+                && use.keys().stream()
+                        .allMatch(key ->
+                                ring.keys().containsKey(key.id()) && ring.fingerprint(key.id()) == key.fingerprint());
+    }
+
+    private void add(String obstacle, String who) {
+        byObstacle.computeIfAbsent(obstacle, first -> new LinkedHashSet<>()).add(who);
+    }
+}

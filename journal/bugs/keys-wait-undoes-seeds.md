@@ -1,0 +1,13 @@
+# A waiting `keys` step wrote back an old cluster file
+
+**Found by** a model that tested keys, credentials, backups and upgrades.
+
+**How it showed.** `seeds` ran while `keys retire --wait` waited. The file then lost its list of removed nodes.
+
+**Cause.** The step read the file before its wait, and wrote that copy.
+
+**Fix.** It reads the file again, and refuses if the keys have changed.
+
+**Cost.** None.
+
+**Test.** `UpkeepTest.eachStepOfAKeyRotationWaitsUntilItIsSafe`.

@@ -6,7 +6,7 @@
 
 **Cause.** The grant had an earlier stamp than its key, so the name's horizon did not cover it. Its mark went with the cell.
 
-**Fix.** A keyed promote gets a 404 only for the deleted volume's last epoch, which no promote ended, or for the one that is skipped. For an earlier epoch it is `unknown`.
+**Fix.** A keyed promote gets a 404 only for the deleted volume's last epoch, which no promote ended. For an earlier epoch, or [a later one](skipped-epoch-404-then-granted.md), it is `unknown`.
 
 **A second fix.** The name's next volume still refused the retry. Its entry in the catalog begins two above the deleted volume's last epoch, so a promote of an epoch before that last one is now `forgotten`.
 The catalog is asked only before a refusal whose record is three or more epochs on, and one member of the shard can answer.

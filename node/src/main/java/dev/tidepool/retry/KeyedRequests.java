@@ -33,6 +33,11 @@ public final class KeyedRequests {
     /** A member first waits for the key's time, which may be 2 s ahead. */
     private static final long PROXY_PATIENCE_NS = 3 * Scheduler.SECOND;
 
+    /** A right key may be rounded down, or come from a clock that is this slow. */
+    private static final long CLOCK_SLACK_NS = 20 * Scheduler.MS;
+
+    private static final long NS_PER_US = 1_000;
+
     private final Means means;
 
     /** What a party has for this. */
@@ -55,7 +60,23 @@ public final class KeyedRequests {
 
     /** For any write but a promote, which no horizon may stop. */
     public void write(String name, Request request, Consumer<Outcome> done) {
-        new FirstAnswer(means, name, request, (next, then) -> writeOrAskMember(name, next, then), done).start();
+        long deadlineNs = nowNs() + request.timeoutNs();
+        Consumer<Outcome> answer = outcome -> awaitTombstonesTime(outcome, deadlineNs, done);
+        new FirstAnswer(means, name, request, (next, then) -> writeOrAskMember(name, next, then), answer).start();
+    }
+
+    /** A deleted volume may have taken a key that is still ahead. Until then, its name would take no right key. */
+    private void awaitTombstonesTime(Outcome outcome, long deadlineNs, Consumer<Outcome> done) {
+        long aheadUs = outcome instanceof Outcome.Answered answered
+                        && answered.state().deleted()
+                ? answered.state().receipts().nextStamp() - means.clock().nowUs()
+                : 0;
+        if (aheadUs > 0 && aheadUs <= 2 * KeyedWrite.MAX_AHEAD_US) {
+            long waitNs = Math.min(aheadUs * NS_PER_US + CLOCK_SLACK_NS, deadlineNs - nowNs());
+            means.rpc().scheduler().after(Math.max(0, waitNs), () -> done.accept(outcome));
+        } else {
+            done.accept(outcome);
+        }
     }
 
     /** Whether the key may reach a cell under its own stamp. */

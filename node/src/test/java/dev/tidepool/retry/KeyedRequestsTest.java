@@ -219,6 +219,39 @@ class KeyedRequestsTest {
     }
 
     @Test
+    void andForTheEpochThatTheNamesNextVolumeSkips() {
+        write("v0", withKey(new Action.Delete()));
+        pool.clock.runFor(SECOND);
+        Request promote = withKey(new Action.Promote("s0", 2));
+        assertThat(List.of(promote(promote), promote(promote.forServer("s0")), write("v0", putOf("s0", 2, 0))))
+                .as("no fence binds these")
+                .hasOnlyElementsOfType(Outcome.Unknown.class);
+        Request put = withKey(Transaction.put("s0", 2, KEY, KEY));
+        assertNoSuchVolume(write("v0", put));
+        create("v0", null, newKey());
+        assertThat(write("v0", put).reason()).isEqualTo(Outcome.Reason.FORGOTTEN);
+    }
+
+    @Test
+    void aKeyThatWasALittleAheadDoesNotStopTheNamesNextCreation() {
+        result(write("v0", putOf("s0", 1, 1_900_000)));
+        result(write("v0", withKey(new Action.Delete())));
+        assertThat(create("v0", "s1", newKey())).isEqualTo(Creation.Status.CREATED);
+        assertThat(result(write("v0", putOf("s0", 3, 0))).verdict()).isEqualTo(Verdict.OK);
+    }
+
+    @Test
+    void norIfTheDeletionHadNoKey() {
+        result(write("v0", putOf("s0", 1, 1_900_000)));
+        pool.await((Consumer<Outcome> done) -> node.submit("v0", Request.of(new Action.Delete(), SECOND), done));
+        Creation.Status status = create("v0", "s1", newKey());
+        KnownBug.expect(
+                "slightly-fast-key-fails-others-writes",
+                "UNKNOWN",
+                () -> assertThat(status).isEqualTo(Creation.Status.CREATED));
+    }
+
+    @Test
     void aRefusedPromoteKeepsItsRecordOnceItsReceiptIsDropped() {
         Request refused = withKey(new Action.Promote("s3", 1));
         Request loser = withKey(new Action.Promote("s0", 1));

@@ -259,7 +259,7 @@ final class VolumeRequest {
         boolean inDoubt = key != null
                 && (mayHavePromoted
                         || free.mayHaveApplied(key.stamp())
-                        || request.action().lastEpoch() >= free.nextEpoch());
+                        || request.action().lastEpoch() > free.epoch());
         done.accept(
                 inDoubt ? unknown(Outcome.Reason.GONE, 0) : new Outcome.NotApplied(Outcome.Reason.GONE, 0, total()));
     }

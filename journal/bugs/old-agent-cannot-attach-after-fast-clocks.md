@@ -18,6 +18,10 @@
 
 The first two trade a wait for a wrong answer. The third changes consensus only for old programs.
 
+**A failed fix.** The third was built as a trial, with the veto in memory, and run on 7 real nodes with an agent of 0.5.0. Members gave the figure for a horizon in the future, and vetoed any transaction under an id that the old question had named.
+The attach was granted at its first try. But a `put` was now proposed again and again for 10 s, as 0.5.0 blames a veto only on a change of the record. A promote that was sent beside it ended as `forgotten`.
+By reading, 0.5.0 also overrides a veto once a member has voted for the value and no quorum avoids it. So the veto costs failovers, and would not always stop a second `put`. It was dropped.
+
 **What helps.** Upgrade that agent.
 
 **Test.** None in the build, as it needs the released program.

@@ -11,6 +11,7 @@ import dev.tidepool.cell.Amend;
 import dev.tidepool.cell.Amendment;
 import dev.tidepool.cell.CatalogEntry;
 import dev.tidepool.cell.Location;
+import dev.tidepool.cell.ShardEra;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.Verdict;
 import dev.tidepool.driver.Outcome;
@@ -59,6 +60,7 @@ final class ShardService {
 
     void serve(Dispatcher dispatcher) {
         dispatcher.serve(CatalogMethods.LOOK_UP, this::onLookUp);
+        dispatcher.serve(CatalogMethods.VACANCIES, this::onVacancies);
         dispatcher.serve(CatalogMethods.AMEND, this::onAmend);
         dispatcher.serve(CatalogMethods.BURY, this::onBury);
         dispatcher.serve(CatalogMethods.FREE_FOR, this::onFreeFor);
@@ -80,10 +82,26 @@ final class ShardService {
                 return;
             }
         }
-        drive(shard, Transaction.READ, responder, read -> {
-            List<CatalogEntry> entries = CatalogEntry.findAll(read.state().keys(), names);
-            return new Entries(discovered(shard, names, entries), true, false);
-        });
+        drive(shard, Transaction.READ, responder, read -> freshEntries(shard, names, read));
+    }
+
+    private void onVacancies(LookUp lookUp, Responder<Routed<Vacancies>> responder) {
+        List<String> names = lookUp.names();
+        Shard shard = ownShardOf(names, responder);
+        if (shard != null) {
+            drive(
+                    shard,
+                    Transaction.READ,
+                    responder,
+                    read -> new Vacancies(
+                            freshEntries(shard, names, read),
+                            ShardEra.in(read.state().keys())));
+        }
+    }
+
+    private Entries freshEntries(Shard shard, List<String> names, Outcome.Answered read) {
+        List<CatalogEntry> entries = CatalogEntry.findAll(read.state().keys(), names);
+        return new Entries(discovered(shard, names, entries), true, false);
     }
 
     private List<CatalogEntry> discovered(Shard shard, List<String> names, List<CatalogEntry> entries) {

@@ -11,12 +11,17 @@ import dev.tidepool.cell.CellState;
 import dev.tidepool.driver.Effort;
 import dev.tidepool.env.Invariant;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.rpc.BoundedWork;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.wire.Writable;
+import java.util.HashSet;
 import java.util.List;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
 
 /** Asks the catalog, from a client or a node. It keeps no answers between calls. Each callback runs once, later. */
@@ -35,6 +40,8 @@ public final class CatalogClient {
 
     /** Nodes of 0.5.0 lack the method. Their caller needs time left to see that another has freed the name. */
     private static final long BURIAL_NS = Scheduler.SECOND;
+
+    private static final int SHARDS_AT_ONCE = 64;
 
     private final Rpc rpc;
     private final Contacts contacts;
@@ -64,12 +71,26 @@ public final class CatalogClient {
             Priority priority,
             long timeoutNs,
             Consumer<CatalogReply<Entries>> done) {
-        long hedgeNs = switch (priority) {
+        lookUp(new LookUp(names, fresh), priority, hedgeNs(priority), timeoutNs, done);
+    }
+
+    /** Looks up names of one shard for their creator. It needs level 4. */
+    public void vacancies(
+            List<String> names, Priority priority, long timeoutNs, Consumer<CatalogReply<Vacancies>> done) {
+        var request = new LookUp(names, true);
+        int key = Shards.keyOf(names.get(0));
+        ask(
+                new ShardCall.Question<>(CatalogMethods.VACANCIES, request, key, priority, hedgeNs(priority)),
+                timeoutNs,
+                done);
+    }
+
+    private static long hedgeNs(Priority priority) {
+        return switch (priority) {
             case HEARTBEAT, FAILOVER -> FAILOVER_HEDGE_NS;
             case CLIENT -> CLIENT_HEDGE_NS;
             case BACKGROUND -> PATIENT_HEDGE_NS;
         };
-        lookUp(new LookUp(names, fresh), priority, hedgeNs, timeoutNs, done);
     }
 
     /**
@@ -107,6 +128,25 @@ public final class CatalogClient {
             CatalogMethods.Age age = reply.answer();
             done.accept(age == null ? 0 : age.ns());
         });
+    }
+
+    /** Has all later volumes begin at or above this epoch. {@code done} hears how many shards did not confirm it. */
+    public void beginEra(int shards, long firstEpoch, long timeoutNs, IntConsumer done) {
+        var nameByShard = new TreeMap<Integer, String>();
+        for (int i = 0; nameByShard.size() < shards; i++) {
+            nameByShard.putIfAbsent(Shards.keyOf("era" + i) % shards, "era" + i);
+        }
+        var unconfirmed = new HashSet<>(nameByShard.values());
+        BiConsumer<String, Runnable> raise = (name, next) ->
+                amend(List.of(new Amendment.BeginEra(name, firstEpoch)), Priority.CLIENT, timeoutNs, reply -> {
+                    Entries entries = reply.answer();
+                    if (entries != null && !entries.full()) {
+                        unconfirmed.remove(name);
+                    }
+                    next.run();
+                });
+        BoundedWork.over(
+                List.copyOf(nameByShard.values()), SHARDS_AT_ONCE, raise, () -> done.accept(unconfirmed.size()));
     }
 
     /** Amends names of one shard, and gives their entries as of then or later. */

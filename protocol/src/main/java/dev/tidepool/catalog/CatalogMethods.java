@@ -39,6 +39,10 @@ final class CatalogMethods {
                     50, "catalog.free-for", LookUp::read, Routed.reader(in -> new Age(in.varint())))
             .openTo(Role.SERVER);
 
+    /** A creator's look-up, which is always fresh. It needs level 4. */
+    static final Method<LookUp, Routed<Vacancies>> VACANCIES =
+            new Method<>(51, "catalog.vacancies", LookUp::read, Routed.reader(Vacancies::read));
+
     private CatalogMethods() {}
 
     record Age(long ns) implements Writable {

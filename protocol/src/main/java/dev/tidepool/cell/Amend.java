@@ -48,10 +48,16 @@ public record Amend(List<Amendment> amendments) implements Action {
         var changes = new TreeMap<Bytes, Bytes>();
         boolean fenced = false;
         boolean dismissed = false;
+        boolean newEra = false;
         boolean atLevel4 = false;
+        Keys keys = state.keys();
         int limit = state.maxKeyBytes();
         for (int i = 0; i < amendments.size(); i++) {
             Amendment amendment = amendments.get(i);
+            if (amendment instanceof Amendment.BeginEra era) {
+                keys = ShardEra.raised(keys, era.firstEpoch());
+                newEra = true;
+            }
             Bytes key = Bytes.utf8(amendment.name());
             Bytes changed = changes.get(key);
             CatalogEntry before = changed == null ? found.get(i) : CatalogEntry.decode(changed);
@@ -64,10 +70,10 @@ public record Amend(List<Amendment> amendments) implements Action {
                 limit = fenced || amendment instanceof Amendment.Claim ? MAX_BYTES_AFTER_CLAIM : limit;
             }
         }
-        if (changes.isEmpty()) {
+        if (changes.isEmpty() && !newEra) {
             return Effect.of(Verdict.OK, state);
         }
-        Keys keys = state.keys().with(changes);
+        keys = keys.with(changes);
         keys = fenced || (dismissed && keys.sizeBytes() > ROOMY_BYTES) ? UnusedNames.bounded(keys, atLevel4) : keys;
         keys = dismissed && keys.sizeBytes() > MAX_BYTES_AFTER_CLAIM ? UnusedNames.allMerged(keys) : keys;
         return keys.sizeBytes() > limit ? Effect.of(Verdict.TOO_LARGE, state) : Effect.of(Verdict.OK, state.with(keys));

@@ -24,6 +24,7 @@ public sealed interface Amendment extends Writable {
             case Fence.CODE, Fence.CODE_AT_LEVEL_4 -> new Fence(name, in.varint(), code != Fence.CODE);
             case Replace.CODE -> new Replace(name, in.int64(), Location.read(in));
             case Dismiss.CODE -> new Dismiss(name, in.int64());
+            case BeginEra.CODE -> new BeginEra(name, in.varint());
             default -> throw new MalformedException("unknown amendment " + code);
         };
     }
@@ -163,6 +164,21 @@ public sealed interface Amendment extends Writable {
         @Override
         public void write(WireWriter out) {
             out.int8(atLevel4 ? CODE_AT_LEVEL_4 : CODE).text(name).varint(horizon);
+        }
+    }
+
+    /** Raises the {@link ShardEra} of the name's shard, and leaves the name as it is. It needs level 4. */
+    record BeginEra(String name, long firstEpoch) implements Amendment {
+        static final int CODE = 9;
+
+        @Override
+        public CatalogEntry applyTo(CatalogEntry entry) {
+            return entry;
+        }
+
+        @Override
+        public void write(WireWriter out) {
+            out.int8(CODE).text(name).varint(firstEpoch);
         }
     }
 }

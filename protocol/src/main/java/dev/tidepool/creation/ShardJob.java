@@ -2,6 +2,7 @@ package dev.tidepool.creation;
 
 import dev.tidepool.catalog.Entries;
 import dev.tidepool.catalog.FenceHold;
+import dev.tidepool.catalog.Vacancies;
 import dev.tidepool.cell.Amendment;
 import dev.tidepool.cell.CatalogEntry;
 import dev.tidepool.cell.CellState;
@@ -50,6 +51,7 @@ final class ShardJob {
     private final List<Amendment> burials = new ArrayList<>();
 
     private List<Order> open;
+    private long shardEra;
     private int building;
     private int tries;
     private int seatlessTries;
@@ -128,9 +130,20 @@ final class ShardJob {
         } else if (timeoutNs.getAsLong() == 0) {
             fail("its time ran out");
         } else {
-            List<String> names = open.stream().map(order -> order.volume.name()).toList();
-            shop.catalog().lookUp(names, true, shop.priority(), timeoutNs.getAsLong(), reply -> build(reply.answer()));
+            lookUp(open.stream().map(order -> order.volume.name()).toList());
         }
+    }
+
+    private void lookUp(List<String> names) {
+        if (shop.roster().protocol() < Protocol.V4) {
+            shop.catalog().lookUp(names, true, shop.priority(), timeoutNs.getAsLong(), reply -> build(reply.answer()));
+            return;
+        }
+        shop.catalog().vacancies(names, shop.priority(), timeoutNs.getAsLong(), reply -> {
+            Vacancies found = reply.answer();
+            shardEra = found == null ? shardEra : found.leastEpoch();
+            build(found == null ? null : found.entries());
+        });
     }
 
     private void fail(String problem) {
@@ -229,7 +242,7 @@ final class ShardJob {
         Heritage heritage = order.volume.heritage();
         boolean replaces = entry.names(heritage.replaces());
         order.clearedCell = entry.cell();
-        long epoch = Math.max(order.leastEpoch, entry.nextEpoch());
+        long epoch = Math.max(Math.max(order.leastEpoch, shardEra), entry.nextEpoch());
         long cell = shop.rpc().random().nextLong();
         long horizon = Math.max(entry.horizon(), heritage.horizon());
         var plan = new NewCell.Plan(

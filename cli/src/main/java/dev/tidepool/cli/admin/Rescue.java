@@ -7,6 +7,7 @@ import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Keys;
 import dev.tidepool.cell.Location;
 import dev.tidepool.cell.Seat;
+import dev.tidepool.cell.ShardEra;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.cli.console.CommandFailure;
 import dev.tidepool.cli.console.Exit;
@@ -215,7 +216,10 @@ public final class Rescue implements AutoCloseable {
             // With the time at which this run began, so that a cell left by an earlier run can never overtake this one.
             long generation = rebuild.sealedGeneration() + era.nowUs();
             Optional<Location> made = operator.connection.await(done -> refounder.remake(
-                    shard, generation, rebuild.keys(), location -> done.accept(Optional.ofNullable(location))));
+                    shard,
+                    generation,
+                    ShardEra.raised(rebuild.keys(), era.firstEpoch()),
+                    location -> done.accept(Optional.ofNullable(location))));
             change.setShard(
                     shard,
                     made.orElseThrow(() -> new CommandFailure(

@@ -1,6 +1,7 @@
 package dev.tidepool.cli.admin;
 
 import dev.tidepool.catalog.ShardMap;
+import dev.tidepool.catalog.Shards;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.cli.console.CommandFailure;
 import dev.tidepool.cli.console.Exit;
@@ -14,6 +15,7 @@ import dev.tidepool.driver.Route;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.recovery.Image;
 import dev.tidepool.recovery.Wreck;
+import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.topology.Names;
 import dev.tidepool.volumes.Volumes;
@@ -33,6 +35,8 @@ public final class Reviver {
     private static final int BATCH = 4_096;
 
     private static final long READ_TIMEOUT_NS = 5 * Scheduler.SECOND;
+
+    private static final long ERA_TIMEOUT_NS = 10 * Scheduler.SECOND;
 
     private final Operator operator;
     private final NewEra era;
@@ -163,6 +167,21 @@ public final class Reviver {
         batch.add(new NewVolume(image.name(), copies.primary(), copies.secondary(), era.firstEpoch(), heritage));
         if (batch.size() >= (replaces == null ? BATCH : Heritage.MAX_REPLACEMENTS)) {
             flush();
+        }
+    }
+
+    /** Keeps names that the backup lacks from their old epochs, even if their creator's roster has missed this run. */
+    public void bindCreations() {
+        if (operator.protocol() < Protocol.V4) {
+            return;
+        }
+        int shards = operator.fromRoster(Shards::count);
+        int missed = operator.connection.<Integer>await(
+                done -> volumes.catalog().beginEra(shards, era.firstEpoch(), ERA_TIMEOUT_NS, done::accept));
+        if (missed > 0) {
+            problems.put(
+                    "the first epoch of new volumes",
+                    missed + " catalog shards did not take it; run this again before creating a lost name");
         }
     }
 

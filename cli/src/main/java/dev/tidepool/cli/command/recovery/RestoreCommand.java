@@ -61,6 +61,7 @@ public final class RestoreCommand extends ClusterCommand {
                         console.progress("volumes restored", cover.summary().volumes())) {
             var reviver = Reviver.begin(
                     operator, cover.heading(), needs, copies.past(cover.heading()), /* rosterMayBeOlder= */ false);
+            reviver.bindCreations();
             var seen = new AtomicLong();
             BackupFile.read(file, image -> {
                 Reviver.Copies holders = copies.of(image);

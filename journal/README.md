@@ -150,7 +150,7 @@ Each page says what was tried.
 | [stolen-credential-lives-on](bugs/stolen-credential-lives-on.md) | Expiry does not always end a stolen credential |
 | [unexplained-on-the-fleet](bugs/unexplained-on-the-fleet.md) | Three results on the fleet were never explained |
 
-### Fixed in part (41)
+### Fixed in part (42)
 
 Each page says what is left.
 
@@ -189,6 +189,7 @@ Each page says what is left.
 | [retire-misses-cut-off-agent](bugs/retire-misses-cut-off-agent.md) | `keys retire` passed while a lagging agent was cut off |
 | [rollout-passes-wrong-answers](bugs/rollout-passes-wrong-answers.md) | A rollout can pass a release that answers wrongly, and two could run at once |
 | [silent-node-blocks-bar](bugs/silent-node-blocks-bar.md) | One silent node kept `bar` from succeeding |
+| [slightly-fast-key-fails-others-writes](bugs/slightly-fast-key-fails-others-writes.md) | A key that was a little ahead stopped the name's next volume |
 | [slow-machine-stalls-renewal](bugs/slow-machine-stalls-renewal.md) | A zone's renewal did not end beside one slow machine |
 | [slow-node-stays-swamped](bugs/slow-node-stays-swamped.md) | A slow node that quorums need stayed swamped |
 | [small-faults](bugs/small-faults.md) | Six small mismatches between the API and its manual |
@@ -198,7 +199,7 @@ Each page says what is left.
 | [up-starts-removed-nodes](bugs/up-starts-removed-nodes.md) | Removed nodes that started first granted promotes |
 | [watch-misses-deletion](bugs/watch-misses-deletion.md) | A watch followed the next volume of its name |
 
-### Fixed (233)
+### Fixed (235)
 
 | page | bug |
 | --- | --- |
@@ -241,6 +242,7 @@ Each page says what is left.
 | [cloned-node-lets-barred-server-in](bugs/cloned-node-lets-barred-server-in.md) | A cloned node let a barred server get copies |
 | [counted-lift-ties-later-bar](bugs/counted-lift-ties-later-bar.md) | After one change from a fast clock, a failed lift undid a later bar or removal |
 | [crash-loop-voids-oldest-seats](bugs/crash-loop-voids-oldest-seats.md) | 257 unclean starts voided the seats of a log from before 0.4.0 |
+| [create-after-restore-reuses-epochs](bugs/create-after-restore-reuses-epochs.md) | A creator that missed a restore gave a lost name its old epochs |
 | [create-ignores-timeout](bugs/create-ignores-timeout.md) | `create` and `bar` ignored their timeouts |
 | [created-but-not-found](bugs/created-but-not-found.md) | A late claim named nodes that had been removed |
 | [creator-ignores-drain](bugs/creator-ignores-drain.md) | A long creation put new cells on drained nodes |
@@ -388,6 +390,7 @@ Each page says what is left.
 | [shorter-credential-ignored](bugs/shorter-credential-ignored.md) | An agent ignored a credential that expires sooner |
 | [silent-step-takes-no-fence](bugs/silent-step-takes-no-fence.md) | A step for nodes that were down stopped no other rollout |
 | [simulator-vouches-for-restored-disk](bugs/simulator-vouches-for-restored-disk.md) | The simulator's operator vouched for a restored disk |
+| [skipped-epoch-404-then-granted](bugs/skipped-epoch-404-then-granted.md) | A 404 for the epoch between two volumes did not hold |
 | [slack-check-believes-one-member](bugs/slack-check-believes-one-member.md) | A stop's slack rested on one member's row |
 | [slow-link-never-finds-moved-cell](bugs/slow-link-never-finds-moved-cell.md) | Behind a slow link, a client never found a moved cell |
 | [slow-links-defer-attaches](bugs/slow-links-defer-attaches.md) | Over slow links, rebooted members never voted for an attach |

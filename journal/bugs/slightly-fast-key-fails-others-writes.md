@@ -11,5 +11,6 @@
 **Cost.** Such a deletion takes up to about 2 s more.
 
 **What is left.** The command line and Java clients delete with no key, and do not know the cluster's time. Keys made within 2 s of their deletion can still be `forgotten`. A new key then works.
+A keyed `create` from a slow clock is also `forgotten` just after a 404 for a name that once had a volume, as a tombstone has one horizon for fences and writes.
 
 **Test.** `KeyedRequestsTest.aKeyThatWasALittleAheadDoesNotStopTheNamesNextCreation`. `norIfTheDeletionHadNoKey` is an expected failure.

@@ -9,6 +9,7 @@ import dev.tidepool.creation.Creation;
 import dev.tidepool.creation.NewVolume;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
+import dev.tidepool.driver.Route;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.volumes.Volumes;
 import dev.tidepool.wire.Bytes;
@@ -17,6 +18,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What callers are told between one volume of a name and the next. */
 class ReusedNameTest {
@@ -77,6 +80,26 @@ class ReusedNameTest {
                 }
             }
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void oneWhoKnewTheDeletedVolumeFindsTheNextWithoutTheShardsQuorum(boolean rowsAreGone) {
+        Route old = world.created("v");
+        Volumes server = world.volumes();
+        world.answer(server, "v", Transaction.READ);
+        world.answer(world.volumes(), "v", new Action.Delete());
+        world.created("v");
+        world.clock.runFor(Scheduler.SECOND);
+        if (rowsAreGone) {
+            world.dropSeats(old.location());
+        }
+        world.network.cut(world.ids::contains, world.ids::contains);
+
+        assertThat(world.answer(server, "v", new Action.Promote("s1", 3))
+                        .result()
+                        .verdict())
+                .isEqualTo(Verdict.OK);
     }
 
     @Test

@@ -91,6 +91,11 @@ public record CatalogEntry(
         return location != null && cell == wanted;
     }
 
+    /** Whether the name has passed to a later volume than that of a cell which had this record. Even a stale entry proves that. */
+    public boolean succeeds(long earlier, @Nullable VolumeRecord itsRecord) {
+        return location != null && cell != earlier && itsRecord != null && epoch > itsRecord.epoch();
+    }
+
     /** Whether an earlier volume of this free name may have applied a command with this stamp. */
     public boolean mayHaveApplied(long stamp) {
         return !isUnused() && stamp <= horizon;

@@ -95,7 +95,7 @@ final class RouteResolver implements Driver.Locator {
         }
     }
 
-    /** Any member's word will do for a later location. If it has none, or names another cell, it may be behind. */
+    /** Any member's word will do for a later location or volume. If it has none, or names another cell, it may be behind. */
     private void locate(Route route, Priority priority, boolean fresh) {
         boolean patient = soughtPatiently.add(route.cell());
         long timeoutNs = (patient ? PATIENT_TIMEOUT_NS : LOCATE_TIMEOUT_NS)
@@ -115,7 +115,7 @@ final class RouteResolver implements Driver.Locator {
                     && location.generation() > route.location().generation()) {
                 meet(location);
                 driver.redirect(route, location);
-            } else if (!entries.fresh()) {
+            } else if (!entries.fresh() && !entries.first().succeeds(route.cell(), route.record())) {
                 if (!named || rpc.random().nextInt(DOUBT_ONE_IN) == 0) {
                     locate(route, priority, true);
                 }

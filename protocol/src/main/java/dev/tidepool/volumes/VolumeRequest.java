@@ -43,7 +43,8 @@ final class VolumeRequest {
     /** Rises when a look-up under way is no longer needed. */
     private int step;
 
-    private long endedCell;
+    /** The last cell that this request has left. */
+    private @Nullable Route ended;
 
     /** Apart from the first attempt, which every outcome counts. */
     private Effort spent = Effort.NONE;
@@ -101,7 +102,7 @@ final class VolumeRequest {
     }
 
     void offer(Route route) {
-        if (route.cell() != endedCell) {
+        if (ended == null || route.cell() != ended.cell()) {
             offered = route;
         }
     }
@@ -168,7 +169,7 @@ final class VolumeRequest {
         } else if (outcome instanceof Outcome.Unknown unknown) {
             if (unknown.reason() == Outcome.Reason.GONE && request.key() != null) {
                 leftInDoubt = true;
-                follow(route.cell()); // The buried cell's horizon tells whether it can have applied this key.
+                follow(route); // The buried cell's horizon tells whether it can have applied this key.
             } else if (unknown.reason() == Outcome.Reason.GONE) {
                 // Only the cell is gone. The volume may have been recovered, or created again.
                 done.accept(new Outcome.Unknown(Outcome.Reason.FORGOTTEN, total()));
@@ -178,7 +179,7 @@ final class VolumeRequest {
             }
         } else if (outcome instanceof Outcome.NotApplied refused) {
             if (refused.reason() == Outcome.Reason.GONE) {
-                follow(route.cell());
+                follow(route);
             } else {
                 done.accept(new Outcome.NotApplied(refused.reason(), refused.retryAfterNs(), total()));
             }
@@ -189,7 +190,7 @@ final class VolumeRequest {
         CellState state = answered.state();
         if (answered.result().verdict() == Verdict.DELETED) {
             deleted = state;
-            follow(state.cell());
+            follow(new Route(state));
         } else if (request.action() instanceof Action.Delete && state.deleted()) {
             bury(
                     state,
@@ -203,16 +204,23 @@ final class VolumeRequest {
     }
 
     /** The name may have a new cell by now, so the end of this one does not show that there is no such volume. */
-    private void follow(long cell) {
-        endedCell = cell;
-        resolver.routes.drop(name, endedCell);
+    private void follow(Route route) {
+        ended = route;
+        resolver.routes.drop(name, route.cell());
         spent = spent.plus(new Effort(0, 1, 0));
-        lookUp(true);
+        lookUp(false);
     }
 
     private void found(CatalogReply<Entries> reply) {
         spent = spent.plus(reply.effort());
         Entries entries = reply.answer();
+        if (ended != null
+                && entries != null
+                && !entries.fresh()
+                && !entries.first().succeeds(ended.cell(), ended.record())) {
+            lookUp(true);
+            return;
+        }
         Location location = entries == null ? null : entries.first().location();
         if (location != null && (deleted == null || deleted.cell() != location.cell())) {
             proceed(resolver.adopt(name, location));

@@ -7,13 +7,16 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.cell.Action;
+import dev.tidepool.cell.BarNotice;
 import dev.tidepool.cell.Batch;
+import dev.tidepool.cell.Command;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.consensus.Accept;
 import dev.tidepool.consensus.Attestation;
 import dev.tidepool.consensus.Ballot;
 import dev.tidepool.consensus.Consensus;
+import dev.tidepool.consensus.Decision;
 import dev.tidepool.consensus.LedRound;
 import dev.tidepool.consensus.LedRound.Choice;
 import dev.tidepool.consensus.LedRound.Promise;
@@ -116,6 +119,42 @@ class LedRoundTest {
         Guarded.Party outsider = cluster.server("s3");
         outsider.reachOnly(members.subList(1, 7));
         assertThat(outsider.answer(new Action.Promote("s3", 1)).record()).isEqualTo(granted);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anOutsiderGetsPastAnAttachThatFourMembersDefer(boolean outbid) {
+        leaveADeferredAttachOpen();
+        if (outbid) {
+            cluster.plant(
+                    members.subList(3, 7),
+                    Consensus.PREPARE,
+                    new Prepare(cluster.cell, 1, new Ballot(9, 2), 1, null, null));
+        }
+        Guarded.Party outsider = cluster.server("s3");
+        outsider.reachOnly(members.subList(0, 6));
+        assertThat(outsider.run("v0", Request.of(Transaction.READ, 10 * SECOND)))
+                .isInstanceOf(Outcome.Answered.class);
+    }
+
+    @Test
+    void andSoDoesAReader() {
+        leaveADeferredAttachOpen();
+        reader.reachOnly(members.subList(0, 6));
+        Outcome read = reader.run("v0", Request.of(Transaction.READ, 30 * SECOND));
+        KnownBug.expect(
+                "outsider-stuck-on-deferred-attach",
+                "NO_MAJORITY",
+                () -> assertThat(read).isInstanceOf(Outcome.Answered.class));
+    }
+
+    private void leaveADeferredAttachOpen() {
+        var notice = new Batch(members.subList(3, 7).stream()
+                .map(node -> new Command(
+                        BarNotice.newId(List.of(node), cluster.first, new Random(node)), 1, Transaction.REFUSAL))
+                .toList());
+        cluster.plant(members, Consensus.DECIDE, new Decision(cluster.cell, 1, notice));
+        cluster.plant(members, Consensus.ACCEPT, new Accept(cluster.cell, 2, new Vote(new Ballot(5, 2), OLDER), null));
     }
 
     @Test

@@ -7,16 +7,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.Verdict;
+import dev.tidepool.consensus.Ballot;
+import dev.tidepool.consensus.Consensus;
+import dev.tidepool.consensus.Prepare;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.wire.Bytes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Far callers beside near writers that never rest. All times are simulated. */
 class RivalsTest {
@@ -124,6 +130,32 @@ class RivalsTest {
         cell.clock.runFor(10 * SECOND);
 
         assertThat(writer.run(Request.of(PUT, SECOND))).isInstanceOf(Outcome.Answered.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {500, 1_000, 2_000})
+    void aShortTimeoutGetsPastAHighPromiseThatIsNotUrgent(int timeoutMs) {
+        OneCell.Client writer = farClient(20);
+        writer.run(PUT);
+        cell.clock.runFor(SECOND);
+        var prepare = new Prepare(OneCell.CELL, 1, new Ballot(100_000, 2), 1, null, null);
+        OneCell.Client dead = cell.client();
+        IntStream.rangeClosed(1, 7).forEach(node -> dead.ask(node, Consensus.PREPARE, prepare));
+
+        assertThat(writer.run(Request.of(PUT, timeoutMs * MS))).isInstanceOf(Outcome.Answered.class);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 500", "900, 5500"})
+    void theRepeatsOfACutOffPromoteDoNotAddUp(int roundTripMs, int limitMs) {
+        cell.kill(7);
+        OneCell.Client cutOff = farClient(roundTripMs);
+        cutOff.reachOnly(1, 2, 3);
+        repeat(done -> cutOff.submit(Request.of(new Action.Promote("east", 1), 2 * SECOND), done));
+        cell.clock.runFor(5 * SECOND);
+
+        OneCell.Client writer = cell.client();
+        assertGrantedWithin(limitMs * MS, writer, done -> writer.submit(Request.of(PUT, 20 * SECOND), done));
     }
 
     @Test

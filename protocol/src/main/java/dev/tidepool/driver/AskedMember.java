@@ -9,6 +9,9 @@ final class AskedMember extends MemberReply {
 
     long carriedSlot = -1;
 
+    /** The highest of its replies, even of those that no longer count. */
+    long shownSlot = Long.MIN_VALUE;
+
     /** What it has told this call. */
     Pressure pressure = Pressure.NONE;
 

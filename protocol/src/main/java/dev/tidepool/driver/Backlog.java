@@ -110,7 +110,12 @@ final class Backlog {
 
     /** How long the first operation may still wait. */
     long leftNs() {
-        return waiting.get(0).request.timeoutNs() - ageNs();
+        return timeoutNs() - ageNs();
+    }
+
+    /** How long the first operation may wait in all. */
+    long timeoutNs() {
+        return waiting.get(0).request.timeoutNs();
     }
 
     void beginPrepare() {

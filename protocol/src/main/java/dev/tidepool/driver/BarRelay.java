@@ -2,6 +2,8 @@ package dev.tidepool.driver;
 
 import dev.tidepool.cell.Batch;
 import dev.tidepool.consensus.BarWord;
+import dev.tidepool.env.Claims;
+import dev.tidepool.env.Role;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.FanOut;
 import dev.tidepool.rpc.Priority;
@@ -15,7 +17,7 @@ import java.util.function.Consumer;
 
 /**
  * Lets members that defer a value compare their bars through its proposer, as they may not reach each other. It fetches
- * their challenges, then their words, and then gives each the words of all.
+ * their challenges, then their words, and then gives each the words of all. A reader may not.
  */
 final class BarRelay {
     private static final long FIRST_PATIENCE_NS = 300 * Scheduler.MS;
@@ -32,7 +34,8 @@ final class BarRelay {
     boolean start(Route route, Batch value, Priority priority, int earlier) {
         long cell = route.cell();
         List<String> servers = BarWord.serversOf(value);
-        if (servers.isEmpty() || !cells.add(cell)) {
+        Claims own = rpc.claims();
+        if (servers.isEmpty() || (own != null && own.role() == Role.READER) || !cells.add(cell)) {
             return false;
         }
         long patienceNs = FIRST_PATIENCE_NS << Math.min(earlier, MAX_DOUBLINGS);

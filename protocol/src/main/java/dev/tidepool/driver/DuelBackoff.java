@@ -102,12 +102,24 @@ final class DuelBackoff {
         return graceNs;
     }
 
-    /** The pause before trying again. {@code stoodNs} is for how long the rival has been known to hold the slot. */
-    long outbidBy(Ballot rival, long stoodNs, Ballot own, boolean promote, long phaseNs, boolean proposed) {
+    /** The longest that a writer waits behind one ordinary ballot. It may pause twice before it sees that, and must then write. */
+    static long turnNs(long timeoutNs) {
+        return Math.min(MAX_TURN_NS, timeoutNs / 4);
+    }
+
+    /** The pause before trying again. {@code waitedOut} is the word of the {@link Standoff}. */
+    long outbidBy(
+            Ballot rival,
+            boolean waitedOut,
+            Ballot own,
+            boolean promote,
+            long phaseNs,
+            boolean proposed,
+            long timeoutNs) {
         long unitNs = unitNs(phaseNs);
         boolean needsDurable = own.isLight() && !Ballot.TOP_LIGHT.outranks(rival);
         // A rival that has not moved for so long has gone, and left only its promise.
-        boolean leftOver = rival.isUrgent() ? stoodNs >= giveWayNs(rival) : rival.equals(lastRival) && collisions > 2;
+        boolean leftOver = waitedOut || (!rival.isUrgent() && rival.equals(lastRival) && collisions > 2);
         givingWay = rival.isUrgent() && !promote && !leftOver;
         lastRival = rival;
         if (needsDurable) {
@@ -124,7 +136,7 @@ final class DuelBackoff {
         if (own.isUrgent() || leftOver || needsDurable) {
             return backOffNs(unitNs, proposed);
         }
-        long mostNs = proposed ? 0 : Math.min(MAX_TURN_NS, MAX_TURN_PHASES * unitNs);
+        long mostNs = proposed ? 0 : Math.min(turnNs(timeoutNs), MAX_TURN_PHASES * unitNs);
         long behindNs = Math.min(rival.round() - own.round(), mostNs / NS_PER_ROUND) * NS_PER_ROUND;
         // Writers of one age would outbid each other for ever, so they spread out for as long as the slot stays open.
         long spreadNs = unitNs << Math.min(collisions++, proposed ? 2 : 4);

@@ -177,9 +177,6 @@ final class Proposer {
 
     /** Hears each reply of the running phase, once its call has kept it. */
     void onReply(AcceptorState reply) {
-        if (phase != null) {
-            route.heardAfter(phase.call().ageNs());
-        }
         CellState news = reply.state();
         if (news != null && news.slot() > route.slot()) {
             learn(news, true);
@@ -234,7 +231,7 @@ final class Proposer {
             if (wantsSlot) {
                 standBackIfOutbid(call, tally, ballot);
                 if (open != null && backlog.isDeniedBallots(state.record())) {
-                    runErrand(state, tally.highestPromiser());
+                    runErrand(state, open, tally.highestPromiser());
                 }
             } else if (tally.answered() && open != null) {
                 helpOpenSlot(call, state, open);
@@ -313,10 +310,11 @@ final class Proposer {
         if (!vetoed.contains(accepting.vote().value())) {
             vetoed.add(accepting.vote().value());
         }
-        if (accepting.original()
-                && onlyDeferred
-                && driver.bars.start(route, accepting.vote().value(), priority, relays)) {
-            relays++;
+        // One that has ballots gets past another's value without the members' consent.
+        if (onlyDeferred
+                && (accepting.original()
+                        || backlog.isDeniedBallots(accepting.before().record()))) {
+            relayBars(accepting.vote().value());
         }
         if (accepting.original() && !onlyDeferred) {
             backlog.blameVetoOf(accepting.vote().value());
@@ -326,11 +324,17 @@ final class Proposer {
         nextRound();
     }
 
+    private void relayBars(Batch value) {
+        if (driver.bars.start(route, value, priority, relays)) {
+            relays++;
+        }
+    }
+
     private void acceptUnlessResumed(CellState before, Vote vote, Priority urgency, boolean original) {
         if (!custody.isUnbroken()) {
             nextRound();
         } else {
-            duels.promisedAfter(route.phaseNs());
+            duels.promisedAfter(phase == null ? 0 : phase.call().ageNs());
             accept(before, vote, urgency, original);
         }
     }
@@ -418,7 +422,7 @@ final class Proposer {
     }
 
     /** The members finish the slot by themselves if they can reach each other, and otherwise through this party. */
-    private void runErrand(CellState state, @Nullable Seat leader) {
+    private void runErrand(CellState state, Vote open, @Nullable Seat leader) {
         if (onErrand || leader == null) {
             return;
         }
@@ -433,7 +437,12 @@ final class Proposer {
             onErrand = false;
             errandNs = vote == null ? 0 : rpc.scheduler().nowNs() - startNs;
             errandStepNs = ReplyLife.after(errandStepNs);
-            if (vote != null && phase != null && route.slot() == state.slot()) {
+            if (phase == null || route.slot() != state.slot()) {
+                return;
+            }
+            if (vote == null) {
+                relayBars(open.value()); // A leader that defers the value does not say so.
+            } else {
                 accept(state, vote, priorityToFinish(), false);
             }
         });
@@ -444,25 +453,17 @@ final class Proposer {
         Ballot rival = tally.highestPromise();
         if (rival.outranks(own) && !fallback.isSet()) {
             boolean proposed = backlog.any(Operation::isProposed);
-            long stoodNs = stoodNs(rival);
+            long timeoutNs = backlog.timeoutNs();
+            boolean waitedOut = route.standoff.hasRunOut(rival, rpc.scheduler().nowNs(), timeoutNs, backlog.leftNs());
+            boolean promote = urgent && priority == Priority.FAILOVER;
             long pauseNs = rival.equals(own.lifted())
                     ? duels.lifted(rival, call.graceNs())
-                    : duels.outbidBy(
-                            rival, stoodNs, own, urgent && priority == Priority.FAILOVER, call.ageNs(), proposed);
+                    : duels.outbidBy(rival, waitedOut, own, promote, call.ageNs(), proposed, timeoutNs);
             fallback.set(pauseNs, () -> {
                 backlog.spendAttempt();
                 nextRound();
             });
         }
-    }
-
-    /**
-     * A party that has lately decided nothing here is no busy writer, and may come with a new route in each try, as repair
-     * does. It must get past a dead rival within this one.
-     */
-    private long stoodNs(Ballot rival) {
-        long stoodNs = route.stoodNs(rival, rpc.scheduler().nowNs());
-        return route.wasBusy() || 2 * stoodNs < backlog.leftNs() ? stoodNs : Long.MAX_VALUE;
     }
 
     /** Nothing gets past a slot that has votes. Members with no room still vote for a failover, so it goes as one. */

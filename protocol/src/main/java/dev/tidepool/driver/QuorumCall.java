@@ -300,6 +300,10 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
     }
 
     private void keep(AskedMember member, AcceptorState reply) {
+        if (reply.slot() > member.shownSlot) {
+            member.shownSlot = reply.slot();
+            route.heardAfter(ageNs());
+        }
         AcceptorState earlier = member.reply;
         if (earlier == null || earlier.slot() <= reply.slot()) {
             member.reply = reply;

@@ -16,10 +16,8 @@ public final class Route {
     private @Nullable VolumeRecord record;
 
     // These outlast a proposer, since each try of a caller with a short timeout has a new one.
-    private long busyUntilNs = Long.MIN_VALUE;
+    final Standoff standoff = new Standoff();
     private long phaseNs;
-    private Ballot rival = Ballot.NONE;
-    private long rivalSinceNs;
     private long openUrgentRound;
     private long barredIn;
 
@@ -87,22 +85,13 @@ public final class Route {
         return record;
     }
 
-    /** How long the latest reply took, from the start of its phase. */
+    /** How long the latest reply took, from the start of its phase, unless it was a repeat. */
     long phaseNs() {
         return phaseNs;
     }
 
     void heardAfter(long ns) {
         phaseNs = ns;
-    }
-
-    /** For how long no ballot above this one has been met in the open slot. */
-    long stoodNs(Ballot met, long nowNs) {
-        if (met.outranks(rival)) {
-            rival = met;
-            rivalSinceNs = nowNs;
-        }
-        return nowNs - rivalSinceNs;
     }
 
     /** That of this party's last urgent ballot, if it has decided nothing since and the epoch is the same; or else 0. */
@@ -116,12 +105,7 @@ public final class Route {
 
     void decided(long nowNs) {
         openUrgentRound = 0;
-        busyUntilNs = nowNs + DuelBackoff.MAX_GIVE_WAY_NS;
-    }
-
-    /** Whether this party had lately decided something here when it met the rival. */
-    boolean wasBusy() {
-        return rivalSinceNs < busyUntilNs;
+        standoff.decided(nowNs);
     }
 
     /** The last epoch in which its secondary's promote was vetoed, or 0. Only one that claims no takeover can be told so. */
@@ -156,7 +140,7 @@ public final class Route {
     void learn(CellState newer) {
         Invariant.check(state == null || newer.canFollow(state), "a driver's slot or epoch went back");
         state = newer;
-        rival = Ballot.NONE;
+        standoff.slotClosed();
         if (record == null || record.epoch() < newer.record().epoch()) {
             record = newer.record();
             openUrgentRound = 0;

@@ -1,0 +1,47 @@
+package dev.tidepool.driver;
+
+import dev.tidepool.consensus.Ballot;
+
+/**
+ * Tells when rivals' promises have held a party up for long enough in a cell's open slot. It outlasts a proposer, since each
+ * try of a caller with a short timeout has a new one.
+ */
+final class Standoff {
+    private long busyUntilNs = Long.MIN_VALUE;
+    private Ballot highest = Ballot.NONE;
+    private long highestSinceNs;
+
+    /** A promote that cannot finish comes back with ever higher ballots, and they count as one wait. */
+    private long waitingSinceNs;
+
+    private boolean waiting;
+
+    /** A wait that has run out counts against one ballot only, so a writer that cannot finish starves no promote. */
+    boolean hasRunOut(Ballot rival, long nowNs, long timeoutNs, long leftNs) {
+        if (rival.outranks(highest)) {
+            highest = rival;
+            highestSinceNs = nowNs;
+            waitingSinceNs = waiting ? waitingSinceNs : nowNs;
+        }
+        long stoodNs = nowNs - highestSinceNs;
+        if (!rival.isUrgent()) {
+            return stoodNs >= DuelBackoff.turnNs(timeoutNs);
+        }
+        // One that had lately decided nothing here is no busy writer, and may come with a new route in each try, as
+        // repair
+        // does. It must get past a dead rival within this one.
+        boolean wasBusy = waitingSinceNs < busyUntilNs;
+        long mostNs = Math.min(DuelBackoff.MAX_GIVE_WAY_NS, wasBusy ? Long.MAX_VALUE : leftNs / 2);
+        waiting = stoodNs < DuelBackoff.giveWayNs(rival) && nowNs - waitingSinceNs < mostNs;
+        return !waiting;
+    }
+
+    void decided(long nowNs) {
+        busyUntilNs = nowNs + DuelBackoff.MAX_GIVE_WAY_NS;
+    }
+
+    void slotClosed() {
+        highest = Ballot.NONE;
+        waiting = false;
+    }
+}

@@ -22,7 +22,7 @@ public final class StorageServer {
     private static final System.Logger LOG = System.getLogger(StorageServer.class.getName());
     private static final Duration TIDEPOOL_TIMEOUT = Duration.ofSeconds(2);
 
-    /** Requests beyond these wait in the socket's buffer, or are lost and repeated. */
+    /** For hosts, and as many again for peers. Requests beyond these wait, or are lost and repeated. */
     private static final int SERVING_THREADS = 4;
 
     private StorageServer() {}
@@ -59,25 +59,10 @@ public final class StorageServer {
                 Thread.sleep(Steward.TICK.toMillis());
             });
         }
+        var requests = new Requests(socket, copies, request -> open(request, socket, tidepool));
         for (int i = 0; i < SERVING_THREADS; i++) {
-            forever("serve-" + i, () -> serveOne(socket, copies, tidepool));
-        }
-    }
-
-    private static void serveOne(DatagramSocket socket, Map<String, Copy> copies, TidepoolClient tidepool)
-            throws IOException {
-        Message.Received request;
-        try {
-            request = Message.receive(socket);
-        } catch (IOException e) {
-            LOG.log(System.Logger.Level.WARNING, e.toString());
-            return;
-        }
-        Copy copy = copies.get(request.message().volume());
-        if (copy != null && request.message().kind() == Message.Kind.OPEN) {
-            open(request, socket, tidepool);
-        } else if (copy != null) {
-            copy.serve(request.message()).send(socket, request.from());
+            forever("receive-" + i, requests::receiveOne);
+            forever("serve-hosts-" + i, requests::serveOneHost);
         }
     }
 

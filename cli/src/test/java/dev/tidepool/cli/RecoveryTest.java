@@ -306,6 +306,7 @@ class RecoveryTest {
             yard.ok(Yard.UP);
             yard.awaitOk("promote v1 --server s2 --epoch 1");
             yard.awaitOk("bar s3");
+            yard.awaitOk("credential revoke server s1");
             Path backup = folder.resolve("backup");
             yard.ok("backup", backup);
             yard.ok("down");
@@ -321,7 +322,7 @@ class RecoveryTest {
             Path plan = Files.writeString(folder.resolve("plan.csv"), "volume,primary,secondary\nv1,s2,\n");
             yard.run("recover volumes --copies", plan).exitsWith(Exit.UNHEALTHY);
             assertThat(yard.ok("recover volumes --trust-records --backup", backup))
-                    .contains("shut out, as in the backup: s3");
+                    .contains("shut out, as in the backup: s3", "revoked, as in the backup: s1");
             yard.run("create barred s3").exitsWith(Exit.BAD_INPUT);
 
             assertThat(recordOf(yard, "v1").primary()).isEqualTo("s2");

@@ -25,6 +25,15 @@ class ShutOutsTest {
     }
 
     @Test
+    void anotherClusterKeepsWhatItHasIssued() {
+        apply(live, new RosterChange().barServer("s2", true).revoke("s2", 50));
+        apply(restored, ShutOuts.of(live).missedBy(restored, false, false));
+
+        assertThat(restored.barred("s2")).isTrue();
+        assertThat(restored.generationOf("s2")).isZero();
+    }
+
+    @Test
     void whatCameAfterTheBackupStays() {
         apply(live, new RosterChange().barServer("s1", true).removeServer("s2"));
         ShutOuts saved = ShutOuts.of(live);

@@ -57,7 +57,8 @@ public record ShutOuts(Map<String, String> settings, Map<String, Long> barVersio
     /**
      * What that roster has missed of these. It lifts nothing.
      *
-     * @param sameCluster another cluster takes a removal only if it has never heard of the name
+     * @param sameCluster another cluster takes a removal only if it has never heard of the name. It takes no
+     *     revocation, which could end only what it has issued itself, under other keys
      * @param rosterMayBeOlder decides for a bar that has no version, where the roster has lifted one
      */
     public RosterChange missedBy(RosterView view, boolean sameCluster, boolean rosterMayBeOlder) {
@@ -68,7 +69,7 @@ public record ShutOuts(Map<String, String> settings, Map<String, Long> barVersio
             long version;
             if (name.startsWith(RosterView.REVOKED_PREFIX)) {
                 version = Long.parseLong(value);
-                if (version <= view.number(name, 0)) {
+                if (!sameCluster || version <= view.number(name, 0)) {
                     return;
                 }
             } else {

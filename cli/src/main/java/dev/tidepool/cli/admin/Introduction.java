@@ -8,6 +8,7 @@ import dev.tidepool.topology.Words;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.TreeMap;
 
 /** Brings a backup's servers, bars and revocations into a cluster. It never lets in a server that either shuts out. */
 final class Introduction {
@@ -44,8 +45,10 @@ final class Introduction {
         ShutOuts saved = backup.shutOuts();
         boolean sameCluster = backup.clusterId() == operator.connection.cluster.clusterId();
         var open = new ArrayList<String>();
+        var generations = new TreeMap<String, Long>();
         RosterChange missed = operator.fromRoster(roster -> {
             roster.forEachServer((name, site) -> open.add(name));
+            open.forEach(server -> generations.put(server, roster.generationOf(server)));
             open.removeIf(roster::shutOut);
             return saved.missedBy(roster, sameCluster, rosterMayBeOlder);
         });
@@ -67,6 +70,12 @@ final class Introduction {
                             + ", which was added here; a record of the backup that names it is out of date");
                 }
             }
+            generations.forEach((server, earlier) -> {
+                if (roster.generationOf(server) > earlier && !roster.removed(server)) {
+                    notes.add("revoked, as in the backup: " + server
+                            + "; what was issued to it here before this run needs issuing again");
+                }
+            });
             backup.servers().keySet().stream()
                     .filter(roster::removed)
                     .forEach(server -> notes.add("not added: " + server + ", which was removed"));

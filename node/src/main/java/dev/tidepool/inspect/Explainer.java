@@ -7,6 +7,7 @@ import dev.tidepool.cell.Location;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.VolumeRecord;
+import dev.tidepool.consensus.Quorum;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
@@ -212,8 +213,9 @@ final class Explainer {
                 Vitals own = byNode.get(NodeInfo.idOf(name));
                 findings.put(name, own == null ? DiskCheck.Finding.ASKING : own.disk());
             }
-            done.accept(
-                    seen.with(new UnprovenDisks(findings, List.of()).advice().get(0)));
+            boolean anyAbsent = !named(seen.members(), Presence.ABSENT).isEmpty();
+            done.accept(seen.with(
+                    new UnprovenDisks(findings, List.of(), anyAbsent).advice().get(0)));
         });
     }
 
@@ -286,14 +288,16 @@ final class Explainer {
     private static String why(CellHealth health, List<Member> members) {
         int voting = health.count(Presence.VOTING);
         List<String> absent = named(members, Presence.ABSENT);
-        String count = voting + " of 7 members can vote, and 4 are needed. ";
+        int suspects = health.count(Presence.SUSPECT);
+        int unwitnessed = health.count(Presence.UNWITNESSED);
+        int rebooted = suspects + unwitnessed;
+        int needed = voting >= Seat.MAJORITY ? Seat.MAJORITY : Quorum.size(suspects, unwitnessed);
+        String count = (voting + rebooted) + " of 7 members can vote, and " + needed + " are needed"
+                + (needed > Seat.MAJORITY ? ", as " + rebooted + " of them rebooted. " : ". ");
         String waiting = absent.isEmpty() ? "" : "It waits for " + String.join(", ", absent) + ". ";
         return switch (health.prognosis()) {
-            case COMMITS ->
-                (voting >= Seat.MAJORITY ? count : "Enough members answer for the rebooted ones to count. ")
-                        + "It can lose " + health.slack() + " more.";
-            case NEEDS_PROOF -> (count + waiting).strip();
-            case NEEDS_NODES -> (count + waiting).strip();
+            case COMMITS -> count + "It can lose " + health.slack() + " more.";
+            case NEEDS_PROOF, NEEDS_NODES -> (count + waiting).strip();
             case NEEDS_RECOVERY ->
                 "Fewer than 4 seats are left. Only a recovery, which may lose data, can bring it back.";
         };

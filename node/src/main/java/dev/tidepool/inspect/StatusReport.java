@@ -252,7 +252,8 @@ public record StatusReport(
                 nodes.stream()
                         .filter(node -> wanted.contains(node.node()) && node.disk() != null)
                         .collect(Collectors.toMap(NodeStatus::node, node -> Objects.requireNonNull(node.disk()))),
-                roll.nodes());
+                roll.nodes(),
+                !roll.names(impact.awaited).isEmpty());
     }
 
     private static List<NodeStatus> nodes(Roll roll, Sighting sighting) {

@@ -15,8 +15,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param findings of those members, by name
  * @param fleet all nodes, so that many of them can be named by their racks or zones
+ * @param anyAbsent whether those cells have a member that may come back
  */
-record UnprovenDisks(Map<String, Finding> findings, List<NodeInfo> fleet) {
+record UnprovenDisks(Map<String, Finding> findings, List<NodeInfo> fleet, boolean anyAbsent) {
     /** An operator can still check so many names in a command. */
     private static final int MOST_NAMED = 12;
 
@@ -65,8 +66,10 @@ record UnprovenDisks(Map<String, Finding> findings, List<NodeInfo> fleet) {
             advice.add(Advice.urgent(
                             "Cells have too few members to rule out an old disk among the rebooted: "
                                     + Words.some(toVouchFor()) + ".",
-                            "Start any silent node first, which needs no trust. If that is not possible, and these disks"
-                                    + " were never restored, rolled back or cloned, this frees their cells:")
+                            (anyAbsent
+                                            ? "Start any silent node first, which needs no trust. If that is not possible, and"
+                                            : "No member is left to start. If")
+                                    + " these disks were never restored, rolled back or cloned, this frees their cells:")
                     .run(vouch));
         }
         if (!toRecoverFrom().isEmpty()) {

@@ -107,6 +107,25 @@ class AdviceTest {
         assertThat(titles()).contains("Too few witnesses speak for the disk: n5, n6.");
     }
 
+    @ParameterizedTest
+    @CsvSource({"true, No member is left to start", "false, Start any silent node first"})
+    void aCellThatNeedsAllSevenSaysSoAndAsksOnlyForNodesThatCouldHelp(boolean wiped, String advice) {
+        pool.clock.runFor(5 * SECOND);
+        pool.losePowerOutOfTouch(ids(1, 3));
+        pool.losePower(pool.id(3));
+        pool.kill(pool.id(6));
+        ids(1, 4).forEach(pool::start);
+        if (wiped) {
+            pool.startEmpty(pool.id(6));
+        }
+        pool.clock.runFor(70 * SECOND);
+
+        Explanation told = InspectTest.explain(pool, pool.id(0), "v0");
+        assertThat(told.why()).contains("6 of 7 members can vote, and 7 are needed", advice);
+        assertThat(told.command()).isEqualTo("tidepool vouch n1 n2 n3");
+        assertThat(status().advice().toString()).contains(advice);
+    }
+
     /** Four members that are unwitnessed cannot commit, and five can. */
     @ParameterizedTest
     @CsvSource({"4, true", "5, false"})

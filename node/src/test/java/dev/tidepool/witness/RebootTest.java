@@ -163,6 +163,50 @@ class RebootTest extends DiskStories {
         assertThat(three).allMatch(node -> finding(node) == Finding.SUSPECT);
     }
 
+    @Test
+    void sixMembersCommitThoughTwoAreSuspectOneRebootedAndTheSeventhIsWiped() {
+        pool = new Pool(25, 7, 7, 1, 1);
+        pool.clock.runFor(5 * SECOND);
+        pool.losePowerOutOfTouch(all().subList(0, 2));
+        pool.losePower(pool.id(2));
+        pool.kill(pool.id(6));
+        all().subList(0, 3).forEach(pool::start);
+        pool.startEmpty(pool.id(6));
+        pool.clock.runFor(70 * SECOND);
+        assertTwoSuspectsAndOneUnwitnessed();
+        KnownBug.expect(
+                "two-suspects-and-a-wipe-stick-cells",
+                "commits with six",
+                () -> assertThat(commits(0)).as("commits with six").isTrue());
+    }
+
+    /** Every disk has the same finding as in the story above. */
+    @Test
+    void countingThoseSixWouldLoseAWrite() {
+        pool = new Pool(25, 7, 7, 1, 1);
+        pool.clock.runFor(5 * SECOND);
+        List<Integer> three = all().subList(0, 3);
+        pool.network.cut(all().subList(0, 2)::contains, to -> to > 0);
+        pool.network.cut(from -> from < 0, all().subList(3, 6)::contains);
+        pool.clock.runFor(2 * SECOND);
+        image(three);
+        write(0);
+        pool.kill(pool.id(6));
+        three.forEach(pool::losePower);
+        pool.clock.runFor(30 * SECOND);
+        pool.network.heal();
+        three.forEach(node -> pool.storage(node).disk().restore(images.get(node)));
+        three.forEach(pool::start);
+        pool.startEmpty(pool.id(6));
+        assertNeverStaleFor(20 * SECOND);
+        assertTwoSuspectsAndOneUnwitnessed();
+    }
+
+    private void assertTwoSuspectsAndOneUnwitnessed() {
+        assertThat(all().subList(0, 3).stream().map(this::finding))
+                .containsExactly(Finding.SUSPECT, Finding.SUSPECT, Finding.UNWITNESSED);
+    }
+
     /** They lost only ticks, but no witness knows that. */
     @Test
     void anIdleZoneOutlivesDisksThatLoseTheirLastSyncs() {

@@ -15,7 +15,12 @@ public final class Quorum {
         Invariant.check(
                 suspectsAmongThem + unwitnessedAmongThem <= answers && answers <= Seat.PER_CELL,
                 "a seat was counted twice");
-        int mayBeOld = suspectsAmongThem + Math.min(unwitnessedAmongThem, 1);
-        return answers - Math.min(mayBeOld, Seat.PER_CELL - Seat.MAJORITY) >= Seat.MAJORITY;
+        return answers >= size(suspectsAmongThem, unwitnessedAmongThem);
+    }
+
+    /** Of a quorum that has so many such seats. */
+    public static int size(int suspects, int unwitnessed) {
+        int mayBeOld = suspects + Math.min(unwitnessed, 1);
+        return Math.min(Seat.MAJORITY + mayBeOld, Seat.PER_CELL);
     }
 }

@@ -150,7 +150,7 @@ Each page says what was tried.
 | [stolen-credential-lives-on](bugs/stolen-credential-lives-on.md) | Expiry does not always end a stolen credential |
 | [unexplained-on-the-fleet](bugs/unexplained-on-the-fleet.md) | Three results on the fleet were never explained |
 
-### Fixed in part (43)
+### Fixed in part (44)
 
 Each page says what is left.
 
@@ -196,11 +196,12 @@ Each page says what is left.
 | [small-faults](bugs/small-faults.md) | Six small mismatches between the API and its manual |
 | [suspect-node-takes-seats-unrenewed](bugs/suspect-node-takes-seats-unrenewed.md) | Repair moved good seats to a suspect node, and nothing renewed them |
 | [timed-out-bar-runs-on-after-unbar](bugs/timed-out-bar-runs-on-after-unbar.md) | A bar that had timed out ran on after an `unbar` |
+| [two-suspects-and-a-wipe-stick-cells](bugs/two-suspects-and-a-wipe-stick-cells.md) | Cells waited for a vouch with all nodes up |
 | [unreadable-state-blocks-recovery](bugs/unreadable-state-blocks-recovery.md) | One state that throws stopped every recovery |
 | [up-starts-removed-nodes](bugs/up-starts-removed-nodes.md) | Removed nodes that started first granted promotes |
 | [watch-misses-deletion](bugs/watch-misses-deletion.md) | A watch followed the next volume of its name |
 
-### Fixed (238)
+### Fixed (241)
 
 | page | bug |
 | --- | --- |
@@ -368,6 +369,7 @@ Each page says what is left.
 | [restore-keeps-stand-in-unsaid](bugs/restore-keeps-stand-in-unsaid.md) | `restore` brought back a stand-in and did not say so |
 | [restore-refuses-its-own-plan](bugs/restore-refuses-its-own-plan.md) | `restore` refused a plan that it had written |
 | [restore-rerun-omits-no-copy](bugs/restore-rerun-omits-no-copy.md) | A second `restore` did not say which volumes have no copy |
+| [restore-revokes-new-credentials](bugs/restore-revokes-new-credentials.md) | A restore revoked the new cluster's credentials |
 | [restore-skips-half-deleted](bugs/restore-skips-half-deleted.md) | `restore` and `create` said that a deleted volume exists |
 | [restore-skips-plan-rows](bugs/restore-skips-plan-rows.md) | `restore` skipped rows of its plan, and exited 0 |
 | [restore-under-running-node-is-trusted](bugs/restore-under-running-node-is-trusted.md) | A restore under a running node, and a crash just after it, left an old folder that was trusted |
@@ -377,6 +379,7 @@ Each page says what is left.
 | [retry-changes-answer](bugs/retry-changes-answer.md) | A keyed retry got another answer than the first |
 | [reused-name-old-pair-acknowledges](bugs/reused-name-old-pair-acknowledges.md) | A deleted volume's pair served the next volume of that name |
 | [revocation-undone-by-older-one](bugs/revocation-undone-by-older-one.md) | An earlier revocation undid a later one |
+| [revoked-promote-lands-later](bugs/revoked-promote-lands-later.md) | A promote that was sent after a confirmed revocation took effect later |
 | [revoked-token-blocks-retire](bugs/revoked-token-blocks-retire.md) | A revoked token held up `keys retire` |
 | [revoked-watch-goes-on](bugs/revoked-watch-goes-on.md) | A watch outlived the revocation of its credential or token |
 | [rival-promotes-livelock-after-reboot](bugs/rival-promotes-livelock-after-reboot.md) | Rival promotes outbid each other until both timed out |
@@ -384,6 +387,7 @@ Each page says what is left.
 | [running-client-needs-first-seeds](bugs/running-client-needs-first-seeds.md) | A running client could not create or bar once its first seeds were gone |
 | [sample-confirms-torn-block-after-restart](bugs/sample-confirms-torn-block-after-restart.md) | The Java sample confirmed a torn block after a restart |
 | [sample-read-taken-back-after-kill](bugs/sample-read-taken-back-after-kill.md) | The samples showed data that a failover took back |
+| [sample-servers-block-each-other](bugs/sample-servers-block-each-other.md) | Two sample servers blocked each other |
 | [sealed-cell-loses-to-older-unclaimed](bugs/sealed-cell-loses-to-older-unclaimed.md) | After a second loss, `recover catalog` gave names to older cells of a killed `restore` |
 | [second-power-cut-stalls-six-members](bugs/second-power-cut-stalls-six-members.md) | Six members did not commit after a slow return and a second reboot |
 | [seeds-locks-nodes-out-of-file](bugs/seeds-locks-nodes-out-of-file.md) | `seeds` took the group's access from the cluster file |

@@ -213,7 +213,7 @@ asks for the generation, and gives generation 0 if no node answers, which any re
 | --- | --- |
 | Expiry, on a node that had yet to hear four others | The later of its own clock and the last time that it stored. Refusing everybody would stop failover between nodes that cannot reach each other |
 | Revocation, on a node with no roster yet | It serves no credential |
-| A token, on a node that was down at the revocation | It answers 503 until its roster has been level with another's. A credential needs no such rule, as one member is no quorum |
+| A token, on a node that was down at the revocation | It answers 503 until its roster has been level with another's. A credential needs no such rule, as one member is no quorum. That [overlooked the takeover](bugs/revoked-promote-lands-later.md) |
 
 Clocks that are set back have [a rule of their own](clocks.md#expiry-when-the-clocks-are-set-back).
 

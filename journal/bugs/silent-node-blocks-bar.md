@@ -31,7 +31,7 @@ Two more things were needed:
 **What it rests on.** The silent nodes and the disks from before the bar are together no more than four, and nobody vouches for such a disk. With five that hear only each other, the server gets a copy in simulation.
 
 **What is left.** The exit code is still 4 with more silent nodes, during an upgrade, or if a cell has no quorum. So it is while one node shares over 1,000 cells with silent ones, until repair has replaced them.
-`credential revoke server` succeeds with up to three silent nodes, as [members judge tokens](removed-server-token.md).
+`credential revoke server` succeeds with up to three silent nodes, as [members judge tokens](removed-server-token.md) and it [leaves notices too](revoked-promote-lands-later.md).
 
 **Tests.** `MissedBarTest` and `BarTest.aBarSucceedsWhileOneNodeIsDead`. Without the check, a barred server gets a copy in 12 of the 30 seeds of `BarRaceTest`.
 `MissedBarTest.norIfThreeMissedItAndTwoHaveSuchDisks` is an expected failure, and the test before it passes with one fewer of either.

@@ -5,8 +5,8 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 
 /**
- * A command that changes nothing, and whose receipt tells a member that it may have missed a bar or its end. A member
- * that was silent cannot vote again without learning that receipt. See journal/bugs/silent-node-blocks-bar.md.
+ * A command that changes nothing, and whose receipt tells a member that it may have missed a bar, its end or a revocation.
+ * A member that was silent cannot vote again without learning that receipt. See journal/bugs/silent-node-blocks-bar.md.
  *
  * <p>Its id is a tag, a byte for each node that was missed, and a salt. A node that is named by chance only looks at
  * some rosters.

@@ -15,8 +15,10 @@ import java.util.function.Consumer;
 public final class Enforcement {
     private static final long TIMEOUT_NS = 10 * Scheduler.SECOND;
 
-    /** No server has the empty name, so the search passes over every cell in one page. */
-    private static final VolumeQuery NO_VOLUME = VolumeQuery.ALL.onServer(Names.standInFor(""));
+    /** No server has the empty name, so a search for this passes over every cell in one page. */
+    static final String NO_SERVER = Names.standInFor("");
+
+    private static final VolumeQuery NO_VOLUME = VolumeQuery.ALL.onServer(NO_SERVER);
 
     private Enforcement() {}
 

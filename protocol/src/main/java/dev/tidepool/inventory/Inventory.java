@@ -222,6 +222,26 @@ public final class Inventory {
                 finish);
     }
 
+    /**
+     * Follows a revocation that went to the {@code asked} nodes. It closes the open slot in each cell of those that
+     * missed it, and leaves them a notice. {@code done} hears why they could still vote for a revoked server, or null.
+     */
+    public void leaveNotices(List<NodeInfo> asked, Set<Integer> missed, Consumer<@Nullable String> done) {
+        fetch(TIMEOUT_NS, fetched -> {
+            if (!fetched || !tooMany(missed).isEmpty()) {
+                done.accept("too many nodes did not answer");
+                return;
+            }
+            evict(
+                    Enforcement.NO_SERVER,
+                    Enforcement.NO_SERVER,
+                    true,
+                    new Reach(asked, missed),
+                    () -> true,
+                    report -> done.accept(report.settled() ? null : report.doubt()));
+        });
+    }
+
     private long nowUs() {
         return (rpc.scheduler().nowNs() + rpc.scheduler().wallOffsetNs()) / 1_000;
     }

@@ -54,8 +54,14 @@ public final class Acceptor {
     }
 
     public Answer prepare(Prepare prepare, boolean forFailover) {
+        return prepare(prepare, forFailover, false);
+    }
+
+    Answer prepare(Prepare prepare, boolean forFailover, boolean underCredential) {
         try {
-            return quarantine.holds(prepare.cell()) ? Answer.QUARANTINED : promise(prepare, forFailover);
+            return quarantine.holds(prepare.cell())
+                    ? Answer.QUARANTINED
+                    : promise(prepare, forFailover, underCredential);
         } catch (RuntimeException | AssertionError fault) {
             quarantine.add(prepare.cell(), fault);
             return Answer.QUARANTINED;
@@ -79,7 +85,7 @@ public final class Acceptor {
         }
     }
 
-    private Answer promise(Prepare prepare, boolean forFailover) {
+    private Answer promise(Prepare prepare, boolean forFailover, boolean underCredential) {
         long cell = prepare.cell();
         ReplicaRow row = replicas.row(cell, prepare.carried());
         if (row == null) {
@@ -100,7 +106,11 @@ public final class Acceptor {
         if (ballot.isNone() || row.epoch() > prepare.lastEpoch() || member.forbids(ballot)) {
             return show(member, pledge);
         }
-        if (claimedBySecondary && row.epoch() == prepare.lastEpoch() && !member.forbids(Ballot.TAKEOVER)) {
+        // No quorum has judged the credential yet, and one vote can be completed by others.
+        if (claimedBySecondary
+                && row.epoch() == prepare.lastEpoch()
+                && !member.forbids(Ballot.TAKEOVER)
+                && !(underCredential && replicas.bars().mayLackNewsIn(cell))) {
             if (!isDiskSlow(member)) {
                 claims.add(cell, row.epoch(), new TakeoverClaim(pledge.slot(), prepare.ballot()));
             }

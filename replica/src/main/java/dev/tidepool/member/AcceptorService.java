@@ -46,7 +46,7 @@ final class AcceptorService {
                 return;
             }
         }
-        Answer answer = acceptor.prepare(prepare, isFailover(responder));
+        Answer answer = acceptor.prepare(prepare, isFailover(responder), caller != null);
         if (!prepare.ballot().isNone()
                 && !(isFailover(responder) && prepare.recordOnly())
                 && answer.fields().seat() != null) {

@@ -84,8 +84,13 @@ public final class Bars {
     boolean defers(long cell, Batch value) {
         return !value.overridesVeto()
                 && value.commands().stream().anyMatch(command -> command.action() instanceof Action.Attach)
-                && (behind.test(cell) || !current.getAsBoolean())
+                && mayLackNewsIn(cell)
                 && !wasToldOf(value);
+    }
+
+    /** Whether a bar or a revocation may have succeeded without this member. */
+    boolean mayLackNewsIn(long cell) {
+        return behind.test(cell) || !current.getAsBoolean();
     }
 
     boolean refusesTakeover(@Nullable String secondary) {

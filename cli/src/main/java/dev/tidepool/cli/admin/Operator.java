@@ -9,6 +9,7 @@ import dev.tidepool.health.LossCheck;
 import dev.tidepool.inspect.Inspector;
 import dev.tidepool.inspect.RemovalCost;
 import dev.tidepool.inventory.Enforcement;
+import dev.tidepool.inventory.Inventory;
 import dev.tidepool.repair.Census;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterChange;
@@ -162,6 +163,18 @@ public final class Operator implements AutoCloseable {
             Set<Integer> unaware = unreached.stream().map(NodeInfo::idOf).collect(Collectors.toSet());
             Enforcement.holds(connection.rpc, volumes, view.nodes(), unaware, done);
         });
+    }
+
+    /** See {@link Inventory#leaveNotices}. */
+    public Optional<String> leaveNotices(List<NodeInfo> asked, List<String> unreached) {
+        Set<Integer> missed = unreached.stream().map(NodeInfo::idOf).collect(Collectors.toSet());
+        List<Integer> reached = asked.stream()
+                .map(NodeInfo::id)
+                .filter(node -> !missed.contains(node))
+                .toList();
+        return connection.await(done -> new Inventory(
+                        connection.rpc, new ShardMap(editor.reader().view(), null), () -> asked, reached, node -> {})
+                .leaveNotices(asked, missed, doubt -> done.accept(Optional.ofNullable(doubt))));
     }
 
     /** Returns null, or why the change is not confirmed. */

@@ -12,6 +12,7 @@ import dev.tidepool.env.Role;
 import dev.tidepool.roster.Protocol;
 import dev.tidepool.server.credential.HolderLog;
 import dev.tidepool.topology.Names;
+import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.topology.Words;
 import dev.tidepool.transport.ClusterFile;
 import dev.tidepool.transport.Credential;
@@ -118,9 +119,10 @@ public final class CredentialCommand extends ClusterCommand {
     }
 
     /** A cell's majority checks a credential. Until level 4, a token may need only the word of the node that it is shown to. */
-    private int revoke(Operator operator, Issuer issuer, boolean haveTokens) {
+    private int revoke(Operator operator, Issuer issuer, boolean ofServers) {
         int protocol = operator.protocol();
         boolean upgraded = protocol >= Protocol.V3;
+        List<NodeInfo> asked = operator.members().nodes();
         List<String> unreached = issuer.revoke(names);
         if (!unreached.isEmpty()) {
             console.note("these nodes did not answer, and learn of it when they next hear from another: "
@@ -128,7 +130,7 @@ public final class CredentialCommand extends ClusterCommand {
         }
         boolean inEveryCell = operator.holdsWithout(unreached);
         boolean tokensMayWork =
-                haveTokens && !(upgraded && unreached.size() < (protocol >= Protocol.V4 ? Seat.MAJORITY : 1));
+                ofServers && !(upgraded && unreached.size() < (protocol >= Protocol.V4 ? Seat.MAJORITY : 1));
         String doubt = "";
         if (!inEveryCell) {
             doubt = "; some cells did not answer, and may still let them in, so revoke them again";
@@ -139,9 +141,14 @@ public final class CredentialCommand extends ClusterCommand {
                             + " when it is back, or after `tidepool remove --lost`. Meanwhile `tidepool bar` stops a server's writes"
                     : "; nodes of 0.4.0 refuse the credentials, but still take the tokens."
                             + " Finish the upgrade, or retire the tokens' key";
+        } else if (ofServers && !unreached.isEmpty()) {
+            doubt = operator.leaveNotices(asked, unreached)
+                    .map(why -> "; a promote could still get through by a node that did not answer, so revoke again: "
+                            + why)
+                    .orElse("");
         }
         String done = doubt.isEmpty() && !unreached.isEmpty()
-                ? "; the credentials are refused by every cell" + (haveTokens ? ", and so are the tokens" : "")
+                ? "; the credentials are refused by every cell" + (ofServers ? ", and so are the tokens" : "")
                 : "";
         console.result(
                 "revoked " + String.join(", ", names) + done + doubt,

@@ -18,4 +18,4 @@
 
 **Cost.** A reboot looks like a clone. So in most clusters these commands now succeed with two silent nodes, not three. The set-up of `RenewedMemberTest` has that case, and now expects the unknown verdict.
 
-**Test.** `MissedBarTest.norIsANodeWhoseCloneAnswersInItsName`, and the one after it.
+**Test.** `MissedBarTest.norIsANodeWhoseCloneAnswersInItsName`, and the one after it. On real nodes `bar` now exits with 4 there.

@@ -94,7 +94,7 @@ final class ShardCall<Q extends Writable, R extends Writable> implements Rpc.Lis
         }
         if (queuedNs > Congestion.AVOIDABLE_NS) {
             List<Integer> others = contacts.toAsk(question.shardKey(), rpc.random());
-            queuedNs = rpc.congestion().worthWaitingNs(queuedNs, others, 1, Priority.CLIENT);
+            queuedNs = rpc.congestion().worthWaitingNs(queuedNs, others, others, 1, Priority.CLIENT);
         }
         long pauseNs =
                 Math.min(question.hedgeNs() << Math.min((repeats - repeatsBeforeRedirect) / 2, 10), LONGEST_PAUSE_NS);

@@ -23,6 +23,7 @@ final class AskedMember extends MemberReply {
 
     boolean refusesCredential;
     long quietUntilNs;
+    long askedNs;
 
     AskedMember(int node) {
         super(node);

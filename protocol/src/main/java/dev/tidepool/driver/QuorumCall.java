@@ -178,9 +178,16 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
 
     /** For how long an awaited member's silence may be only the queue that it has reported. */
     long mayBeQueuedNs() {
+        return QUEUE_MARGIN * likelyDelayNs();
+    }
+
+    /** The same, but one long queue does not hold up the members that could do without it. */
+    private long quorumMayBeQueuedNs() {
         long queueNs = likelyDelayNs();
         if (queueNs > Congestion.AVOIDABLE_NS && priority != Priority.BACKGROUND) {
-            queueNs = rpc.congestion().worthWaitingNs(queueNs, silentNodes(), Seat.MAJORITY - heard(), priority);
+            queueNs = rpc.congestion()
+                    .worthWaitingNs(
+                            queueNs, route.location().nodes(), silentNodes(), Seat.MAJORITY - heard(), priority);
         }
         return QUEUE_MARGIN * queueNs;
     }
@@ -407,7 +414,7 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
             doubtAtAgeNs = 2 * ageNs();
             proposer.onLost();
         }
-        long dueNs = Math.max(passesQueues ? 0 : mayBeQueuedNs(), patienceNs());
+        long dueNs = Math.max(passesQueues ? 0 : quorumMayBeQueuedNs(), patienceNs());
         if (priority == Priority.FAILOVER) {
             dueNs = Math.max(dueNs, Math.min(SLOWER_THAN_OTHERS * slowestReplyNs(), 2 * SILENCE_NS));
         }
@@ -459,7 +466,13 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
     }
 
     private void repeatTo(AskedMember member) {
-        if (!member.putOff || member.quietUntilNs - rpc.scheduler().nowNs() <= 0) {
+        long nowNs = rpc.scheduler().nowNs();
+        long queueNs = passesQueues || member.spared ? 0 : rpc.congestion().delayNs(member.node, priority);
+        boolean stillQueued = priority != Priority.BACKGROUND
+                && queueNs > Congestion.AVOIDABLE_NS
+                && nowNs - member.askedNs < QUEUE_MARGIN * queueNs
+                && member.reply == null;
+        if (!stillQueued && (!member.putOff || member.quietUntilNs - nowNs <= 0)) {
             ask(member);
         }
     }
@@ -470,6 +483,7 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
 
     private void send(AskedMember member, byte[] request) {
         member.spared = false;
+        member.askedNs = rpc.scheduler().nowNs();
         if (priority == Priority.BACKGROUND
                 && request.length > Pacing.BULK_BYTES
                 && rpc.congestion().isSwamped(member.node)) {

@@ -102,13 +102,16 @@ public final class Congestion {
         return delayNs(nodes, needed, Priority.CLIENT);
     }
 
-    /** How much of one node's queue to wait out, if so many of these nodes would do as well. */
-    public long worthWaitingNs(long queueNs, List<Integer> nodes, int needed, Priority priority) {
-        return Math.min(queueNs, Math.max(AVOIDABLE_NS, needed > 0 ? delayNs(nodes, needed, priority) : 0));
+    /** How much of one member's queue to wait out, if so many of the unheard ones would do as well. */
+    public long worthWaitingNs(
+            long queueNs, List<Integer> members, List<Integer> unheard, int needed, Priority priority) {
+        // A queue that no other member shares is no sign of a storm.
+        long sharedNs = Math.min(AVOIDABLE_NS, delayNs(members, members.size() - 1, priority));
+        return Math.min(queueNs, Math.max(sharedNs, delayNs(unheard, needed, priority)));
     }
 
     private long delayNs(List<Integer> nodes, int needed, Priority priority) {
-        if (reports.isEmpty() || nodes.size() < needed) {
+        if (reports.isEmpty() || needed < 1 || nodes.size() < needed) {
             return 0;
         }
         var delaysNs = new long[nodes.size()];

@@ -201,7 +201,7 @@ Each page says what is left.
 | [up-starts-removed-nodes](bugs/up-starts-removed-nodes.md) | Removed nodes that started first granted promotes |
 | [watch-misses-deletion](bugs/watch-misses-deletion.md) | A watch followed the next volume of its name |
 
-### Fixed (241)
+### Fixed (242)
 
 | page | bug |
 | --- | --- |
@@ -317,6 +317,7 @@ Each page says what is left.
 | [name-with-two-addresses](bugs/name-with-two-addresses.md) | A host name with two addresses took a healthy cluster down |
 | [new-location-is-dead-end](bugs/new-location-is-dead-end.md) | A moving cell's new location was a dead end |
 | [new-watch-told-live-volume-deleted](bugs/new-watch-told-live-volume-deleted.md) | A new watch was told that a live volume was deleted |
+| [not-applied-try-left-a-receipt](bugs/not-applied-try-left-a-receipt.md) | A try that was called not applied had left its refusal |
 | [null-argument-stops-client](bugs/null-argument-stops-client.md) | One null argument stopped the whole client |
 | [old-command-revocation-loses](bugs/old-command-revocation-loses.md) | A revocation by a command of 0.5.0 lost to an earlier one |
 | [old-copy-voids-real-folder](bugs/old-copy-voids-real-folder.md) | One start on an old copy voided the real folder |

@@ -66,7 +66,8 @@ final class FirstAnswer {
     private void againAt(long dueNs, Outcome early) {
         if (dueNs - deadlineNs < 0) {
             scheduler.after(
-                    Math.max(0, dueNs - scheduler.nowNs()), () -> run.accept(request.within(leftNs()), this::agree));
+                    Math.max(0, dueNs - scheduler.nowNs()),
+                    () -> run.accept(request.within(leftNs()), again -> agree(KeyedRequests.unhinted(again))));
         } else {
             giveUp(isUnfenced(early) ? Outcome.Reason.GONE : Outcome.Reason.NO_MAJORITY, early);
         }

@@ -238,8 +238,8 @@ public final class KeyedRequests {
                 .start();
     }
 
-    /** A hint would say that this try had no effect, but it may have asked an earlier cell for votes. */
-    private static Outcome unhinted(Outcome outcome) {
+    /** A hint would say that this try had no effect, but it may have asked for votes in an earlier step. */
+    static Outcome unhinted(Outcome outcome) {
         return outcome instanceof Outcome.Unknown unknown
                 ? new Outcome.Unknown(unknown.reason(), unknown.effort())
                 : outcome;

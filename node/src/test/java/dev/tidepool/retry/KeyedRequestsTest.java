@@ -16,6 +16,7 @@ import dev.tidepool.creation.Creation;
 import dev.tidepool.creation.Creator;
 import dev.tidepool.creation.NewVolume;
 import dev.tidepool.driver.Driver;
+import dev.tidepool.driver.Effort;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.env.Claims;
@@ -712,6 +713,27 @@ class KeyedRequestsTest {
         tryAll.run();
         putMany(70, "s3", 4);
         assertThat(result(write("v0", put))).isEqualTo(first);
+    }
+
+    @Test
+    void aTryThatLeftAReceiptBeforeItsKeysTimeIsNotCalledWithoutEffect() {
+        pool.answer(0, new Action.Attach("s0", 1, "s1"));
+        pool.answer(0, new Action.Attach("s0", 2, "s1"));
+        Request stale = putOf("s0", 1, 1_000_000);
+        BiConsumer<Request, Consumer<Outcome>> overloadedOnceDue = (request, then) -> {
+            if (request.equals(stale)) {
+                node.submit("v0", request, then);
+            } else {
+                then.accept(new Outcome.Unknown(Outcome.Reason.OVERLOADED, SECOND, Effort.NONE, true));
+            }
+        };
+        Outcome outcome = pool.await(done -> new FirstAnswer(gateway, "v0", stale, overloadedOnceDue, done).start());
+        assertThat(pool.answer(0, Transaction.READ)
+                        .state()
+                        .receipts()
+                        .find(stale.key().id()))
+                .isNotNull();
+        assertThat(outcome).isEqualTo(new Outcome.Unknown(Outcome.Reason.OVERLOADED, Effort.NONE));
     }
 
     @Test

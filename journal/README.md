@@ -131,13 +131,14 @@ Each page has the argument, and says whether a second model tried to refute it.
 | [two-old-disks](bugs/two-old-disks.md) | Two old disks in one cell give an epoch two primaries |
 | [vouch-for-old-disk](bugs/vouch-for-old-disk.md) | A vouch for an old disk gives an epoch two primaries |
 
-### Open, after a fix failed (4)
+### Open, after a fix failed (5)
 
 Each page says what was tried.
 
 | page | bug |
 | --- | --- |
 | [old-agent-cannot-attach-after-fast-clocks](bugs/old-agent-cannot-attach-after-fast-clocks.md) | An agent of 0.5.0 cannot re-mirror a volume that took keys from the future |
+| [resume-waits-on-its-own-hold](bugs/resume-waits-on-its-own-hold.md) | `rollout --resume` waits for slack that its own hold keeps repair from making |
 | [rogue-holder-grants-twice](bugs/rogue-holder-grants-twice.md) | A server that breaks the protocol can have its own volume's epoch granted twice |
 | [slow-after-flood](bugs/slow-after-flood.md) | Some operations still wait for seconds after a flood |
 | [storm-repair-slows-clients](bugs/storm-repair-slows-clients.md) | The repair of two deaths in a storm slows clients too much |
@@ -201,7 +202,7 @@ Each page says what is left.
 | [up-starts-removed-nodes](bugs/up-starts-removed-nodes.md) | Removed nodes that started first granted promotes |
 | [watch-misses-deletion](bugs/watch-misses-deletion.md) | A watch followed the next volume of its name |
 
-### Fixed (242)
+### Fixed (241)
 
 | page | bug |
 | --- | --- |
@@ -375,7 +376,6 @@ Each page says what is left.
 | [restore-skips-plan-rows](bugs/restore-skips-plan-rows.md) | `restore` skipped rows of its plan, and exited 0 |
 | [restore-under-running-node-is-trusted](bugs/restore-under-running-node-is-trusted.md) | A restore under a running node, and a crash just after it, left an old folder that was trusted |
 | [restore-under-slow-clock](bugs/restore-under-slow-clock.md) | A restore in place went unnoticed after the clock was set back |
-| [resume-waits-on-its-own-hold](bugs/resume-waits-on-its-own-hold.md) | `rollout --resume` waits for slack that its own hold keeps repair from making |
 | [retire-takes-silence-for-no-tokens](bugs/retire-takes-silence-for-no-tokens.md) | `keys retire` took a node's silence to mean no old tokens |
 | [retry-changes-answer](bugs/retry-changes-answer.md) | A keyed retry got another answer than the first |
 | [reused-name-old-pair-acknowledges](bugs/reused-name-old-pair-acknowledges.md) | A deleted volume's pair served the next volume of that name |

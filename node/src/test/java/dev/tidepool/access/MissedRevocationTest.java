@@ -89,6 +89,7 @@ class MissedRevocationTest {
         assertThat(away).allMatch(node -> pool.at(node).node().roster().view().generationOf(server) == 0);
         Guarded.Party revoked = cluster.server(server);
         revoked.reachOnly(away);
+        revoked.run(Transaction.READ); // Only a server that has seen the record claims the takeover.
         assertThat(revoked.run(new Action.Promote(server, epoch))).isNotInstanceOf(Outcome.Answered.class);
     }
 

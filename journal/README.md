@@ -151,7 +151,7 @@ Each page says what was tried.
 | [stolen-credential-lives-on](bugs/stolen-credential-lives-on.md) | Expiry does not always end a stolen credential |
 | [unexplained-on-the-fleet](bugs/unexplained-on-the-fleet.md) | Three results on the fleet were never explained |
 
-### Fixed in part (44)
+### Fixed in part (45)
 
 Each page says what is left.
 
@@ -168,6 +168,7 @@ Each page says what is left.
 | [deaf-secondary-takes-over](bugs/deaf-secondary-takes-over.md) | A secondary that could only send deposed a healthy primary |
 | [disks-die-faster-than-repair](bugs/disks-die-faster-than-repair.md) | Disks died faster than repair replaced them |
 | [far-attach-forgotten-at-first-try](bugs/far-attach-forgotten-at-first-try.md) | A far caller's keyed attach ends as `forgotten` at its first try |
+| [full-member-blocks-repair-and-attach](bugs/full-member-blocks-repair-and-attach.md) | A full member that was behind blocked repair and attaches |
 | [full-member-stops-growth](bugs/full-member-stops-growth.md) | One full member stopped the growth of all its volumes |
 | [key-marks-run-out](bugs/key-marks-run-out.md) | The marks of a volume's keys could be lost |
 | [keyed-promote-retry-changes-answer](bugs/keyed-promote-retry-changes-answer.md) | The retry of a keyed promote got another denial |
@@ -280,11 +281,11 @@ Each page says what is left.
 | [forecast-counts-quarantined-replica](bugs/forecast-counts-quarantined-replica.md) | `what-if` and `rollout` counted a quarantined replica as a voter |
 | [forgotten-refusal-is-granted](bugs/forgotten-refusal-is-granted.md) | A refused keyed attach can be granted to a later try, after fast clocks |
 | [frozen-gateway-applies-twice](bugs/frozen-gateway-applies-twice.md) | A node whose clocks stood still applied a keyed write twice |
-| [full-member-blocks-repair-and-attach](bugs/full-member-blocks-repair-and-attach.md) | A full member that was behind blocked repair and attaches |
 | [full-member-hangs-agents-promote](bugs/full-member-hangs-agents-promote.md) | A full member that was behind hung an agent's failover |
 | [full-shard-blocks-bar](bugs/full-shard-blocks-bar.md) | A full shard kept a server from being barred |
 | [half-deleted-blocks-safe](bugs/half-deleted-blocks-safe.md) | Deletions that stopped halfway blocked every rollout |
 | [handshakes-share-a-thread](bugs/handshakes-share-a-thread.md) | TLS handshakes shared the gateway's one thread |
+| [held-nodes-gather-a-majority](bugs/held-nodes-gather-a-majority.md) | A short pause put cells' majorities on the nodes that a rollout then stopped |
 | [hint-hides-moved-cell](bugs/hint-hides-moved-cell.md) | A former member with a failed disk hid a moved cell |
 | [hoarded-tickets-hold-off-writer](bugs/hoarded-tickets-hold-off-writer.md) | A reader that hoards tickets could hold off a writer |
 | [init-again-adds-removed-server](bugs/init-again-adds-removed-server.md) | A repeated `init` brought a removed server back |

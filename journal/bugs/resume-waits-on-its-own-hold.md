@@ -2,14 +2,14 @@
 
 **Found by** a model that tested the fence of rollouts, which caused it.
 
-**How it shows.** Of nine nodes, two are held by a rollout that was killed in a step, and two others die. 421 of 564 cells stayed short, 300 of them at five members. `--resume` stopped for lack of slack, and `status` named no hold. `--take-over` ends it, and so do 10 minutes.
+**How it shows.** Of nine nodes, two are held by a rollout that was killed in a step, and two others die. 421 of 564 cells stayed short, 300 of them at five members. `--resume` stopped for lack of slack, and `status` named no hold. `--take-over` ends it, and so do 10 minutes with no run.
 
-**Cause.** A held node took no new seat, even in the place of a dead member. A resumed run checked slack before it touched its old hold.
+**Cause.** A held node takes no new seat, even in the place of a dead member. A resumed run keeps its old hold.
 
-**Fix.** A held node takes a seat if, by its own view, the cell's next swap replaces dead members and no other. A rollout that stops for lack of slack names the nodes that it still holds.
+**What helps.** A resumed run takes its held nodes out of turn if they have slack, and otherwise names them when it stops.
 
-**Not chosen.** Dropping the old hold at the start, as those nodes may still reboot. Admitting any cell with a dead member, as one swap also moves its draining members, and could put them all on held nodes.
+**Failed fix.** A held node took a seat if the cell's next swap replaced only dead members. But such a member may return, and the step then [stopped cells' majorities](held-nodes-gather-a-majority.md). We took it out.
 
-**Cost.** A cell with both a dead and a draining member still waits for a held newcomer, unless it has no slack.
+**Not chosen.** Dropping the old hold at the start, as those nodes may still reboot. Admitting a seat while the cell keeps its slack without all held nodes would be safe, but a node knows only its own hold.
 
-**Tests.** `StopTurnTest.aDeadMemberIsReplacedThoughAKilledRolloutHoldsTheOnlySpare` and `aDeadMemberLetsNoDrainOntoHeldNodes`.
+**Test.** `StopTurnTest.aDeadMemberIsReplacedThoughAKilledRolloutHoldsTheOnlySpare` is an expected failure.

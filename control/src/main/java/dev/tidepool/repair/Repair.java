@@ -68,7 +68,6 @@ public final class Repair {
     private final WaveGauge waves;
     private final Pacer pacer;
     private final Links links;
-    private final Planner planner;
     private final TaskSelector selector;
     private final ReplicaScanner scanner;
     private final Handover handover;
@@ -111,7 +110,7 @@ public final class Repair {
         queue = new RepairQueue(scheduler, settings);
         pacer = new Pacer(scheduler, health.load(), waves);
         links = new Links(rpc, roster, health, replicas, waves);
-        planner = new Planner(roster);
+        var planner = new Planner(roster);
         var driver = new CellDriver(shared, replicas, roster, rpc);
         var locations = new LocationPublisher(replicas, ownRoster, catalog, scheduler, cluster, queue);
         var standIn = new StandIn(scheduler, health, roster, queue);
@@ -205,11 +204,6 @@ public final class Repair {
     /** Whether the catalog has shown that no volume uses the cell. It may be past mending, so no report may count it. */
     public boolean isLeftover(long cell) {
         return scanner.isSetAside(cell);
-    }
-
-    /** See {@link Planner#replacesOnlyTheDead}. */
-    public boolean replacesOnlyTheDead(CellState state) {
-        return planner.replacesOnlyTheDead(state, cluster.now());
     }
 
     /** Only ever rises. */

@@ -56,7 +56,6 @@ import dev.tidepool.watch.WatchService;
 import dev.tidepool.witness.DiskCheck;
 import dev.tidepool.witness.DiskTrust;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -171,11 +170,7 @@ public final class Node {
         replicas.abstainWhile(() -> roster.view().role(replicas.node()) == NodeRole.REMOVED);
         RosterView view = roster.view();
         replicas.bars().follow(view::shutOut, server -> roster.ready() && view.server(server) == null);
-        BooleanSupplier draining = () -> view.role(replicas.node()) == NodeRole.DRAINING;
-        // In a dead member's place, a node that is about to stop costs the cell nothing.
-        seating.refuseNewCellsWhile(
-                () -> draining.getAsBoolean() || turnstile.expectsStop(),
-                state -> !draining.getAsBoolean() && repair.replacesOnlyTheDead(state));
+        seating.refuseNewCellsWhile(() -> view.role(replicas.node()) == NodeRole.DRAINING || turnstile.expectsStop());
         replicas.bars().deferUntil(roster::hasAllSaved);
         var relayed = new RelayedBars(roster, access, random, dispatcher);
         replicas.bars().trustFor(relayed::knows);

@@ -15,7 +15,6 @@ import java.util.ArrayList;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Grants seats, and syncs the states that fill them. */
@@ -26,7 +25,6 @@ public final class Seating {
     private final Trust trust;
     private final Serials serials;
     private BooleanSupplier draining = () -> false;
-    private Predicate<CellState> excepted = state -> false;
 
     public Seating(Store store, Replicas replicas) {
         this.store = store;
@@ -36,10 +34,9 @@ public final class Seating {
         serials = new Serials(store);
     }
 
-    /** While the condition holds, the node only renews its seats, whatever roster its callers go by. It still joins the excepted cells. */
-    public void refuseNewCellsWhile(BooleanSupplier condition, Predicate<CellState> except) {
+    /** While the condition holds, the node only renews its seats, whatever roster its callers go by. */
+    public void refuseNewCellsWhile(BooleanSupplier condition) {
         draining = condition;
-        excepted = except;
     }
 
     public void serve(Dispatcher dispatcher) {
@@ -80,7 +77,7 @@ public final class Seating {
         Replica replica = held(state.cell());
         // A former member may still have the row, but would again keep the volume from growing.
         boolean unfit = replicas.limits().refusesGrowth() || !trust.grantsProvenSeats();
-        boolean turnsAway = (draining.getAsBoolean() && !excepted.test(state)) || (unfit && !hasNoSlack);
+        boolean turnsAway = draining.getAsBoolean() || (unfit && !hasNoSlack);
         boolean welcome = !turnsAway || state.membership().seatOf(replicas.node()) != null;
         return welcome && hasRoomFor(replica, state, hasNoSlack)
                 ? grant(state.cell(), replicas.learn(replica, state), state.generation() + 1, serial)

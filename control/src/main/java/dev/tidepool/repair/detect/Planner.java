@@ -58,14 +58,6 @@ public final class Planner {
         return Plan.of(state, nodes, needs.nodes(SeatHealth.STALE), mustGo.size() == dead);
     }
 
-    /** Whether the cell has dead members, and its next swap takes no seat that still votes. */
-    public boolean replacesOnlyTheDead(CellState state, ClusterView view) {
-        Plan plan = mend(state, view, node -> true);
-        return plan != null
-                && plan.divisible()
-                && !new RepairNeed(state, view).nodes(SeatHealth.DOWN).isEmpty();
-    }
-
     /** Takes a cell that needs no mending to where a new one would be placed. */
     public @Nullable Plan move(CellState state, ClusterView view) {
         return move(state, view, node -> true);

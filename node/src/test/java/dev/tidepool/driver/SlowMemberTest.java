@@ -7,12 +7,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidepool.catalog.Contacts;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Transaction;
+import dev.tidepool.creation.Creation;
+import dev.tidepool.creation.Creator;
+import dev.tidepool.creation.NewVolume;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.volumes.Volumes;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** One of seven nodes stalls for seconds at a time, and reports that as its queue. */
+/** One node is very slow. If it stalls for seconds at a time, it reports that as its queue. */
 class SlowMemberTest {
     private final Pool pool = new Pool(1, 7, 3, 1, 20);
     private final int slow = pool.id(6);
@@ -33,6 +38,22 @@ class SlowMemberTest {
     void andALookUp() {
         for (int volume = 1; volume < 10; volume++) {
             assertThat(afterABlipNs("v" + volume, Transaction.READ)).isLessThan(2 * SECOND);
+        }
+    }
+
+    /** It grants a seat in time, but not the install that follows. */
+    @ParameterizedTest
+    @ValueSource(ints = {600, 700, 900, 1_100})
+    void creationsGoOnBesideANodeWithSlowSyncs(int syncMs) {
+        var ten = new Pool(1, 10, 4, 1, 1);
+        int crawling = ten.members(0).get(0);
+        ten.storage(crawling).disk().setSyncNs(() -> syncMs * MS);
+        for (int i = 0; i < 20; i++) {
+            var creator =
+                    new Creator(ten.client, ten.at(ten.id(9)).node().roster().view());
+            var volume = new NewVolume("new" + i, "s0", "s1");
+            assertThat(ten.<Creation>await(done -> creator.create(volume, done)).status())
+                    .isEqualTo(Creation.Status.CREATED);
         }
     }
 

@@ -99,10 +99,15 @@ final class Placer {
         }
     }
 
-    /** After a failure: the silence may have been this party's own, and have ended. */
-    void pardonAll() {
-        silent.clear();
-        available = ideal;
+    /** After a failure. The silence of a whole cell may have been this party's own. Fewer are pardoned only if needed. */
+    void pardon() {
+        long fit = roster.nodeIds().stream()
+                .filter(node -> roster.role(node) == NodeRole.ACTIVE && isFit(node))
+                .count();
+        if (silent.size() >= Seat.PER_CELL || fit < Seat.PER_CELL) {
+            silent.clear();
+            available = ideal;
+        }
     }
 
     private Placement build(Set<Integer> avoided) {

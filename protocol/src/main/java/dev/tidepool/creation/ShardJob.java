@@ -162,7 +162,7 @@ final class ShardJob {
         }
         if (lackedSeats) {
             lackedSeats = false;
-            shop.placer().pardonAll();
+            shop.placer().pardon();
         }
         List<Order> orders = open;
         open = new ArrayList<>();

@@ -203,7 +203,7 @@ Each page says what is left.
 | [up-starts-removed-nodes](bugs/up-starts-removed-nodes.md) | Removed nodes that started first granted promotes |
 | [watch-misses-deletion](bugs/watch-misses-deletion.md) | A watch followed the next volume of its name |
 
-### Fixed (241)
+### Fixed (243)
 
 | page | bug |
 | --- | --- |
@@ -221,6 +221,7 @@ Each page says what is left.
 | [attach-needs-four-machines](bugs/attach-needs-four-machines.md) | An attach hung if the members in reach shared three machines |
 | [attach-of-unknown-server-granted](bugs/attach-of-unknown-server-granted.md) | The attach after a failover could name an unknown server |
 | [attach-starves-writers-and-repair](bugs/attach-starves-writers-and-repair.md) | After one attach, a busy client outbid all other writers |
+| [attaches-spend-full-members-reserve](bugs/attaches-spend-full-members-reserve.md) | Attaches used up the room that full members kept for failovers |
 | [back-blocked-by-one-dead-node](bugs/back-blocked-by-one-dead-node.md) | One dead node on a live machine blocked `rollout --back` |
 | [back-restarts-revived-nodes](bugs/back-restarts-revived-nodes.md) | `rollout --back` restarted running nodes with no check of slack |
 | [back-trusts-unconfirmed-hold](bugs/back-trusts-unconfirmed-hold.md) | `rollout --back` trusted a hold that was never confirmed |
@@ -326,6 +327,7 @@ Each page says what is left.
 | [old-remove-fails-on-new-nodes](bugs/old-remove-fails-on-new-nodes.md) | `remove` of 0.5.0 reported a failure against nodes of 0.6.0 |
 | [once-a-copy-refuses-vouch](bugs/once-a-copy-refuses-vouch.md) | A node that was once a copy refused a plain vouch for ever |
 | [one-address-drops-large-packets](bugs/one-address-drops-large-packets.md) | An address that drops only large packets stayed in use |
+| [one-slow-node-fails-creations](bugs/one-slow-node-fails-creations.md) | One node with a slow disk made creations fail |
 | [other-404s-stop-keyed-create](bugs/other-404s-stop-keyed-create.md) | Writes to other missing names made a keyed creation `forgotten` |
 | [outsiders-promote-never-answered](bugs/outsiders-promote-never-answered.md) | The promote of a server with no copy was never answered |
 | [overwritten-segment-unnoticed](bugs/overwritten-segment-unnoticed.md) | A segment that was overwritten in place went unnoticed |

@@ -10,6 +10,6 @@
 
 **Cost.** A full member can grow by what its cells have decided. Clients of 0.5.0 carry the state at once.
 
-**Left.** A member whose rows have passed its heap's ceiling still takes no larger state, as that would end the process.
+**Left.** A member whose rows have passed its heap's ceiling still takes no larger state, as that would end the process. It counts as healthy all the same. `FullNodesTest.aMemberWhoseHeapIsUsedUpDoesNotCountAsHealthy` is the expected failure.
 
 **Tests.** `FullNodesTest.orUntilAnAttachOrAShrinkingWriteDoes`, and the two after it.

@@ -69,11 +69,15 @@ class LimitsTest {
         limits.measured(SMALL_HEAP);
 
         hold(1_100_000);
-        assertThat(limits.admitsState(small, large, false)).isFalse();
-        assertThat(limits.admitsState(small, large, true)).isTrue();
+        assertThat(limits.admitsState(small, large, Limits.Need.NONE)).isFalse();
+        assertThat(limits.admitsState(small, large, Limits.Need.FAILOVER)).isTrue();
+        assertThat(limits.admitsState(small, large, Limits.Need.ROUND)).isTrue();
+        hold(7_000_000);
+        assertThat(limits.admitsState(small, large, Limits.Need.ROUND)).isFalse();
+        assertThat(limits.admitsState(small, large, Limits.Need.FAILOVER)).isTrue();
         hold(10_000_000);
-        assertThat(limits.admitsState(small, large, true)).isFalse();
-        assertThat(limits.admitsState(large, small, false)).isTrue();
+        assertThat(limits.admitsState(small, large, Limits.Need.FAILOVER)).isFalse();
+        assertThat(limits.admitsState(large, small, Limits.Need.NONE)).isTrue();
     }
 
     private void hold(int bytes) {

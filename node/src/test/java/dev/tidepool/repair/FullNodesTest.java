@@ -173,6 +173,42 @@ class FullNodesTest {
         assertThat(keyBytesAt(pool, full)).isZero();
     }
 
+    @Test
+    void norIfThreeAreBehind() {
+        var pool = new Pool(6, 7, 3, 1, 3);
+        List<Integer> full = pool.members(0).subList(0, 3);
+        fill(pool, full, EXHAUSTED);
+        pool.network.cut(full::contains, to -> to == -1);
+        assertOk(pool, put(1, 8_000));
+        pool.network.heal();
+        pool.answer(1, new Action.Attach("s1", 1, "s0"));
+        for (int epoch = 1; epoch <= 10; epoch++) {
+            pool.clock.runFor(SECOND / 10);
+            assertOk(pool, new Action.Attach("s0", epoch, "s2"));
+        }
+        assertThat(full).allMatch(node -> keyBytesAt(pool, node) == 0);
+    }
+
+    @Test
+    void aMemberWhoseHeapIsUsedUpDoesNotCountAsHealthy() {
+        var pool = new Pool(6, 7, 3, 1, 700);
+        for (int volume = 1; volume < 700; volume++) {
+            pool.answer(volume, Transaction.put("s" + volume % 3, 1, KEY, Bytes.wrap(new byte[7_000])));
+        }
+        List<Integer> members = pool.members(0);
+        leaveBehind(pool, members.get(0));
+        pool.at(members.get(0)).node().limits().measured(new Gauges(1_000, 1L << 40, 1, 100));
+        pool.clock.runFor(Pool.CENSUS_LAG_NS);
+        boolean canLoseThree = pool.whole();
+
+        members.subList(4, 7).forEach(pool::kill);
+        Outcome promote = pool.run(0, new Action.Promote("s1", 1));
+        KnownBug.expect(
+                "full-member-blocks-repair-and-attach",
+                "NO_MAJORITY",
+                () -> assertThat(promote).matches(each -> each instanceof Outcome.Answered || !canLoseThree));
+    }
+
     private static void leaveBehind(Pool pool, int full) {
         fill(pool, List.of(full), EXHAUSTED);
         pool.network.cut(from -> from == full, to -> to == -1);

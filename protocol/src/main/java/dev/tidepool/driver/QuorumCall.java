@@ -256,11 +256,9 @@ final class QuorumCall<Q extends Writable> implements Rpc.Listener<AcceptorState
         }
     }
 
-    /** A member with no room takes a carried state all the same, so it gets one only if the others prove too few. */
+    /** A member with no room takes a carried state all the same, so it gets one only when it is asked again. */
     private boolean canStayBehind(AskedMember member) {
-        return priority != Priority.FAILOVER
-                && rpc.shortages().of(member.node) == Pressure.EXHAUSTED
-                && !needsThoseBehind();
+        return priority != Priority.FAILOVER && rpc.shortages().of(member.node) == Pressure.EXHAUSTED;
     }
 
     @Override

@@ -87,7 +87,7 @@ public final class Acceptor {
 
     private Answer promise(Prepare prepare, boolean forFailover, boolean underCredential) {
         long cell = prepare.cell();
-        ReplicaRow row = replicas.row(cell, prepare.carried());
+        ReplicaRow row = replicas.row(cell, prepare.carried(), forFailover);
         if (row == null) {
             return Answer.NO_SUCH_CELL;
         }
@@ -126,7 +126,7 @@ public final class Acceptor {
     }
 
     private Answer vote(Accept accept, boolean forFailover) {
-        ReplicaRow row = replicas.row(accept.cell(), accept.carried());
+        ReplicaRow row = replicas.row(accept.cell(), accept.carried(), forFailover);
         if (row == null) {
             return Answer.NO_SUCH_CELL;
         }
@@ -162,7 +162,7 @@ public final class Acceptor {
         CellState state = replica == null ? null : replica.state();
         if (replica != null && state != null && state.slot() + 1 == decision.slot()) {
             CellState decided = decision.value().applyTo(state);
-            if (replicas.hasRoomFor(replica, decided, false)) {
+            if (replicas.hasRoomFor(replica, decided, Limits.Need.NONE)) {
                 replicas.learn(replica, decided);
             }
         }

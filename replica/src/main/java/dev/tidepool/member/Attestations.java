@@ -8,6 +8,7 @@ import dev.tidepool.consensus.Vote;
 import dev.tidepool.env.Signer;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Nothing;
+import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Responder;
 import dev.tidepool.wire.Bytes;
 import dev.tidepool.wire.WireReader;
@@ -83,7 +84,7 @@ final class Attestations {
         CellState state = CellState.read(in);
         int voteAt = in.position();
         Vote vote = in.optional(Vote::read);
-        Replica replica = replicas.catchUpForRound(state);
+        Replica replica = replicas.catchUpForRound(state, responder.priority() == Priority.FAILOVER);
         if (vote != null && replica != null && state.equals(replica.state())) {
             remember(state.cell(), state.slot() + 1, vote, BYTES_PER_VOTE + in.position() - voteAt);
         }

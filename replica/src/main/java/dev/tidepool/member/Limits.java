@@ -39,6 +39,17 @@ public final class Limits {
     private @Nullable Shortage shortage;
     private Runnable whileFull = () -> {};
 
+    /** What waits for a member to take a state. */
+    public enum Need {
+        NONE,
+        ROUND,
+        FAILOVER;
+
+        static Need ofRound(boolean forFailover) {
+            return forFailover ? FAILOVER : ROUND;
+        }
+    }
+
     public Limits(Store store) {
         this.store = store;
     }
@@ -113,13 +124,16 @@ public final class Limits {
     }
 
     /** Whether the node takes in a newer state. If not it stays behind, like a member that missed the news, until a round needs it. */
-    public boolean admitsState(@Nullable CellState held, CellState newer, boolean forRound) {
+    public boolean admitsState(@Nullable CellState held, CellState newer, Need need) {
         if (!reached(Pressure.EXHAUSTED) || newer.isSystem()) {
             return true;
         }
         boolean grows = held == null ? Growth.bytes(newer) > 0 : Growth.between(held, newer);
-        boolean needed = forRound || (held != null && held.generation() < newer.generation());
-        return !grows || (needed && store.heapBytes() < ceilingBytes);
+        if (need == Need.FAILOVER || (held != null && held.generation() < newer.generation())) {
+            return !grows || store.heapBytes() < ceilingBytes;
+        }
+        // Other rounds leave half of the last room to failovers.
+        return !grows || (need == Need.ROUND && store.heapBytes() < memoryCapacityBytes / 2 + ceilingBytes / 2);
     }
 
     private boolean reached(Pressure pressure) {

@@ -57,7 +57,7 @@ public final class Permissions {
 
     Ruling on(Prepare prepare, Claims caller) {
         long cell = prepare.cell();
-        ReplicaRow row = replicas.row(cell, null);
+        ReplicaRow row = replicas.row(cell, null, false);
         if (row == null || row.isSystem()) {
             return withoutVolume(row, prepare.carried());
         }
@@ -75,7 +75,7 @@ public final class Permissions {
 
     Ruling on(Accept accept, Claims caller) {
         long cell = accept.cell();
-        ReplicaRow row = replicas.row(cell, null);
+        ReplicaRow row = replicas.row(cell, null, false);
         if (row == null || row.isSystem()) {
             return withoutVolume(row, accept.carried());
         }
@@ -95,7 +95,7 @@ public final class Permissions {
     /** Nothing waits for a decision, so one that is not taken needs no answer. */
     Ruling on(Decision decision, Claims caller) {
         long cell = decision.cell();
-        ReplicaRow row = replicas.row(cell, null);
+        ReplicaRow row = replicas.row(cell, null, false);
         boolean allowed = row != null
                 && decision.slot() == row.slot() + 1
                 && !row.isSystem()
@@ -107,7 +107,7 @@ public final class Permissions {
     /** This member's pledge, if it has a seat in this volume and knows of a vote in its open slot. */
     @Nullable
     Pledge pledgeIfVoted(long cell) {
-        ReplicaRow row = replicas.row(cell, null);
+        ReplicaRow row = replicas.row(cell, null, false);
         return row == null
                         || row.isSystem()
                         || row.seat() == null

@@ -3,6 +3,7 @@ package dev.tidepool.member;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.consensus.Ballot;
 import dev.tidepool.env.Invariant;
+import dev.tidepool.member.Limits.Need;
 import dev.tidepool.rpc.Responder;
 import dev.tidepool.store.LogStore;
 import dev.tidepool.store.Store;
@@ -185,30 +186,30 @@ public final class Replicas {
 
     /** The replica after hearing of a decided state, or null if the node holds nothing of the cell. */
     public @Nullable Replica catchUp(long cell, @Nullable CellState decided) {
-        return quarantine.callOrNull(cell, () -> catchUp(cell, decided, false));
+        return quarantine.callOrNull(cell, () -> catchUp(cell, decided, Need.NONE));
     }
 
     /** For a caller that needs this member's answer. */
     @Nullable
-    Replica catchUpForRound(CellState decided) {
-        return quarantine.callOrNull(decided.cell(), () -> catchUp(decided.cell(), decided, true));
+    Replica catchUpForRound(CellState decided, boolean forFailover) {
+        return quarantine.callOrNull(decided.cell(), () -> catchUp(decided.cell(), decided, Need.ofRound(forFailover)));
     }
 
-    private @Nullable Replica catchUp(long cell, @Nullable CellState decided, boolean forRound) {
+    private @Nullable Replica catchUp(long cell, @Nullable CellState decided, Need need) {
         Replica replica = read(cell);
-        return replica == null || decided == null || decided.cell() != cell || !hasRoomFor(replica, decided, forRound)
+        return replica == null || decided == null || decided.cell() != cell || !hasRoomFor(replica, decided, need)
                 ? replica
                 : learn(replica, decided);
     }
 
     /** As {@link #catchUp}, without decoding a state that stays as it is. Null if the node has no state. */
     @Nullable
-    ReplicaRow row(long cell, @Nullable CellState decided) {
+    ReplicaRow row(long cell, @Nullable CellState decided, boolean forFailover) {
         ReplicaRow row = row(cell);
         if (decided == null || (row != null && row.slot() >= decided.slot())) {
             return row;
         }
-        catchUp(cell, decided, true);
+        catchUp(cell, decided, Need.ofRound(forFailover));
         return row(cell);
     }
 
@@ -226,9 +227,9 @@ public final class Replicas {
     }
 
     /** There is always room to close a slot that the node voted in, since the vote has taken that room already. */
-    boolean hasRoomFor(Replica replica, CellState decided, boolean forRound) {
+    boolean hasRoomFor(Replica replica, CellState decided, Need need) {
         CellState old = replica.state();
-        return limits.admitsState(old, decided, forRound)
+        return limits.admitsState(old, decided, need)
                 || (old != null
                         && (old.slot() >= decided.slot()
                                 || (old.slot() + 1 == decided.slot()

@@ -88,7 +88,7 @@ public final class Seating {
     private boolean hasRoomFor(Replica replica, CellState state, boolean hasNoSlack) {
         return replica.state() == null
                 ? replicas.limits().admitsCell(hasNoSlack)
-                : replicas.hasRoomFor(replica, state, hasNoSlack);
+                : replicas.hasRoomFor(replica, state, hasNoSlack ? Limits.Need.FAILOVER : Limits.Need.NONE);
     }
 
     private Replica held(long cell) {
@@ -146,7 +146,7 @@ public final class Seating {
 
     private Install.@Nullable Holding installIfRoom(CellState state) {
         Replica replica = replicas.read(state.cell());
-        if (replica != null && !replicas.hasRoomFor(replica, state, false)) {
+        if (replica != null && !replicas.hasRoomFor(replica, state, Limits.Need.NONE)) {
             return null;
         }
         return holding(replica == null ? null : replicas.learn(replica, state), state);

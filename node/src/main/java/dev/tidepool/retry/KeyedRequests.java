@@ -151,8 +151,10 @@ public final class KeyedRequests {
 
     private void fenceIfDenied(
             String name, Request request, long deadlineNs, Outcome outcome, Runnable ifTaken, Consumer<Outcome> done) {
-        if (isNoSuchVolume(outcome) && NameFence.isOpenTo(means, request)) {
-            new NameFence(means, name, request, deadlineNs, ifTaken, done).startForHarmless();
+        if (outcome instanceof Outcome.NotApplied denied
+                && isNoSuchVolume(denied)
+                && NameFence.isOpenTo(means, request)) {
+            new NameFence(means, name, request, deadlineNs, ifTaken, done).startAfter(denied.lastCell());
         } else {
             done.accept(outcome);
         }

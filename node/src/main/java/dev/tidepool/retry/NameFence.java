@@ -35,9 +35,6 @@ final class NameFence {
     /** Then a fence that fails, as a credential's always does, still leaves the caller knowing why. */
     private boolean seenFree;
 
-    /** No volume of the name has applied the key, or ever could. */
-    private boolean harmless;
-
     /** The horizon must pass the first that is seen, even if that covers the key. */
     private boolean mustRise;
 
@@ -65,9 +62,9 @@ final class NameFence {
         return means.rpc().claims() == null && request.server() == null;
     }
 
-    /** For a write that has had its 404. The fence only keeps a later volume from giving a retry another answer. */
-    void startForHarmless() {
-        harmless = true;
+    /** For a write that no volume up to this cell has answered. A later one may have, in another try. */
+    void startAfter(long lastCell) {
+        clearedCell = lastCell;
         start();
     }
 
@@ -96,7 +93,7 @@ final class NameFence {
             done.accept(new Outcome.Unknown(Outcome.Reason.GONE, reply.effort()));
         } else if (entry.location() != null) {
             ifTaken.run();
-        } else if (!harmless && entry.cell() != clearedCell && entry.mayHaveApplied(stamp)) {
+        } else if (entry.cell() != clearedCell && entry.mayHaveApplied(stamp)) {
             done.accept(new Outcome.Unknown(Outcome.Reason.GONE, reply.effort()));
         } else if (entry.horizon() >= leastHorizon) {
             done.accept(new Outcome.NotApplied(Outcome.Reason.GONE, 0, reply.effort()));

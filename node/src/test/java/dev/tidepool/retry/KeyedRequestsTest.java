@@ -32,6 +32,7 @@ import dev.tidepool.testing.SimHost;
 import dev.tidepool.topology.Site;
 import dev.tidepool.volumes.Volumes;
 import dev.tidepool.wire.Bytes;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -207,6 +208,29 @@ class KeyedRequestsTest {
         pool.clock.runFor(SECOND / 50);
         assertThat(write("v0", withKey(Transaction.put("s0", 1, KEY, KEY)).within(SECOND / 4)))
                 .isInstanceOf(Outcome.Unknown.class);
+    }
+
+    @Test
+    void norDoesOneWhoseOtherTryWasRefusedWhileItsFenceWaited() {
+        write("v0", withKey(new Action.Delete()));
+        pool.clock.runFor(SECOND / 50);
+        Request put = withKey(Transaction.put("s0", 1, KEY, KEY));
+        var waited = new ArrayList<Outcome>();
+        keyed.write("v0", put, waited::add);
+        pool.clock.runFor(SECOND / 10);
+        create("v0", "s1", newKey());
+        assertThat(result(write("v0", put)).verdict()).isEqualTo(Verdict.REFUSED);
+        write("v0", withKey(new Action.Delete()));
+        assertThat(waited).isEmpty();
+        pool.clock.runFor(2 * SECOND);
+        assertThat(waited).singleElement().isInstanceOf(Outcome.Unknown.class);
+    }
+
+    @Test
+    void butOneThatFinishesAnothersDeletionGetsIt() {
+        var deleter = new Driver(pool.client, (lost, priority) -> {});
+        result(pool.await(done -> deleter.submit(pool.routes.get(0), Request.of(new Action.Delete(), SECOND), done)));
+        assertNoSuchVolume(write("v0", withKey(Transaction.put("s0", 1, KEY, KEY))));
     }
 
     @Test
@@ -734,6 +758,33 @@ class KeyedRequestsTest {
                         .find(stale.key().id()))
                 .isNotNull();
         assertThat(outcome).isEqualTo(new Outcome.Unknown(Outcome.Reason.OVERLOADED, Effort.NONE));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"put", "attach", "switchover"})
+    void norIfOtherWritesFillTheQueueMeanwhile(String kind) {
+        pool.answer(0, new Action.Attach("s0", 1, "s1"));
+        pool.answer(0, new Action.Attach("s0", 2, "s1"));
+        Action action = switch (kind) {
+            case "put" -> Transaction.put("s0", 1, KEY, KEY);
+            case "attach" -> new Action.Attach("s0", 1, "s2");
+            default -> new Action.Switchover("s0", 1);
+        };
+        Request stale = withKey(action).withKey(newKey(1_000_000)).forServer("s0");
+        var first = new ArrayList<Outcome>();
+        keyed.write("v0", stale, first::add);
+        pool.clock.runFor(SECOND - 1_000);
+        for (int i = 0; i < Driver.MAX_WAITING; i++) {
+            node.submit("v0", Request.of(Transaction.put("s0", 3, KEY, KEY), SECOND), outcome -> {});
+        }
+        pool.clock.runFor(SECOND);
+        pool.answer(0, new Action.Attach("s0", 3, "s1"));
+        assertThat(result(write("v0", stale)).record().epoch())
+                .as("the first try's")
+                .isEqualTo(3);
+        assertThat(first)
+                .containsExactly(new Outcome.Unknown(
+                        Outcome.Reason.OVERLOADED, first.get(0).effort()));
     }
 
     @Test

@@ -27,8 +27,16 @@ public sealed interface Outcome {
         }
     }
 
-    /** The request changed nothing, and never will. */
-    record NotApplied(Reason reason, long retryAfterNs, Effort effort) implements Outcome {}
+    /**
+     * The request changed nothing, and never will.
+     *
+     * @param lastCell for a missing volume, the cell that had its name last; or else 0
+     */
+    record NotApplied(Reason reason, long retryAfterNs, Effort effort, long lastCell) implements Outcome {
+        public NotApplied(Reason reason, long retryAfterNs, Effort effort) {
+            this(reason, retryAfterNs, effort, 0);
+        }
+    }
 
     /**
      * The request may have taken effect, or may still, at most once.

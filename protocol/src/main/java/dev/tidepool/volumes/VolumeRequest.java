@@ -269,7 +269,9 @@ final class VolumeRequest {
                         || free.mayHaveApplied(key.stamp())
                         || request.action().lastEpoch() > free.epoch());
         done.accept(
-                inDoubt ? unknown(Outcome.Reason.GONE, 0) : new Outcome.NotApplied(Outcome.Reason.GONE, 0, total()));
+                inDoubt
+                        ? unknown(Outcome.Reason.GONE, 0)
+                        : new Outcome.NotApplied(Outcome.Reason.GONE, 0, total(), free.cell()));
     }
 
     /** Another try of a keyed write may have reached a cell. */

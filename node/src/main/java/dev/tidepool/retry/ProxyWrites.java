@@ -14,6 +14,7 @@ import dev.tidepool.rpc.Responder;
 import dev.tidepool.volumes.Volumes;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /** Runs {@link ProxyWrite}s in this node's cells, one at a time in each. */
@@ -44,7 +45,10 @@ public final class ProxyWrites {
             return;
         }
         CellState state = replicas.state(write.cell());
-        if (state == null || !write.isAllowed() || !mayRun(write, state)) {
+        if (state == null || !state.membership().nodes().contains(replicas.node())) {
+            // An answer would keep the asker from trying the others.
+            responder.unable(HINT_MS);
+        } else if (!write.isAllowed() || !mayRun(write, state)) {
             responder.answer(Nothing.NOTHING);
         } else if (write.stamp() > nowUs.getAsLong()) {
             // A stranger's stamp must never raise the horizon into the future.
@@ -52,21 +56,25 @@ public final class ProxyWrites {
         } else if (running.size() == MAX_RUNNING || !running.add(write.cell())) {
             responder.unable(HINT_MS);
         } else {
-            run(write, state.name(), () -> {
+            run(write, state.name(), settled -> {
                 running.remove(write.cell());
-                responder.answer(Nothing.NOTHING);
+                if (settled) {
+                    responder.answer(Nothing.NOTHING);
+                } else {
+                    responder.unable(HINT_MS);
+                }
             });
         }
     }
 
-    /** It reads first, as this member's state may be behind. */
-    private void run(ProxyWrite write, String name, Runnable done) {
+    /** It reads first, as this member's state may be behind. {@code done} hears whether the cell has answered. */
+    private void run(ProxyWrite write, String name, Consumer<Boolean> done) {
         volumes.submit(name, Request.of(Transaction.READ, TIMEOUT_NS), read -> {
             if (read instanceof Outcome.Answered fresh && mayRun(write, fresh.state())) {
                 Request keyed = Request.of(write.action(), TIMEOUT_NS).withKey(write.keyIn(name));
-                volumes.submit(name, keyed, outcome -> done.run());
+                volumes.submit(name, keyed, outcome -> done.accept(outcome instanceof Outcome.Answered));
             } else {
-                done.run();
+                done.accept(read instanceof Outcome.Answered || KeyedRequests.isNoSuchVolume(read));
             }
         });
     }

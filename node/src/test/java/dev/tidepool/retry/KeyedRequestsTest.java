@@ -658,6 +658,19 @@ class KeyedRequestsTest {
     }
 
     @Test
+    void alsoIfTheFirstMemberHasLostItsDisk() {
+        pool.answer(0, new Action.Promote("s1", 1));
+        int first = pool.members(0).get(0);
+        var elsewhere =
+                new KeyedRequests(new Gateway(pool.at(pool.members(0).get(1)).node()));
+        Request write = withNoEpoch("s0", 0, List.of());
+        pool.kill(first);
+        pool.startEmpty(first);
+        Outcome outcome = pool.await(done -> elsewhere.write("v0", write, done));
+        assertThat(result(outcome).verdict()).isEqualTo(Verdict.REFUSED);
+    }
+
+    @Test
     void theNamesNextVolumeDoesNotApplyItEither() {
         Request write = withNoEpoch("s0", 1_900_000, List.of());
         pool.answer(0, new Action.Promote("s1", 1));

@@ -203,7 +203,7 @@ Each page says what is left.
 | [up-starts-removed-nodes](bugs/up-starts-removed-nodes.md) | Removed nodes that started first granted promotes |
 | [watch-misses-deletion](bugs/watch-misses-deletion.md) | A watch followed the next volume of its name |
 
-### Fixed (243)
+### Fixed (246)
 
 | page | bug |
 | --- | --- |
@@ -269,6 +269,7 @@ Each page says what is left.
 | [earlier-unbar-beats-later-bar](bugs/earlier-unbar-beats-later-bar.md) | A failed `unbar` from a fast clock undid a later `bar` |
 | [eighth-machine-lets-barred-server-in](bugs/eighth-machine-lets-barred-server-in.md) | A barred server got copies after an eighth machine had joined in a cut |
 | [ended-recovery-blocks-rollouts](bugs/ended-recovery-blocks-rollouts.md) | A `recover` that ended by itself leaves a hold, which stops later rollouts |
+| [era-crowds-out-restored-volumes](bugs/era-crowds-out-restored-volumes.md) | The era's entry kept a full shard's volumes from being restored |
 | [erase-deletes-other-clusters-key](bugs/erase-deletes-other-clusters-key.md) | `down --erase` deleted another cluster's key |
 | [error-in-sync-thread-hangs-disk](bugs/error-in-sync-thread-hangs-disk.md) | An unchecked error in the sync thread hung the disk for good |
 | [failed-bar-carries-lift-past-bar](bugs/failed-bar-carries-lift-past-bar.md) | One failed bar carries a counted lift past a later bar |
@@ -286,6 +287,7 @@ Each page says what is left.
 | [full-shard-blocks-bar](bugs/full-shard-blocks-bar.md) | A full shard kept a server from being barred |
 | [half-deleted-blocks-safe](bugs/half-deleted-blocks-safe.md) | Deletions that stopped halfway blocked every rollout |
 | [handshakes-share-a-thread](bugs/handshakes-share-a-thread.md) | TLS handshakes shared the gateway's one thread |
+| [harmless-404-after-refusal](bugs/harmless-404-after-refusal.md) | One key got a 409 and then a 404 |
 | [held-nodes-gather-a-majority](bugs/held-nodes-gather-a-majority.md) | A short pause put cells' majorities on the nodes that a rollout then stopped |
 | [hint-hides-moved-cell](bugs/hint-hides-moved-cell.md) | A former member with a failed disk hid a moved cell |
 | [hoarded-tickets-hold-off-writer](bugs/hoarded-tickets-hold-off-writer.md) | A reader that hoards tickets could hold off a writer |
@@ -444,6 +446,7 @@ Each page says what is left.
 | [what-if-misses-sole-copy](bugs/what-if-misses-sole-copy.md) | `what-if` called it safe to stop a volume's only copy |
 | [whole-outlives-blocks](bugs/whole-outlives-blocks.md) | A copy's mark of being whole outlived its blocks |
 | [wiped-full-node-keeps-cells-short](bugs/wiped-full-node-keeps-cells-short.md) | A wiped node with too little room kept its cells short |
+| [wiped-member-ends-proxy-write](bugs/wiped-member-ends-proxy-write.md) | One wiped member turned a deposed server's refusal into `unknown` |
 | [wiped-recruit-is-attached](bugs/wiped-recruit-is-attached.md) | The manual's re-mirroring attached a wiped server |
 | [wiped-server-unfences-old-primary](bugs/wiped-server-unfences-old-primary.md) | A wiped server let a deposed primary serve again |
 | [writer-starves-create](bugs/writer-starves-create.md) | Writes to a missing name made its creation fail |

@@ -4,11 +4,18 @@ import static org.junit.jupiter.api.Assertions.*;
 
 import dev.tidepool.catalog.CatalogClient.Fate;
 import dev.tidepool.cell.Action;
+import dev.tidepool.cell.Amend;
 import dev.tidepool.cell.Amendment;
 import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Keys;
+import dev.tidepool.cell.Transaction;
 import dev.tidepool.creation.Creation;
 import dev.tidepool.creation.Creation.Status;
+import dev.tidepool.creation.Heritage;
 import dev.tidepool.creation.NewVolume;
+import dev.tidepool.driver.Outcome;
+import dev.tidepool.driver.Request;
+import dev.tidepool.driver.Route;
 import dev.tidepool.rpc.Priority;
 import java.util.List;
 import java.util.Objects;
@@ -17,6 +24,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class FullShardTest {
+    private static final long ERA = 1_800_000_000_000_000L;
+
     private final World world = World.founded(6, 7, 1);
     private int names;
 
@@ -59,6 +68,47 @@ class FullShardTest {
                 world.await(done -> world.volumes().catalog().amend(copy, Priority.CLIENT, World.TIMEOUT_NS, done));
         assertFalse(Objects.requireNonNull(reply.answer()).full());
         assertNull(world.entry(name).location());
+    }
+
+    @Test
+    void anEraTakesNoRoomFromARestoredVolume() {
+        for (int number = 0; room() < 120; number++) {
+            world.answer(world.volumes(), name(number), new Action.Delete());
+        }
+        int before = room();
+        world.created("a");
+        int overhead = before - room() - 1;
+        String last = "b".repeat(room() - overhead);
+
+        int missed = world.<Integer>await(
+                done -> world.volumes().catalog().beginEra(1, ERA, World.TIMEOUT_NS, done::accept));
+        assertEquals(0, missed);
+        assertEquals(
+                Status.CREATED, world.createAll(List.of(restored(last))).get(0).status());
+        assertEquals(
+                Status.FAILED, world.createAll(List.of(restored("c"))).get(0).status());
+    }
+
+    @Test
+    void theLargestBatchOfRestoredVolumesHasRoomForTheEra() {
+        World empty = World.founded(6, 7, 1);
+        empty.<Integer>await(done -> empty.volumes().catalog().beginEra(1, ERA, World.TIMEOUT_NS, done::accept));
+        List<NewVolume> volumes = IntStream.range(0, Amend.MAX_AMENDMENTS)
+                .mapToObj(number -> restored(name(number)))
+                .toList();
+        empty.createAll(volumes).forEach(creation -> assertEquals(Status.CREATED, creation.status()));
+    }
+
+    private static NewVolume restored(String name) {
+        return new NewVolume(name, "s0", "s1", ERA, new Heritage(Keys.NONE, ERA, 0));
+    }
+
+    private int room() {
+        var route = new Route("shard", world.shard(0), null);
+        Request read = Request.of(Transaction.READ, World.TIMEOUT_NS);
+        Outcome outcome = world.await(done -> world.volumes().driver().submit(route, read, done));
+        CellState shard = assertInstanceOf(Outcome.Answered.class, outcome).state();
+        return Amend.MAX_BYTES_AFTER_CLAIM - shard.keys().sizeBytes();
     }
 
     @Test

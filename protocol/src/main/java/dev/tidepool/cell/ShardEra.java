@@ -6,6 +6,9 @@ import java.util.TreeMap;
 
 /** The epoch in which a shard's new volumes begin, since names may have been lost. Rosters have it too, but can be stale. */
 public final class ShardEra {
+    /** Its entry takes no more of a shard than this. */
+    static final int MAX_BYTES = 32;
+
     /** Its value has the form of a free name's entry, so that all who walk a shard pass over it. */
     private static final Bytes KEY = Bytes.utf8(CellState.SYSTEM_PREFIX + "e");
 

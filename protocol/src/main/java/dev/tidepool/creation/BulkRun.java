@@ -69,7 +69,7 @@ final class BulkRun {
                 shard++;
             }
             var orders = new ArrayList<ShardJob.Order>();
-            while (next < shardEnd[shard] && orders.size() < Amend.MAX_AMENDMENTS) {
+            while (next < shardEnd[shard] && ShardJob.hasRoomAfter(orders)) {
                 ShardJob.Order order = orderAt.apply(positions[next++]);
                 if (order != null) {
                     orders.add(order);

@@ -3,6 +3,7 @@ package dev.tidepool.creation;
 import dev.tidepool.catalog.Entries;
 import dev.tidepool.catalog.FenceHold;
 import dev.tidepool.catalog.Vacancies;
+import dev.tidepool.cell.Amend;
 import dev.tidepool.cell.Amendment;
 import dev.tidepool.cell.CatalogEntry;
 import dev.tidepool.cell.CellState;
@@ -44,6 +45,7 @@ final class ShardJob {
     private final Workshop shop;
     private final LongSupplier timeoutNs;
     private final Consumer<Boolean> onEnd;
+    private final boolean revives;
     private final List<Made> made = new ArrayList<>();
     private final List<Amendment> claims = new ArrayList<>();
 
@@ -101,6 +103,10 @@ final class ShardJob {
                     horizon, key == null ? List.of() : List.of(new Receipts.Receipt(key.id(), key.stamp(), created)));
         }
 
+        boolean isRevival() {
+            return !volume.heritage().equals(Heritage.NONE);
+        }
+
         VolumeRecord record(long epoch) {
             return new VolumeRecord(epoch, volume.primary(), volume.secondary());
         }
@@ -115,6 +121,15 @@ final class ShardJob {
         this.shop = shop;
         this.open = orders;
         this.onEnd = onEnd;
+        this.revives = revives(orders);
+    }
+
+    private static boolean revives(List<Order> orders) {
+        return !orders.isEmpty() && orders.get(0).isRevival();
+    }
+
+    static boolean hasRoomAfter(List<Order> orders) {
+        return orders.size() + (revives(orders) ? 1 : 0) < Amend.MAX_AMENDMENTS;
     }
 
     void run() {
@@ -285,8 +300,7 @@ final class ShardJob {
      * tells a reused name from a recovered volume by an entry that begins just after the last volume's end.
      */
     private static Amendment claim(Order order, CatalogEntry entry, CellState first) {
-        boolean revived = !order.volume.heritage().equals(Heritage.NONE);
-        long epoch = revived || entry.epoch() > 0
+        long epoch = order.isRevival() || entry.epoch() > 0
                 ? entry.nextEpoch()
                 : first.record().epoch();
         return new Amendment.Claim(first.name(), entry.version(), epoch, first.location());
@@ -306,6 +320,10 @@ final class ShardJob {
             return;
         }
         var amendments = new ArrayList<>(burials);
+        if (revives && shardEra > 0 && !claims.isEmpty()) {
+            // It changes nothing, but gives the claims the room that the era takes.
+            amendments.add(new Amendment.BeginEra(claims.get(0).name(), shardEra));
+        }
         amendments.addAll(claims);
         List<Made> cells = List.copyOf(made);
         made.clear();

@@ -1,6 +1,6 @@
 # Disks died faster than repair replaced them
 
-**Found by** a model that tested repair with `workload chaos`. It is partly fixed: some waits still hold up a cell with no slack.
+**Found by** a model that tested repair with `workload chaos`. It is partly fixed: on cores that cannot keep up, cells are still lost, and some of them had waited long.
 
 **How it showed.** Both runs had `--nodes 15 --servers 90 --rate 100`, at `77a28170` on six cores, through `experiments/soak/run`.
 
@@ -19,9 +19,9 @@ No cell was lost, but one went 18 s with three lost disks. So it cannot be said 
 | A driver left a node alone for up to 8 s after each late answer, even between the steps of a swap with no slack | Real: rests of 4 to 8 s followed pauses and slow disks, and such swaps took up to 12 s. Simulated, with one member 400 ms away: 10.8 s | Fixed, unless the node says that it is swamped. That seed takes 1 s |
 | A contended swap with no slack queued behind those of other cells in `RoundGate`, and could be turned away for one | Real: swaps with no slack stayed open for up to 24 s, and one cell failed nine in 11 s. That fits the gate, which was not itself logged | Such swaps have their own gate. They still wait for each other |
 | The swap needs all four members that are left | Real: cuts and a pause took one away for most of those 18 s | No quorum, so no chance |
-| Only a member drives, and it must reach the other three | Simulated: two cut links stop the repair, though other nodes reach all four | Open |
+| Only a member drives, and it must reach the other three | Simulated: two cut links stop the repair, though other nodes reach all four | Fixed from protocol level 4: `StepRelay` takes the steps through a third node |
 | The next driver waits longer among late nodes, and while a zone returns | Real: 8 s for each place in line, in place of 2 | Open |
-| The members hear late that nodes were wiped | Simulated, three at once beside a far node: 9 s on one seed of three. The cause was not traced | Open |
+| The members hear late that nodes were wiped | Simulated, three at once beside a far node: 9 s on one seed of three. A wiped node announces itself only once it has the roster, which takes a round trip for each group, and it had drawn the far seed | Open |
 
 **Not shown.** That other drivers' batches for cells with slack crowd such a cell out at a member. They do add to the late answers and the swamping above.
 
@@ -45,12 +45,46 @@ A third model ran three more pairs of unpatched builds, with 20,000 volumes for 
 | the same at the end | 6,851, 7,327, 10,330 | 11,861, 8,306, 11,407 |
 | cells lost, read only in the third pair | 6,467 | 2,713 |
 
-**Next to try.** Let a swap with no slack wait for its place beside a swamped member, and not be turned away. Let a node that was offered a seat drive the swap: amid the two cuts a new generation is decided after 5 s, but with the same seats.
+**Where the work went.** A fourth model ran seed 7 on nodes that were patched to count messages, sample stacks and log each swap: 20,000 volumes on four cores of a busy machine.
+The nodes' loops took half of the CPU, and compilers and syncs about a sixth each. A fault calls for some 9,000 swaps, and one comes every 7 s. In the worst minute the cluster made about 500 a second, so these cores cannot carry the run. Rival drivers repeated only 2 or 3 swaps in 100. These made it worse:
+
+| waste | now |
+| --- | --- |
+| A cell with four wiped members passed for one with no slack, in case they had only rebooted. Its members retried it every 300 ms, ahead of all that could be saved | Fixed: it counts as in doubt. Simulated, 3,000 lost cells cost 1,056 requests in 10 s, and cost 28,416 |
+| A cell that lacked two members was slowed up to 100 times, and waited for wiped members, which run cold code | Fixed: its driver's load does not slow it, and it replaces a wiped member that is slow. Simulated: 1.5 s, in place of 23.5 |
+| A cut leaves groups of swaps half voted. Each then goes to the single-cell driver, whose gate turns most away. Several traced cells failed so, 2 s at a time, until they were lost | Open |
+
+These pairs had the same faults for 300 s and 12,000 volumes. The two patched builds ran at once, on three cores each. Cells with four lost disks were counted from the log of swaps, which misses a killed driver's last 0.1 s.
+
+| the second build | before | after |
+| --- | --- | --- |
+| These fixes, with A and B below | 968 | 298 |
+| With A to C, but C not yet sparing swamped members | 1,711 | 1,399 |
+| The same with D and E, twice | 301, 138 | 132, 68 |
+
+Only the pair with A and B ran to its end. `verify` passed both, and 2,841 and 1,122 cells ended with no quorum. Single runs prove little here: with 20,000 volumes the old build lost 304 cells once, and 1,661 the next time. No run of 30 minutes was repeated.
+
+**Tried, and not kept.**
+
+| change | result |
+| --- | --- |
+| A. A batch finishes a half-voted swap itself | Four fifths fewer swaps went to the single-cell driver |
+| B. A wiped node takes the roster from the seed that answers first | All 30 simulated seeds were mended within 2 s. Five had taken 6 to 29 s |
+| C. With no slack and no swamped member, the next driver's clock always runs, and a turn is 2 s | With D and E, the longest that a saved cell went with three lost disks fell from 60 and 65 s to 31 and 26 s |
+| D. A contended swap with no slack waits in line beside a swamped member | No more cells were renewed in `StarvationTest` |
+| E. Its first ballot carries the state | A fifth fewer were, and one seed left 76 requests unanswered |
+| F. Once a cell has no slack, all mending goes unpaced, in groups of 256 | Three simulated deaths on busy cores were mended in 32.5 s, not 35, but 1,651 requests went unanswered, not 299 |
+| G. A swamped node leaves the swap of a shard to others | No gain over eight seeds of `StarvationTest` |
+
+**Next to try.** A to C are left out because `StarvationTest.aNeededNodeThatIsSwampedRecovers` fails with them: clients' p99 is 3.2 s, and its limit 3. Over eight seeds that p99 is 1.5 to 3.4 s with them and 1.5 to 4.1 s with none of these changes.
+So [that bug](slow-node-stays-swamped.md) is in their way. With A but not C, `ZoneRebootTest` also counts 7,204 swaps, against a limit of 7,200.
 
 **Cost.** A far or slow node gets its batches back to back while cells with no slack need it. A swamped member may get two contended swaps from a node at once, in place of one.
+While two deaths are mended in a storm on busy cores, clients' simulated p99 is 81 to 101 ms, and was about 66. A cell that replaces a slow wiped member moves again later.
 
 **Tests.** `NoSlackTest.aFarMemberGetsNoRestBetweenTheSteps` and `aContendedSwapPassesThoseOfCellsWithSlack`. The first counts from when the driver knows of the losses: counted from the wipes, two of its seeds took 6 and 10 s even with the fix.
-`itIsMendedThoughNoMemberReachesAllTheOthers` is an expected failure.
+The later fixes have `itIsMendedThoughNoMemberReachesAllTheOthers`, `BatchingTest.cellsThatAreLostDoNotKeepTheirNodesBusy`, `NeglectTest.cellsAtRiskDoNotWaitForWipedMembersThatAreSlow` and `PacerTest`.
+These are expected failures: `CrowdingTest.noCellIsLostToDeathsFourSecondsApartOnBusyCores`, `BatchingTest.halfVotedSwapsAreFinishedInBatches`, `StandInTest` and `NoSlackTest.contendedSwapsTakeTurnsBesideASwampedMemberAndNoneIsTurnedAway`.
 
-The third model found that the first test's seed 3 passes without the fix, and that seed 10 takes 19.6 s with it, for a cause that was not traced. So `soTheCellGetsASeatSoonAfterItsLosses` counts from the wipes, on three seeds that took 7 to 11 s before, and `andOnEverySeed` is an expected failure.
+The third model found that the first test's seed 3 passes without the fix, and that seed 10 takes 19.6 s with it. So `soTheCellGetsASeatSoonAfterItsLosses` counts from the wipes, on three seeds that took 7 to 11 s before, and `andOnEverySeed` is an expected failure.
 No test would notice if `Reconfiguration` stopped telling the gate that a swap is urgent.

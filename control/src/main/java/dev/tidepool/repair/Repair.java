@@ -13,6 +13,7 @@ import dev.tidepool.health.Returns;
 import dev.tidepool.member.Replica;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.repair.batch.Links;
+import dev.tidepool.repair.batch.StepRelay;
 import dev.tidepool.repair.detect.ClusterView;
 import dev.tidepool.repair.detect.ClusterViewTracker;
 import dev.tidepool.repair.detect.Planner;
@@ -116,7 +117,8 @@ public final class Repair {
         var standIn = new StandIn(scheduler, health, roster, queue);
         selector = new TaskSelector(replicas, cluster, planner, queue, standIn);
         scanner = new ReplicaScanner(replicas, store, scheduler, cluster, pacer, selector);
-        var relay = new StateRelay(replicas.node(), rpc, dispatcher, roster, links);
+        var relay = new StateRelay(rpc, dispatcher, links);
+        new StepRelay(links).serve(dispatcher);
         var missedSwaps = new MissedSwaps(rpc, replicas, links, relay);
         reconfigurer = new Reconfigurer(
                 rpc, cluster, planner, queue, links, driver, locations, scanner::isSetAside, missedSwaps::suspect);

@@ -4,17 +4,27 @@ import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.cell.Action;
+import dev.tidepool.cell.Batch;
 import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Command;
+import dev.tidepool.cell.Membership;
 import dev.tidepool.cell.Transaction;
+import dev.tidepool.consensus.Accept;
+import dev.tidepool.consensus.Ballot;
+import dev.tidepool.consensus.Consensus;
 import dev.tidepool.consensus.Standing;
+import dev.tidepool.consensus.Vote;
 import dev.tidepool.driver.Driver;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
 import dev.tidepool.rpc.RequestCount;
+import dev.tidepool.testing.KnownBug;
 import dev.tidepool.wire.Bytes;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** What swaps cost, and the cells that a batch cannot simply decide. */
@@ -53,6 +63,53 @@ class BatchingTest {
             assertThat(pool.answer(volume, Transaction.READ).state().record().epoch())
                     .isEqualTo(2);
         }
+    }
+
+    /** What a cut leaves when it meets whole groups of swaps. One by one, they would wait behind each other. */
+    @Test
+    void halfVotedSwapsAreFinishedInBatches() {
+        var pool = new Pool(3, 12, 6, 1, 300);
+        int doomed = pool.id(5);
+        var cells = new ArrayList<Long>();
+        for (Route route : pool.routes) {
+            CellState state = pool.newest(route.cell());
+            var others = new ArrayList<>(state.membership().nodes());
+            if (others.remove(Integer.valueOf(doomed))) {
+                cells.add(state.cell());
+                var same =
+                        new Action.Reseat(new Membership(1, state.membership().seats()));
+                var vote = new Vote(new Ballot(1, 2), new Batch(List.of(new Command(Command.ANONYMOUS, 0, same))));
+                for (int voter : others.subList(0, 3)) {
+                    pool.ask(voter, Consensus.ACCEPT, new Accept(state.cell(), state.slot() + 1, vote, null));
+                }
+            }
+        }
+        long before = requests(pool, "accept");
+
+        pool.kill(doomed);
+
+        pool.within(4 * SECOND, pool::whole);
+        assertThat(cells)
+                .as("the dead member may have cast the fourth vote, so that swap comes first")
+                .allMatch(cell -> pool.newest(cell).generation() == 2);
+        KnownBug.expect(
+                "disks-die-faster-than-repair",
+                "accepts outside batches",
+                () -> assertThat(requests(pool, "accept") - before)
+                        .as("accepts outside batches")
+                        .isLessThan(cells.size()));
+    }
+
+    @Test
+    void cellsThatAreLostDoNotKeepTheirNodesBusy() {
+        var pool = new Pool(1, 7, 7, 1, 3_000);
+        IntStream.range(3, 7).forEach(node -> pool.startEmpty(pool.id(node)));
+        pool.clock.runFor(30 * SECOND);
+        long before = requests(pool, "repair.steps");
+
+        pool.clock.runFor(10 * SECOND);
+
+        assertThat(requests(pool, "repair.steps") - before).isLessThan(pool.cells());
     }
 
     @Test

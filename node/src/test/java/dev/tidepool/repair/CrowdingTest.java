@@ -5,7 +5,9 @@ import static dev.tidepool.repair.CrowdedPool.FAST_MESSAGE_NS;
 import static dev.tidepool.repair.CrowdedPool.SLOW_MESSAGE_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidepool.cell.Seat;
 import dev.tidepool.testing.KnownBug;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Repair by many nodes at once, on cores that it could fill, beside clients. All times are simulated. */
@@ -63,6 +65,19 @@ class CrowdingTest {
                         .isLessThan(8 * course.calm().longerNs()));
     }
 
+    /** On idle cores each node's seats are replaced before the next dies. */
+    @Test
+    void noCellIsLostToDeathsFourSecondsApartOnBusyCores() {
+        assertThat(cellsLostToFiveDeaths(FAST_MESSAGE_NS)).isZero();
+
+        long lost = cellsLostToFiveDeaths(4 * SLOW_MESSAGE_NS);
+
+        KnownBug.expect(
+                "disks-die-faster-than-repair",
+                "cells lost",
+                () -> assertThat(lost).as("cells lost").isZero());
+    }
+
     @Test
     void noCellWaitsForAMachineThatIsSixTimesSlower() {
         CrowdedPool crowd = new CrowdedPool(1, 48, 8_000, 4, 2 * FAST_MESSAGE_NS)
@@ -100,6 +115,17 @@ class CrowdingTest {
         CrowdedPool.Course course = new CrowdedPool(1, 120, 4_000, 30, FAST_MESSAGE_NS).rebootAZone(20 * SECOND);
         assertThat(course.ended()).isTrue();
         assertThat(course.takenForDead()).isZero();
+    }
+
+    private static long cellsLostToFiveDeaths(long messageNs) {
+        CrowdedPool crowd = new CrowdedPool(1, 24, 4_000, 4, messageNs).serve(50);
+        crowd.kill(5, 4 * SECOND, SECOND);
+        return IntStream.range(0, crowd.pool.routes.size())
+                .filter(volume -> crowd.pool.members(volume).stream()
+                                .filter(crowd.pool.running::containsKey)
+                                .count()
+                        < Seat.MAJORITY)
+                .count();
     }
 
     private static void assertUnfelt(CrowdedPool.Course course) {

@@ -10,6 +10,7 @@ import dev.tidepool.driver.Outcome;
 import dev.tidepool.health.NodeState;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterChange;
+import dev.tidepool.testing.SimCore;
 import dev.tidepool.topology.NodeInfo;
 import java.util.HashSet;
 import java.util.List;
@@ -93,6 +94,18 @@ class NeglectTest {
         pool.within(
                 15 * SECOND,
                 () -> !Objects.equals(pool.newest(cell).membership().seatOf(rebooted), old));
+    }
+
+    @Test
+    void cellsAtRiskDoNotWaitForWipedMembersThatAreSlow() {
+        var pool = new Pool(1, 12, 6, 1, 6_000);
+        for (int wiped : List.of(pool.id(4), pool.id(5))) {
+            pool.startEmpty(wiped);
+            pool.at(wiped).host().runOn(new SimCore(pool.clock, 5 * MS));
+        }
+        pool.within(10 * SECOND, () -> pool.census().cellsWith(5) > 500);
+
+        pool.within(5 * SECOND, () -> pool.census().cellsWithAtMost(5) == 0);
     }
 
     @Test

@@ -31,6 +31,9 @@ final class Link {
     /** A node that was given up is tried until nobody has asked after it for this long. */
     private static final long FORGET_NS = 30 * Scheduler.SECOND;
 
+    /** A cell with no slack that cannot begin its swap asks again well within this. */
+    private static final long URGENT_FOR_NS = 2 * Scheduler.SECOND;
+
     private final int node;
     private final Links links;
     private final Scheduler scheduler;
@@ -45,6 +48,10 @@ final class Link {
     private @Nullable Flight awaited;
     private int mostBytes = StepBatch.MAX_BYTES;
     private long wantedAtNs;
+    private long urgentUntilNs;
+
+    /** The third node that brought the last answer, if it did not come directly. */
+    private @Nullable Integer relay;
 
     /** One node's part in a call. */
     private static final class Entry {
@@ -60,10 +67,11 @@ final class Link {
         this.node = node;
         this.links = links;
         scheduler = links.rpc.scheduler();
+        urgentUntilNs = scheduler.nowNs();
     }
 
     boolean hasRoom(boolean forUrgent) {
-        wantedAtNs = scheduler.nowNs();
+        want(forUrgent);
         sendWhenFree();
         return takesSteps() && (forUrgent ? urgent : waiting).size() < ROOMY_STEPS;
     }
@@ -78,7 +86,7 @@ final class Link {
 
     /** Returns false if the node is not worth asking. The call then hears nothing from it. */
     boolean add(StepCall call) {
-        wantedAtNs = scheduler.nowNs();
+        want(call.urgent);
         boolean taken = takesSteps() && lineOf(call).size() < MAX_STEPS;
         if (taken) {
             lineOf(call).add(new Entry(call));
@@ -134,6 +142,19 @@ final class Link {
         long extraNs = links.health.extraPatienceNs(node) / HEARTBEAT_PATIENCE_PARTS;
         timer = scheduler.after(backoff.patienceNs(links.rpc.random()) + extraNs, flight::missed);
         return !backoff.isSlow();
+    }
+
+    private void want(boolean urgently) {
+        wantedAtNs = scheduler.nowNs();
+        urgentUntilNs = urgently ? wantedAtNs + URGENT_FOR_NS : urgentUntilNs;
+    }
+
+    /** A cell with no slack needs every member that it has left, and none of them may reach all the others. */
+    private @Nullable Integer thirdNode() {
+        if (urgentUntilNs - scheduler.nowNs() <= 0 || !links.haveRelays() || !links.isCalm(node)) {
+            return null;
+        }
+        return relay == null && backoff.hasGivenUp() ? links.thirdNodeFor(node) : relay;
     }
 
     private ArrayDeque<Entry> lineOf(StepCall call) {
@@ -218,13 +239,22 @@ final class Link {
         private final List<Entry> entries;
         private final long sentNs = scheduler.nowNs();
         private final Rpc.Exchange<StepBatch, StepBatch.Answers> exchange;
+        private Runnable closeDetour = () -> {};
 
         Flight(List<Entry> entries) {
             this.entries = entries;
             var steps = new ArrayList<Step>(entries.size());
             entries.forEach(entry -> steps.add(entry.call.step));
             exchange = links.rpc.open(StepBatch.METHOD, Priority.BACKGROUND, this);
-            exchange.send(List.of(node), new StepBatch(steps));
+            var batch = new StepBatch(steps);
+            exchange.send(List.of(node), batch);
+            Integer third = thirdNode();
+            if (third != null) {
+                var detour = links.rpc.open(StepRelay.METHOD, Priority.BACKGROUND, this);
+                detour.send(List.of(third), new StepRelay.Parcel(node, batch));
+                closeDetour = detour::close;
+                scheduler.after(StepRelay.LONGEST_NS, closeDetour);
+            }
         }
 
         @Override
@@ -236,6 +266,8 @@ final class Link {
         public void answered(int from, StepBatch.Answers reply) {
             List<Step.Answer> answers = reply.answers();
             exchange.close();
+            closeDetour.run();
+            relay = from == node ? null : from;
             long pauseNs = backoff.answered(scheduler.nowNs() - sentNs, links.rpc.random());
             mostBytes = Math.min(2 * mostBytes, StepBatch.MAX_BYTES);
             for (int i = 0; i < Math.min(answers.size(), entries.size()); i++) {
@@ -251,6 +283,7 @@ final class Link {
             scheduler.after(Backoff.LONGEST_NS, exchange::close); // A late answer is as good as any.
             backoff.missed(scheduler.nowNs() - sentNs);
             mostBytes = LEAST_BYTES;
+            relay = null;
             putBack();
             if (backoff.hasGivenUp()) {
                 giveUp();

@@ -8,6 +8,7 @@ import dev.tidepool.health.Diagnosis;
 import dev.tidepool.health.Health;
 import dev.tidepool.health.NodeState;
 import dev.tidepool.member.Replicas;
+import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.RosterListener;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Rpc;
@@ -17,6 +18,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -120,6 +122,24 @@ public final class Links {
     public boolean isOutOfReach(int node) {
         Link link = byNode.get(node);
         return link != null && link.hasGivenUp() && isUp(node);
+    }
+
+    /** Whether all nodes pass on each other's requests. */
+    public boolean haveRelays() {
+        return roster.protocol() >= Protocol.V4;
+    }
+
+    /** Whether it is another node that is up, and one more request would not add to its overload. */
+    public boolean isCalm(int node) {
+        return node != replicas.node() && isUp(node) && !rpc.congestion().isSwamped(node);
+    }
+
+    /** Any node that may pass a request on to the partner. */
+    public @Nullable Integer thirdNodeFor(int partner) {
+        List<Integer> others = roster.nodeIds().stream()
+                .filter(node -> node != partner && isCalm(node) && !isSlow(node))
+                .toList();
+        return others.isEmpty() ? null : others.get(rpc.random().nextInt(others.size()));
     }
 
     public long slowNodes() {

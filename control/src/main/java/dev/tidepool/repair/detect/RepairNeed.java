@@ -85,9 +85,7 @@ public final class RepairNeed {
         if (stale > 0 || (count(SeatHealth.DOWN) > 0 && hasSpare())) {
             int slack = healthy() - Seat.MAJORITY;
             if (slack < 0) {
-                // Until rebooted nodes have said what their disks are worth, they look wiped. All seven may well do.
-                boolean untold = sound + stale == Seat.PER_CELL && health().count(Presence.LOST) == stale;
-                return untold ? RepairTask.MEND_NO_SLACK : RepairTask.MEND_IN_DOUBT;
+                return RepairTask.MEND_IN_DOUBT;
             }
             return slack == 0 ? RepairTask.MEND_NO_SLACK : slack == 1 ? RepairTask.MEND_TWO : RepairTask.MEND_ONE;
         }

@@ -14,6 +14,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -104,8 +105,9 @@ public final class Reconfigurer {
             return null;
         }
         // A second-best newcomer now is worth more than the best one later. The cell moves to its place afterwards.
-        Plan other =
-                planner.mend(state, cluster.now(), node -> isWelcome(node) && !links.isSlow(node), this::isWelcome);
+        // A wiped member is asked by all its cells at once, so one at risk does not wait for it either.
+        IntPredicate quick = node -> isWelcome(node) && !links.isSlow(node);
+        Plan other = planner.mend(state, cluster.now(), quick, need.atRisk() ? quick : this::isWelcome);
         return other != null && other.asked().size() == plan.asked().size() ? other : plan;
     }
 

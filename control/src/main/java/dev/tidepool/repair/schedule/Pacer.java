@@ -17,7 +17,7 @@ public final class Pacer {
     /** No load stops repair for good. */
     private static final double MOST_SLOWDOWN = 1_000;
 
-    /** For cells that lack two members, and the search for any that lack one. The load may be a neighbour's, and a lost cell is worse than a queue. */
+    /** For the search for cells that lack members. The load may be a neighbour's, and a lost cell is worse than a queue. */
     private static final double MOST_SLOWDOWN_IF_SHORT = 100;
 
     /** The pause for each cell, at a weight of 1 on a calm node. */
@@ -100,11 +100,10 @@ public final class Pacer {
 
     /**
      * The pause that pays for a group of cells. It comes before them, so that a node's first group is paced too. No load
-     * slows a cell without slack.
+     * slows a cell at risk.
      */
     long pauseNs(RepairTask task, int cells) {
-        double most = task.endangered() ? 1 : task == RepairTask.MEND_TWO ? MOST_SLOWDOWN_IF_SHORT : MOST_SLOWDOWN;
-        double slowdown = Math.min(task.urgent() ? slowdown(2) : slowdown(), most);
+        double slowdown = task.atRisk() ? 1 : task.urgent() ? slowdown(2) : slowdown();
         return (long) (cells * CELL_NS / task.weight() * slowdown);
     }
 

@@ -51,6 +51,11 @@ public enum RepairTask {
         return compareTo(MEND_ONE) <= 0;
     }
 
+    /** Whether the cell lacks two members or more. */
+    public boolean atRisk() {
+        return compareTo(MEND_TWO) <= 0;
+    }
+
     public boolean endangered() {
         return this == MEND_NO_SLACK;
     }

@@ -5,8 +5,6 @@ import dev.tidepool.antientropy.SyncRequest.Known;
 import dev.tidepool.antientropy.SyncRequest.Reply;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.repair.batch.Links;
-import dev.tidepool.roster.Protocol;
-import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.Priority;
@@ -34,9 +32,7 @@ public final class StateRelay {
     /** For all askers together. Those past it go unanswered, and are repeated. */
     private static final int MOST_RELAYED = 32;
 
-    private final int self;
     private final Rpc rpc;
-    private final RosterView roster;
     private final Links links;
 
     /** The partners that did not answer the last question themselves. */
@@ -60,23 +56,21 @@ public final class StateRelay {
         }
     }
 
-    public StateRelay(int self, Rpc rpc, Dispatcher dispatcher, RosterView roster, Links links) {
-        this.self = self;
+    public StateRelay(Rpc rpc, Dispatcher dispatcher, Links links) {
         this.rpc = rpc;
-        this.roster = roster;
         this.links = links;
         dispatcher.serve(METHOD, this::passOn);
     }
 
     /** Whether {@link #ask} is worth trying, and would add to nobody's overload. */
     boolean mayAnswer(int node) {
-        return isCalm(node) && (!links.isSlow(node) || (links.isOutOfReach(node) && isAvailable()));
+        return links.isCalm(node) && (!links.isSlow(node) || (links.isOutOfReach(node) && links.haveRelays()));
     }
 
     /** As {@link SyncRequest#askForStates}. */
     void ask(int partner, List<Known> cells, long patienceNs, Consumer<@Nullable Reply> done) {
         boolean cut = silent.contains(partner) || links.isOutOfReach(partner);
-        Integer third = cut && isAvailable() && isCalm(partner) ? thirdNodeFor(partner) : null;
+        Integer third = cut && links.haveRelays() && links.isCalm(partner) ? thirdNodeFor(partner) : null;
         var first = new FirstAnswer(third == null ? 1 : 2, done);
         SyncRequest.askForStates(rpc, partner, cells, patienceNs, reply -> {
             if (reply == null) {
@@ -100,26 +94,15 @@ public final class StateRelay {
         }
     }
 
-    private boolean isAvailable() {
-        return roster.protocol() >= Protocol.V4;
-    }
-
-    private boolean isCalm(int node) {
-        return node != self && links.isUp(node) && !rpc.congestion().isSwamped(node);
-    }
-
     private @Nullable Integer thirdNodeFor(int partner) {
-        if (inReach != null && inReach != partner && isCalm(inReach)) {
+        if (inReach != null && inReach != partner && links.isCalm(inReach)) {
             return inReach;
         }
-        List<Integer> others = roster.nodeIds().stream()
-                .filter(node -> node != partner && isCalm(node) && !links.isSlow(node))
-                .toList();
-        return others.isEmpty() ? null : others.get(rpc.random().nextInt(others.size()));
+        return links.thirdNodeFor(partner);
     }
 
     private void passOn(Question question, Responder<Reply> responder) {
-        if (!isCalm(question.partner()) || relayed.size() >= MOST_RELAYED || !relayed.add(question)) {
+        if (!links.isCalm(question.partner()) || relayed.size() >= MOST_RELAYED || !relayed.add(question)) {
             return;
         }
         SyncRequest.askForStates(rpc, question.partner(), question.request().cells(), RELAY_NS, reply -> {

@@ -8,7 +8,9 @@ import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Membership;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.driver.Driver;
+import dev.tidepool.repair.Census;
 import dev.tidepool.repair.Pool;
+import dev.tidepool.rpc.Nothing;
 import dev.tidepool.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -72,6 +74,35 @@ class NoSlackTest {
         pool.within(SECOND, () -> pool.newest(weak.cell()).generation() > weak.generation());
     }
 
+    @Test
+    void contendedSwapsTakeTurnsBesideASwampedMemberAndNoneIsTurnedAway() {
+        var pool = new Pool(1, 7, 7, 1, 10);
+        var node = pool.at(pool.id(0)).node();
+        node.health().load().sample(100 * MS);
+        node.health().load().sample(100 * MS);
+        pool.ask(pool.id(0), Census.METHOD, Nothing.NOTHING);
+        assertThat(pool.client.congestion().isSwamped(pool.id(0))).isTrue();
+        var driver = new CellDriver(
+                new Driver(pool.client, (lost, priority) -> {}),
+                node.replicas(),
+                node.roster().view(),
+                pool.client);
+
+        for (var route : pool.routes) {
+            CellState weak = pool.newest(route.cell());
+            driver.reseat(weak, sameSeats(weak), true, state -> {});
+        }
+
+        pool.clock.runFor(SECOND);
+
+        KnownBug.expect(
+                "disks-die-faster-than-repair",
+                "swapped",
+                () -> assertThat(pool.routes)
+                        .as("swapped")
+                        .allMatch(route -> pool.newest(route.cell()).generation() > 0));
+    }
+
     /** The swap needs all four members that are left, and only a member drives. */
     @Test
     void itIsMendedThoughNoMemberReachesAllTheOthers() {
@@ -80,11 +111,8 @@ class NoSlackTest {
         for (List<Integer> pair : List.of(line.subList(0, 2), line.subList(2, 4))) {
             pool.network.cut(pair.get(0)::equals, pair.get(1)::equals);
         }
-        boolean mended = getsASeatWithin(pool, wipeTheLastThreeDrivers(pool), 30 * SECOND);
-        KnownBug.expect(
-                "disks-die-faster-than-repair",
-                "mended",
-                () -> assertThat(mended).as("mended").isTrue());
+        boolean mended = getsASeatWithin(pool, wipeTheLastThreeDrivers(pool), 5 * SECOND);
+        assertThat(mended).isTrue();
     }
 
     private static Pool withAFarMember(int seed) {

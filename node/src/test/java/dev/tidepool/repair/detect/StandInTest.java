@@ -1,0 +1,61 @@
+package dev.tidepool.repair.detect;
+
+import static dev.tidepool.env.Scheduler.MS;
+import static dev.tidepool.env.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidepool.cell.CellState;
+import dev.tidepool.health.NodeState;
+import dev.tidepool.repair.Pool;
+import dev.tidepool.repair.RepairSettings;
+import dev.tidepool.repair.schedule.RepairQueue;
+import dev.tidepool.repair.schedule.RepairTask;
+import dev.tidepool.testing.KnownBug;
+import dev.tidepool.topology.NodeInfo;
+import java.util.Comparator;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class StandInTest {
+    private final Pool pool = new Pool(1, 12, 6, 1, 1);
+
+    @Test
+    void aCellWithNoSlackWaitsOneTurnThoughTheNextDriverIsBusyAndNodesAreLate() {
+        CellState state = pool.newest(pool.routes.get(0).cell());
+        var needs = new RepairNeed(state, viewWithout(pool.members(0).subList(0, 3)));
+        int next = pool.members(0).stream()
+                .filter(node -> needs.turnOf(node) == 1)
+                .findFirst()
+                .orElseThrow();
+        var node = pool.at(next).node();
+        pool.network.distance(next, 300 * MS);
+        pool.within(30 * SECOND, () -> node.health().patienceNs() > 4 * SECOND);
+        var queue = new RepairQueue(pool.clock, RepairSettings.DEFAULT);
+        queue.add(RepairTask.MEND_NO_SLACK, state.cell() + 1);
+        var standIn = new StandIn(pool.clock, node.health(), node.roster().view(), queue);
+
+        assertThat(standIn.isTurn(state.cell(), needs, next)).isFalse();
+        pool.clock.runFor(2_100 * MS);
+
+        KnownBug.expect(
+                "disks-die-faster-than-repair",
+                "cells taken on",
+                () -> assertThat(queue.count(RepairTask::endangered))
+                        .as("cells taken on")
+                        .isEqualTo(2));
+    }
+
+    private ClusterView viewWithout(List<Integer> dead) {
+        var health = pool.at(pool.id(0)).node().health();
+        List<ClusterView.Belief> beliefs = pool.infos.stream()
+                .sorted(Comparator.comparing(NodeInfo::id))
+                .map(info -> new ClusterView.Belief(
+                        info,
+                        dead.contains(info.id()) ? NodeState.DOWN : NodeState.UP,
+                        false,
+                        0,
+                        health.standings(info.id())))
+                .toList();
+        return ClusterView.of(beliefs, false, health.returns());
+    }
+}

@@ -62,6 +62,7 @@ final class ShardService {
         dispatcher.serve(CatalogMethods.LOOK_UP, this::onLookUp);
         dispatcher.serve(CatalogMethods.VACANCIES, this::onVacancies);
         dispatcher.serve(CatalogMethods.AMEND, this::onAmend);
+        dispatcher.serve(CatalogMethods.CLAIM, (request, responder) -> amend(request.action(), responder));
         dispatcher.serve(CatalogMethods.BURY, this::onBury);
         dispatcher.serve(CatalogMethods.FREE_FOR, this::onFreeFor);
         dispatcher.serve(CatalogMethods.PUBLISH, this::onPublish);
@@ -112,13 +113,46 @@ final class ShardService {
         return shown;
     }
 
+    /** Such a claim is of a creator that goes by its own roster, which may have missed a restore. */
     private void onAmend(Amendments request, Responder<Routed<Entries>> responder) {
-        List<String> names = request.action().names();
+        Amend asked = request.action();
+        if (map.protocol() < Protocol.V4 || asked.amendments().stream().noneMatch(Amendment.Claim.class::isInstance)) {
+            amend(asked, responder);
+            return;
+        }
+        Shard shard = ownShardOf(asked.names(), responder);
+        if (shard != null) {
+            driveThen(
+                    shard,
+                    Transaction.READ,
+                    responder,
+                    read -> amend(dismissedIfBelow(ShardEra.in(read.state().keys()), asked), responder));
+        }
+    }
+
+    /** The whole batch goes, since a burial without its claim would free a recovered volume's name. */
+    private static Amend dismissedIfBelow(long era, Amend asked) {
+        if (asked.amendments().stream()
+                .noneMatch(each -> each instanceof Amendment.Claim claim && claim.firstEpoch() < era)) {
+            return asked;
+        }
+        return new Amend(
+                asked.amendments().stream().map(ShardService::dismissal).toList());
+    }
+
+    private static Amendment dismissal(Amendment asked) {
+        return new Amendment.Dismiss(
+                asked.name(),
+                asked instanceof Amendment.Claim claim ? claim.location().cell() : 0);
+    }
+
+    private void amend(Amend asked, Responder<Routed<Entries>> responder) {
+        List<String> names = asked.names();
         Shard shard = ownShardOf(names, responder);
-        if (shard != null && fences.putsOff(shard, request.action())) {
+        if (shard != null && fences.putsOff(shard, asked)) {
             responder.unable(hintMs());
         } else if (shard != null) {
-            drive(shard, bounded(request.action()), responder, amended -> entriesAfter(amended, names));
+            drive(shard, bounded(asked), responder, amended -> entriesAfter(amended, names));
         }
     }
 
@@ -224,9 +258,13 @@ final class ShardService {
 
     private <R extends Writable> void drive(
             Shard shard, Action action, Responder<Routed<R>> responder, Function<Outcome.Answered, R> answer) {
+        driveThen(shard, action, responder, answered -> responder.answer(Routed.of(answer.apply(answered))));
+    }
+
+    private void driveThen(Shard shard, Action action, Responder<?> responder, Consumer<Outcome.Answered> then) {
         shards.drive(shard, action, responder.priority(), outcome -> {
             if (outcome instanceof Outcome.Answered answered) {
-                responder.answer(Routed.of(answer.apply(answered)));
+                then.accept(answered);
             } else if (outcome.reason() == Outcome.Reason.OVERLOADED) {
                 responder.busy(hintMs());
             } else {

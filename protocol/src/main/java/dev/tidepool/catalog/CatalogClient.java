@@ -152,13 +152,28 @@ public final class CatalogClient {
     /** Amends names of one shard, and gives their entries as of then or later. */
     public void amend(
             List<Amendment> amendments, Priority priority, long timeoutNs, Consumer<CatalogReply<Entries>> done) {
+        amend(CatalogMethods.AMEND, amendments, priority, timeoutNs, done);
+    }
+
+    /** As {@link #amend}, for a creator whose volumes begin where {@link #vacancies} told it. */
+    public void claim(
+            List<Amendment> amendments, Priority priority, long timeoutNs, Consumer<CatalogReply<Entries>> done) {
+        amend(CatalogMethods.CLAIM, amendments, priority, timeoutNs, done);
+    }
+
+    private void amend(
+            Method<Amendments, Routed<Entries>> method,
+            List<Amendment> amendments,
+            Priority priority,
+            long timeoutNs,
+            Consumer<CatalogReply<Entries>> done) {
         int key = Shards.keyOf(amendments.get(0).name());
         if (rpc.claims() != null) {
             // No credential may.
             rpc.scheduler().soon(() -> done.accept(new CatalogReply<>(null, Effort.NONE, 0)));
             return;
         }
-        askPatiently(CatalogMethods.AMEND, new Amendments(new Amend(amendments)), key, priority, timeoutNs, done);
+        askPatiently(method, new Amendments(new Amend(amendments)), key, priority, timeoutNs, done);
     }
 
     /**

@@ -43,6 +43,10 @@ final class CatalogMethods {
     static final Method<LookUp, Routed<Vacancies>> VACANCIES =
             new Method<>(51, "catalog.vacancies", LookUp::read, Routed.reader(Vacancies::read));
 
+    /** {@link #AMEND} by a creator that has heard the shard's era from {@link #VACANCIES}. */
+    static final Method<Amendments, Routed<Entries>> CLAIM =
+            new Method<>(52, "catalog.claim", Amendments::read, Routed.reader(Entries::read));
+
     private CatalogMethods() {}
 
     record Age(long ns) implements Writable {

@@ -1,5 +1,6 @@
 package dev.tidepool.creation;
 
+import dev.tidepool.catalog.CatalogReply;
 import dev.tidepool.catalog.Entries;
 import dev.tidepool.catalog.FenceHold;
 import dev.tidepool.catalog.Vacancies;
@@ -53,6 +54,7 @@ final class ShardJob {
     private final List<Amendment> burials = new ArrayList<>();
 
     private List<Order> open;
+    private boolean knowsEra;
     private long shardEra;
     private int building;
     private int tries;
@@ -154,6 +156,7 @@ final class ShardJob {
             shop.catalog().lookUp(names, true, shop.priority(), timeoutNs.getAsLong(), reply -> build(reply.answer()));
             return;
         }
+        knowsEra = true;
         shop.catalog().vacancies(names, shop.priority(), timeoutNs.getAsLong(), reply -> {
             Vacancies found = reply.answer();
             shardEra = found == null ? shardEra : found.leastEpoch();
@@ -342,7 +345,7 @@ final class ShardJob {
 
     /** The last amendments are those for the cells, in order. They withdraw the claims if those found no room. */
     private void amend(List<Amendment> amendments, List<Made> cells, boolean withdrawing) {
-        shop.catalog().amend(amendments, shop.priority(), timeoutNs.getAsLong(), reply -> {
+        Consumer<CatalogReply<Entries>> heard = reply -> {
             Entries entries = reply.answer();
             // Below this level the withdrawals would use up the room that moves and burials need.
             if (entries != null
@@ -368,7 +371,12 @@ final class ShardJob {
                 }
             }
             runAfterPause();
-        });
+        };
+        if (knowsEra) {
+            shop.catalog().claim(amendments, shop.priority(), timeoutNs.getAsLong(), heard);
+        } else {
+            shop.catalog().amend(amendments, shop.priority(), timeoutNs.getAsLong(), heard);
+        }
     }
 
     /** Fences leave a creation only half a second, so a slower one could lose to every one of them. */

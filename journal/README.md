@@ -151,7 +151,7 @@ Each page says what was tried.
 | [stolen-credential-lives-on](bugs/stolen-credential-lives-on.md) | Expiry does not always end a stolen credential |
 | [unexplained-on-the-fleet](bugs/unexplained-on-the-fleet.md) | Three results on the fleet were never explained |
 
-### Fixed in part (45)
+### Fixed in part (46)
 
 Each page says what is left.
 
@@ -163,6 +163,7 @@ Each page says what is left.
 | [attach-passes-in-doubt](bugs/attach-passes-in-doubt.md) | An attach of an unknown server passed when too few nodes could deny it |
 | [back-restarts-unheard-nodes-at-once](bugs/back-restarts-unheard-nodes-at-once.md) | `rollout --back` restarted at once all nodes that it could not hear |
 | [cell-counts-lag](bugs/cell-counts-lag.md) | The metrics' counts of cells can be late or wrong |
+| [create-before-restore-reuses-epochs](bugs/create-before-restore-reuses-epochs.md) | A name that was created before the restore kept its old epochs |
 | [cut-node-keeps-mended-cells-short](bugs/cut-node-keeps-mended-cells-short.md) | Beside a partly cut-off node, `status` went on calling mended cells short |
 | [dead-neighbours-fill-send-buffer](bugs/dead-neighbours-fill-send-buffer.md) | A dead rack on the same subnet filled an agent's send buffer |
 | [deaf-secondary-takes-over](bugs/deaf-secondary-takes-over.md) | A secondary that could only send deposed a healthy primary |
@@ -203,7 +204,7 @@ Each page says what is left.
 | [up-starts-removed-nodes](bugs/up-starts-removed-nodes.md) | Removed nodes that started first granted promotes |
 | [watch-misses-deletion](bugs/watch-misses-deletion.md) | A watch followed the next volume of its name |
 
-### Fixed (246)
+### Fixed (247)
 
 | page | bug |
 | --- | --- |
@@ -326,6 +327,7 @@ Each page says what is left.
 | [null-argument-stops-client](bugs/null-argument-stops-client.md) | One null argument stopped the whole client |
 | [old-command-revocation-loses](bugs/old-command-revocation-loses.md) | A revocation by a command of 0.5.0 lost to an earlier one |
 | [old-copy-voids-real-folder](bugs/old-copy-voids-real-folder.md) | One start on an old copy voided the real folder |
+| [old-creator-reuses-epochs-after-restore](bugs/old-creator-reuses-epochs-after-restore.md) | A creator of 0.5.0 that missed a restore gave a lost name its old epochs |
 | [old-remove-fails-on-new-nodes](bugs/old-remove-fails-on-new-nodes.md) | `remove` of 0.5.0 reported a failure against nodes of 0.6.0 |
 | [once-a-copy-refuses-vouch](bugs/once-a-copy-refuses-vouch.md) | A node that was once a copy refused a plain vouch for ever |
 | [one-address-drops-large-packets](bugs/one-address-drops-large-packets.md) | An address that drops only large packets stayed in use |

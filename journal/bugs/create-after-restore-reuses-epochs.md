@@ -15,6 +15,6 @@ If a shard does not take it, `restore` does its work, says so, and exits with 4.
 With it three tests of repair missed their limits: `StarvationTest.aNeededNodeThatIsSwampedRecovers` (4.9 s for 3 s),
 `NeglectTest.seatsMoveToAnAddedNodeWhileAnotherFlaps` and `RaceTest.theCensusSoonShowsARepairInAStormThoughACutLasts`. It ran only in their set-up, where it shifted the random draws, so those limits probably do not hold for every seed. That was not looked into.
 
-**Cost.** A write to each shard in a restore, and about 25 bytes in it. A new amendment and method at level 4. Creators of 0.5.0, and all before the upgrade is finished, still go by their own roster.
+**Cost.** A write to each shard in a restore, and about 25 bytes in it. A new amendment and method at level 4. Until the upgrade is finished, creators still go by their own roster. After that, [the shards check those of 0.5.0](old-creator-reuses-epochs-after-restore.md).
 
 **Test.** `StaleEraTest`.

@@ -94,6 +94,25 @@ class RecoveryTest {
     }
 
     @Test
+    void aNameThatTheNewClusterUsedTooEarlyIsReported() throws IOException {
+        Path backup = folder.resolve("backup");
+        try (var old = new Yard(folder.resolve("old"))) {
+            old.createVolumes(2);
+            old.ok("promote v1 --server s2 --epoch 1");
+            old.ok("backup", backup);
+        }
+        try (var fresh = new Yard(folder.resolve("new"))) {
+            fresh.ok("create v1 s1 s2");
+            Run first = fresh.run("restore --trust-records", backup);
+            first.exitsWith(Exit.UNKNOWN);
+            assertThat(first.out()).contains("not restored: v1: another volume of this name");
+            fresh.ok("delete v1");
+            assertThat(fresh.ok("restore --trust-records", backup)).contains("1 volumes restored", "1 exist");
+            fresh.run("promote v1 --server s1 --epoch 1").exitsWith(Exit.REFUSED);
+        }
+    }
+
+    @Test
     void everyRowOfAPlanIsAccountedFor() throws IOException {
         try (var yard = new Yard(folder)) {
             List<String> names = List.of("0042", "wide\u3000", "no\u00A0break");

@@ -3,6 +3,7 @@ package dev.tidepool.cli.admin;
 import dev.tidepool.catalog.ShardMap;
 import dev.tidepool.catalog.Shards;
 import dev.tidepool.cell.Transaction;
+import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.cli.console.CommandFailure;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.creation.Creation;
@@ -17,16 +18,18 @@ import dev.tidepool.recovery.Image;
 import dev.tidepool.recovery.Wreck;
 import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.RosterView;
+import dev.tidepool.rpc.BoundedWork;
 import dev.tidepool.topology.Names;
 import dev.tidepool.volumes.Volumes;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Makes volumes anew from their images, in a {@link NewEra}. */
@@ -36,6 +39,8 @@ public final class Reviver {
 
     private static final long READ_TIMEOUT_NS = 5 * Scheduler.SECOND;
 
+    private static final int READS_AT_ONCE = 64;
+
     private static final long ERA_TIMEOUT_NS = 10 * Scheduler.SECOND;
 
     private final Operator operator;
@@ -43,7 +48,11 @@ public final class Reviver {
     private final Creator creator;
     private final Volumes volumes;
     private final List<NewVolume> batch = new ArrayList<>();
-    private final BitSet existing = new BitSet();
+    private final List<Image> images = new ArrayList<>();
+
+    /** Of the batch's volumes that exist: those that may have no copy, or may be strangers to their images. */
+    private final List<Image> doubtful = new ArrayList<>();
+
     private final Map<String, String> problems = new TreeMap<>();
     private final List<String> notes = new ArrayList<>();
     private long revived;
@@ -125,7 +134,7 @@ public final class Reviver {
                 && copies.primary().equals(image.record().primary())
                 && operator.fromRoster(
                         roster -> copies.servers().stream().allMatch(roster::shutOut) && !roster.shutOut(other));
-        if (undecided && (lost || !isAlive(image.name()))) {
+        if (undecided && (lost || !isAlive(image))) {
             problems.put(
                     image.name(),
                     "its primary " + copies.primary() + " is barred or removed. With --copies, name " + other
@@ -135,20 +144,27 @@ public final class Reviver {
     }
 
     /** Counts it as existing if it is. */
-    private boolean isAlive(String name) {
-        boolean alive = read(name);
+    private boolean isAlive(Image image) {
+        boolean alive = operator.connection.<Boolean>await(done -> check(image, done));
         existed += alive ? 1 : 0;
         return alive;
     }
 
-    /** Whether it answered. A run that was killed may have left it with a stand-in, and told nobody. */
-    private boolean read(String name) {
-        Outcome read = operator.connection.await(
-                done -> volumes.submit(name, Request.of(Transaction.READ, READ_TIMEOUT_NS), done));
-        if (read instanceof Outcome.Answered answered) {
-            noteStandIn(name, answered.result().record().primary(), notes);
-        }
-        return read instanceof Outcome.Answered;
+    /** Tells whether it answered. A run that was killed may have left it with a stand-in, and told nobody. */
+    private void check(Image image, Consumer<Boolean> done) {
+        volumes.submit(image.name(), Request.of(Transaction.READ, READ_TIMEOUT_NS), read -> {
+            if (read instanceof Outcome.Answered answered) {
+                VolumeRecord record = answered.result().record();
+                noteStandIn(image.name(), record.primary(), notes);
+                if (answered.state().cell() != image.cell()
+                        && record.epoch() <= image.record().epoch()) {
+                    problems.put(
+                            image.name(),
+                            "another volume of this name uses its epochs again; delete that, and run this again");
+                }
+            }
+            done.accept(read instanceof Outcome.Answered);
+        });
     }
 
     /** Adds the warning for a volume that has no copy. */
@@ -164,6 +180,7 @@ public final class Reviver {
         Heritage heritage = replaces == null
                 ? new Heritage(image.keys(), era.nowUs(), 0)
                 : replaces.heritage(image.keys(), era.nowUs());
+        images.add(image);
         batch.add(new NewVolume(image.name(), copies.primary(), copies.secondary(), era.firstEpoch(), heritage));
         if (batch.size() >= (replaces == null ? BATCH : Heritage.MAX_REPLACEMENTS)) {
             flush();
@@ -208,20 +225,25 @@ public final class Reviver {
     private void flush() {
         List<NewVolume> allowed = operator.fromRoster(roster ->
                 batch.stream().map(volume -> withoutBarred(volume, roster)).toList());
-        operator.connection.<Boolean>await(
-                done -> creator.createAll(allowed, Creator.Share.ALL, this::ended, () -> done.accept(true)));
-        for (int position : existing.stream().toArray()) {
-            NewVolume volume = allowed.get(position);
-            if (Names.isStandIn(volume.primary()) && !read(volume.name())) {
-                problems.put(volume.name(), "it exists, but did not say whether it has a copy");
+        operator.connection.<Boolean>await(done -> creator.createAll(
+                allowed,
+                Creator.Share.ALL,
+                (at, creation) -> ended(allowed.get(at), images.get(at), creation),
+                () -> done.accept(true)));
+        BiConsumer<Image, Runnable> check = (image, next) -> check(image, answered -> {
+            if (!answered) {
+                problems.put(image.name(), "it exists, but did not say whether it has a copy");
             }
-        }
-        existing.clear();
+            next.run();
+        });
+        operator.connection.<Boolean>await(
+                done -> BoundedWork.over(doubtful, READS_AT_ONCE, check, () -> done.accept(true)));
+        doubtful.clear();
+        images.clear();
         batch.clear();
     }
 
-    private void ended(int position, Creation creation) {
-        NewVolume volume = batch.get(position);
+    private void ended(NewVolume volume, Image image, Creation creation) {
         Route route = creation.route();
         if (route == null) {
             problems.put(volume.name(), creation.problem());
@@ -234,7 +256,9 @@ public final class Reviver {
             problems.put(volume.name(), creation.problem());
         } else {
             existed++;
-            existing.set(position);
+            if (Names.isStandIn(volume.primary()) || route.cell() != image.cell()) {
+                doubtful.add(image);
+            }
         }
     }
 }

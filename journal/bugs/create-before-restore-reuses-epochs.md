@@ -1,0 +1,16 @@
+# A name that was created before the restore kept its old epochs
+
+**Found by** a model that tested the newest fixes of keyed writes and eras.
+
+**How it showed.** In a new cluster, a name of the backup was created before `restore`, and began in epoch 1. `restore` left it alone and exited with 0. The old volume's deposed primary was granted epoch 2, which another server had held.
+
+**Cause.** Any volume that existed counted as restored.
+
+**Fix.** `restore` reads each that is not the backup's cell. If its epoch is not above the backup's, it names the volume and exits with 4. The runbook says to create nothing first.
+
+**What is left.** The promote is granted until the operator deletes that volume. Before the restore, the nodes cannot tell a cluster that replaces another from one that is the first. `restore` deletes nothing, as the new volume may hold data.
+It does not name one whose epoch has already passed the backup's.
+
+**Cost.** A second run reads each volume that the first restored once more.
+
+**Test.** `RecoveryTest.aNameThatTheNewClusterUsedTooEarlyIsReported`.

@@ -67,7 +67,7 @@ class RolloutTest {
 
     @AfterEach
     void freeNodes() throws IOException {
-        asAnotherRollout(StopFence::freeAll);
+        asRollout("elsewhere", StopFence::freeAll);
     }
 
     @AfterAll
@@ -100,6 +100,7 @@ class RolloutTest {
         assertThat(roll("--by machine", "restart").exitCode()).isEqualTo(Exit.BAD_INPUT);
         assertThat(roll("--resume", "restart-first").exitsWith(Exit.UNHEALTHY)).contains("exited with 3");
         assertThat(roll("--back", "restart").exitsWith(Exit.OK)).isEqualTo("went back in 3 steps");
+        assertNoNodeIsHeld();
 
         assertThat(notes())
                 .containsExactly("forward m1", "forward m1", "forward m5 m2", "back m5", "back m2", "back m1");
@@ -138,6 +139,23 @@ class RolloutTest {
 
         Files.writeString(own.resolve("record"), record);
         assertThat(roll("--back", "restart").exitsWith(Exit.OK)).isEqualTo("went back in 1 step");
+        assertNoNodeIsHeld();
+    }
+
+    @Test
+    void theWayBackLeavesNothingOfARunThatWasKilledBeforeItRecordedItsStep() throws IOException, InterruptedException {
+        yard.awaitOk("status");
+        Files.writeString(
+                own.resolve("record"), """
+                {"cluster":%d,"by":"MACHINE","touched":[],"passed":[],"finished":false}""".formatted(ClusterFile.read(yard.file).clusterId()));
+        asRollout("record", fence -> fence.take(Set.of(NodeInfo.idOf("n7"))));
+        roll("--back", "restart").exitsWith(Exit.OK);
+        assertNoNodeIsHeld();
+
+        asRollout("record", StopFence::postNotice);
+        roll("--back", "restart").exitsWith(Exit.OK);
+        assertNoNodeIsHeld();
+        assertThat(notes()).containsExactly("back m7");
     }
 
     @Test
@@ -191,6 +209,7 @@ class RolloutTest {
     void aWholeRolloutWatchesEachStageUnderLoad() throws IOException {
         assertThat(roll("--by machine --watch 1", "restart").exitsWith(Exit.OK))
                 .isEqualTo("the rollout is finished, after 5 steps");
+        assertNoNodeIsHeld();
         assertThat(Files.readString(own.resolve("record"))).contains("\"cleared\":[\"racks r1 and r2\",\"zone z\"]");
     }
 
@@ -206,7 +225,7 @@ class RolloutTest {
             throws IOException, InterruptedException {
         yard.awaitOk("status");
         assertThat(rollWith("--timeout 3", program).exitsWith(Exit.UNHEALTHY)).contains(reason);
-        asAnotherRollout(fence -> assertThat(fence.take(Set.of()).rival()).isPresent());
+        asRollout("elsewhere", fence -> assertThat(fence.take(Set.of()).rival()).isPresent());
     }
 
     @Test
@@ -230,11 +249,15 @@ class RolloutTest {
         }
     }
 
-    private void asAnotherRollout(Consumer<StopFence> work) throws IOException {
+    private void assertNoNodeIsHeld() throws IOException {
+        asRollout("elsewhere", fence -> assertThat(fence.take(Set.of()).rival()).isEmpty());
+    }
+
+    private void asRollout(String record, Consumer<StopFence> work) throws IOException {
         try (var operator = new Operator(ClusterFile.read(yard.file))) {
             operator.members();
-            work.accept(RolloutFile.fresh(own.resolve("elsewhere"), 0, Unit.Kind.NODE)
-                    .fence(operator));
+            work.accept(
+                    RolloutFile.fresh(own.resolve(record), 0, Unit.Kind.NODE).fence(operator));
         }
     }
 

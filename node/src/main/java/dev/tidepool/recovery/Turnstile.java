@@ -64,13 +64,12 @@ public final class Turnstile {
             return (id & 3) == 2;
         }
 
-        /** Whether its run takes it at every node, as with a recovery or a notice. */
-        boolean isClusterWide() {
-            return !stopsNode() && !equals(NOBODY);
+        boolean isRecovery() {
+            return (id & 1) == 1;
         }
 
         String objection() {
-            return ((id & 1) == 0 ? "a rollout is taking a step: " : "another recovery has not finished: ")
+            return (isRecovery() ? "another recovery has not finished: " : "a rollout is taking a step: ")
                     + description;
         }
 

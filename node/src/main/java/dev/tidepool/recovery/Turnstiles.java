@@ -31,15 +31,16 @@ final class Turnstiles {
     }
 
     /**
-     * Looks at all nodes, and frees those that missed the end of a recovery or notice: one that most nodes say they do
-     * not have. Should it be just starting instead, that does no more to it than their restart would.
+     * Looks at all nodes, and frees those that missed the end of a recovery: one that most nodes say they do not have.
+     * Should it be just starting instead, that does no more to it than their restart would. A notice stays, as it is in
+     * force however few nodes have it.
      */
     void sweep(Holder by, Consumer<Map<Integer, Holder>> done) {
         List<Integer> all = List.copyOf(roster.nodeIds());
         push(all, Verb.LOOK, by, holders -> {
             List<Holder> ended = holders.values().stream()
                     .distinct()
-                    .filter(holder -> holder.isClusterWide()
+                    .filter(holder -> holder.isRecovery()
                             && 2 * (holders.size() - Collections.frequency(holders.values(), holder)) > all.size())
                     .toList();
             free(ended, holders, done);

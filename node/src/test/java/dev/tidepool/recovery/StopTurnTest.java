@@ -119,6 +119,15 @@ class StopTurnTest {
     }
 
     @Test
+    void aNoticeStaysThoughItsStepIsForMostNodes() {
+        List<Integer> down = List.of(pool.id(0), pool.id(1), pool.id(2), pool.id(3), pool.id(4));
+        down.forEach(pool::kill);
+        pool.await(first::postNotice);
+        down.forEach(pool::start);
+        assertThat(take(second, pool.id(7)).rival()).contains("a rollout is taking a step: first");
+    }
+
+    @Test
     void silenceDoesNotShowThatARecoveryHasEnded() {
         assertThat(recover()).isEmpty();
         pool.network.cut(node -> node >= 0 && node != pool.id(1), node -> node < 0);

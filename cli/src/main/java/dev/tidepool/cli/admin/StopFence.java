@@ -39,9 +39,14 @@ public final class StopFence implements AutoCloseable {
         held = Set.of();
         connection.<Boolean>await(done -> turn.leave(step, () -> done.accept(true)));
         if (posted) {
-            posted = false;
-            connection.<Boolean>await(done -> turn.withdrawNotice(() -> done.accept(true)));
+            withdrawNotice();
         }
+    }
+
+    /** Also one that an earlier run has left. */
+    public void withdrawNotice() {
+        posted = false;
+        connection.<Boolean>await(done -> turn.withdrawNotice(() -> done.accept(true)));
     }
 
     /** From now on only their restart frees the nodes, whatever becomes of this run. */

@@ -115,6 +115,7 @@ public final class Rollout {
                 Share served = watch.clear(stage, settings.watch(), units);
                 notes.accept("The stage has passed. Its nodes left " + served + " requests unanswered.");
             } else {
+                fence.withdrawNotice();
                 file.finish();
                 return taken;
             }

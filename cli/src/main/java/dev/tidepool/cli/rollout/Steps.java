@@ -71,7 +71,7 @@ final class Steps {
         }
         List<Integer> inherited = fence.inherited();
         List<Unit> held = left.stream()
-                .filter(unit -> !Collections.disjoint(unit.ids(), inherited))
+                .filter(unit -> unit.hasAnyOf(inherited))
                 .limit(most)
                 .toList();
         if (!held.isEmpty()) {

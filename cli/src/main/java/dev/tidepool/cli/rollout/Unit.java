@@ -41,6 +41,10 @@ public record Unit(Scope scope, List<NodeStatus> nodes) {
         return scope.name();
     }
 
+    boolean hasAnyOf(List<Integer> ids) {
+        return ids().stream().anyMatch(ids::contains);
+    }
+
     List<Integer> ids() {
         return nodes.stream().map(node -> NodeInfo.idOf(node.node())).toList();
     }

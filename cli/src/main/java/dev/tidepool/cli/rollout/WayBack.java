@@ -61,6 +61,10 @@ public final class WayBack {
 
     private int run(StepCommand command, StopFence fence) throws Halt, IOException, InterruptedException {
         Rollout.keepWayBack(operator, notes);
+        // A run may have been killed before it recorded its step, and only a restart frees those nodes.
+        List<Integer> held = fence.inherited();
+        file.begin(Unit.names(
+                steps.units().stream().filter(unit -> unit.hasAnyOf(held)).toList()));
         var patience = new Patience(settings.timeout());
         for (List<Unit> left = left(); !left.isEmpty(); left = left()) {
             List<Unit> silent = silentAmong(left);
@@ -95,6 +99,7 @@ public final class WayBack {
             throw new Halt("all went back but " + Words.some(List.copyOf(passedOver.keySet())) + ", where "
                     + passedOver.values().iterator().next() + ". `tidepool remove --lost` what is gone for good");
         }
+        fence.withdrawNotice();
         file.undoAll();
         return taken;
     }

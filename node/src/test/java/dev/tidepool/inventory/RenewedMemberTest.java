@@ -33,8 +33,12 @@ class RenewedMemberTest {
         pool.network.isolate(far::contains);
         RosterView view = pool.at(near.get(0)).node().roster().view();
         var inventory = new Inventory(pool.client, new ShardMap(view, null), view::nodes, near, node -> {});
-        assertThat(pool.<ServerChange>await(done -> inventory.bar("s3", done)).status())
-                .isEqualTo(ServerChange.Status.UNKNOWN);
+        ServerChange bar = pool.await(done -> inventory.bar("s3", done));
+        assertThat(bar.status()).isEqualTo(ServerChange.Status.UNKNOWN);
+        assertThat(bar.message())
+                .as("an unsettled search would be named last")
+                .endsWith("once the nodes that did not answer (3) are back or removed");
+        assertThat(bar.remaining()).isEmpty();
     }
 
     @Test

@@ -63,7 +63,8 @@ record ShutOut(String server, boolean enforced, Set<Integer> unreached, Eviction
         }
         // Even nodes with no seat count, since they could get seats and be each other's peers.
         if (!unreached.isEmpty()) {
-            return "it could still get a copy, so " + repeat + " " + onceBack(unreached);
+            return "it could still get a copy, so " + repeat + " " + onceBack(unreached)
+                    + (report.settled() ? "" : "; also, " + report.doubt());
         }
         return report.settled() ? null : "it could still get a copy, so " + repeat + ": " + report.doubt();
     }

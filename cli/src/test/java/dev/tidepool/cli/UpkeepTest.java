@@ -135,4 +135,18 @@ class UpkeepTest {
     void aBackupIsOnline() {
         assertThat(yard.ok("backup", folder.resolve("backup"))).startsWith("saved 20 volumes");
     }
+
+    @Test
+    @Order(6)
+    void aKeyIsNotActivatedWithoutANodeThatJoinedDuringTheWait() throws IOException, InterruptedException {
+        Path operators = Files.copy(yard.file, folder.resolve("second operator"));
+        Run.of("keys", "add", "--cluster", operators).exitsWith(Exit.OK);
+        var waiting =
+                CompletableFuture.supplyAsync(() -> Run.of("keys", "activate", "--wait", 20, "--cluster", operators));
+        yard.startAtNewAddresses(9);
+        Yard.await("n9 in the roster", () -> yard.run("status --json").out().contains("\"n9\""));
+        yard.ok("down --node n9");
+        ClusterFile.read(operators).write(yard.file);
+        waiting.join().exitsWith(Exit.REFUSED);
+    }
 }

@@ -38,6 +38,8 @@ public enum Fact {
     FAULTS(72),
     /** When the process started by its own clock, in milliseconds since 1970. */
     STARTED_MS(73),
+    /** For how long the process has run. */
+    UPTIME_MS(81),
     /** How many prepares and accepts clients have sent it since it started. */
     ASKED(78),
     /** How many of those it has answered. */

@@ -21,7 +21,7 @@ public record Facts(Map<Integer, String> byTag) implements Writable {
         return text != null && text.matches("-?[0-9]{1,18}") ? Long.parseLong(text) : otherwise;
     }
 
-    Facts with(Fact fact, Object value) {
+    public Facts with(Fact fact, Object value) {
         var more = new TreeMap<>(byTag);
         more.put(fact.tag, value.toString());
         return new Facts(more);

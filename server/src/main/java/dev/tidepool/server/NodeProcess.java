@@ -256,6 +256,8 @@ public final class NodeProcess implements AutoCloseable {
                 faultLog);
         long startedMs = wallClockUs() / 1_000;
         assembled.inspection().report(Fact.STARTED_MS, () -> startedMs);
+        long startedNs = System.nanoTime();
+        assembled.inspection().report(Fact.UPTIME_MS, () -> (System.nanoTime() - startedNs) / Scheduler.MS);
         assembled.inspection().report(Fact.FAULTS, faultLog::countIfAny);
         assembled.roster().view().followNodes(peer -> socket.addresses().put(peer.id(), peer.address()));
         if (board != null) {

@@ -1,8 +1,11 @@
 package dev.tidepool.cli.command.upkeep;
 
 import dev.tidepool.cli.admin.Holders;
+import dev.tidepool.inspect.Fact;
+import dev.tidepool.inspect.Facts;
 import dev.tidepool.inspect.KeyUse;
 import dev.tidepool.inspect.TokenUse;
+import dev.tidepool.server.credential.HolderLog;
 import dev.tidepool.transport.KeyRing;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -68,6 +71,34 @@ final class KeyObstacles {
                 .map(Holders.Holder::who)
                 .sorted()
                 .forEach(who -> add("using a credential under an old key", who));
+    }
+
+    /** A start makes a node forget whom it heard. One node's loss is borne, since a client speaks to several. */
+    void checkMemory(Holders holders, Map<String, Facts> facts, long quietSeconds, long nowMs) {
+        if (holders.unheard().isEmpty()) {
+            return;
+        }
+        long neededS = Math.min(quietSeconds * SERVER_QUIETS, HolderLog.KEPT_MINUTES * 60L);
+        List<String> young = answering(facts).stream()
+                .filter(each -> uptimeMs(each.getValue(), nowMs) < neededS * 1_000)
+                .map(Map.Entry::getKey)
+                .toList();
+        if (young.size() > 1) {
+            young.forEach(
+                    node -> add("started in the last " + neededS + " s, and may have forgotten a quiet server", node));
+        }
+    }
+
+    private static long uptimeMs(Facts facts, long nowMs) {
+        return facts.number(Fact.UPTIME_MS, nowMs - facts.number(Fact.STARTED_MS, 0));
+    }
+
+    /** Takes the roster as it is after the nodes' answers. */
+    void checkRoster(boolean fresh, List<String> members) {
+        if (!fresh) {
+            add("the list of nodes may be short", "too few confirmed it");
+        }
+        members.stream().filter(node -> !nodes.contains(node)).forEach(node -> add("joined just now", node));
     }
 
     List<String> list() {

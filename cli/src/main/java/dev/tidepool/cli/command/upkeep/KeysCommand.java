@@ -1,17 +1,21 @@
 package dev.tidepool.cli.command.upkeep;
 
 import dev.tidepool.cli.admin.Holders;
+import dev.tidepool.cli.admin.Lookout;
 import dev.tidepool.cli.admin.Operator;
 import dev.tidepool.cli.command.ClusterCommand;
 import dev.tidepool.cli.console.CommandFailure;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.inspect.Facts;
 import dev.tidepool.inspect.KeyUse;
 import dev.tidepool.inspect.TokenUse;
+import dev.tidepool.inspect.Vitals;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.transport.ClusterFile;
 import dev.tidepool.transport.KeyRing;
 import java.io.IOException;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -33,6 +37,7 @@ import picocli.CommandLine.Parameters;
         })
 public final class KeysCommand extends ClusterCommand {
     private static final long POLL_MS = 500;
+    private static final long HOLDERS_POLL_MS = 10_000;
 
     @Parameters(paramLabel = "status|add|activate|retire", description = "The step.")
     private Step step = Step.STATUS;
@@ -119,8 +124,8 @@ public final class KeysCommand extends ClusterCommand {
         try (Operator operator = cluster.operator()) {
             List<NodeInfo> nodes = operator.members().nodes();
             while (true) {
-                var obstacles = new KeyObstacles(
-                        ring, nodes.stream().map(NodeInfo::name).toList());
+                var obstacles = new KeyObstacles(ring, namesOf(nodes));
+                long pauseMs = POLL_MS;
                 Map<String, KeyUse> uses = operator.askAll(nodes, KeyUse.METHOD, Operator.SURVEY_PATIENCE);
                 obstacles.checkRings(uses);
                 boolean last = System.nanoTime() - deadlineNs >= 0;
@@ -130,15 +135,43 @@ public final class KeysCommand extends ClusterCommand {
                             operator.askAll(nodes, TokenUse.METHOD, Operator.SURVEY_PATIENCE), tokenQuietSeconds);
                     // The list of holders is long, so it is fetched only for a verdict.
                     if (last || obstacles.list().isEmpty()) {
-                        obstacles.checkCredentials(Holders.seenBy(nodes, operator), quietSeconds);
+                        Holders holders = Holders.seenBy(nodes, operator);
+                        obstacles.checkCredentials(holders, quietSeconds);
+                        obstacles.checkMemory(
+                                holders, factsOf(nodes, operator), quietSeconds, System.currentTimeMillis());
+                        pauseMs = HOLDERS_POLL_MS;
                     }
+                }
+                if (obstacles.list().isEmpty()) {
+                    obstacles.checkRoster(
+                            operator.fetchFreshRoster(),
+                            namesOf(operator.members().nodes()));
                 }
                 if (last || obstacles.list().isEmpty()) {
                     return obstacles.list();
                 }
-                Thread.sleep(POLL_MS);
+                Thread.sleep(Math.max(POLL_MS, Math.min(pauseMs, (deadlineNs - System.nanoTime()) / Scheduler.MS)));
+                if (!uses.isEmpty()) {
+                    nodes = operator.members().nodes();
+                }
             }
         }
+    }
+
+    private static Map<String, Facts> factsOf(List<NodeInfo> nodes, Operator operator) {
+        Map<Integer, Vitals> answers = new Lookout(operator).vitals();
+        var facts = new LinkedHashMap<String, Facts>();
+        for (NodeInfo node : nodes) {
+            Vitals vitals = answers.get(node.id());
+            if (vitals != null) {
+                facts.put(node.name(), vitals.facts());
+            }
+        }
+        return facts;
+    }
+
+    private static List<String> namesOf(List<NodeInfo> nodes) {
+        return nodes.stream().map(NodeInfo::name).toList();
     }
 
     private static String wordFor(Step step) {

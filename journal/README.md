@@ -151,7 +151,7 @@ Each page says what was tried.
 | [stolen-credential-lives-on](bugs/stolen-credential-lives-on.md) | Expiry does not always end a stolen credential |
 | [unexplained-on-the-fleet](bugs/unexplained-on-the-fleet.md) | Three results on the fleet were never explained |
 
-### Fixed in part (46)
+### Fixed in part (47)
 
 Each page says what is left.
 
@@ -190,6 +190,7 @@ Each page says what is left.
 | [removed-old-nodes-ignore-cluster-file](bugs/removed-old-nodes-ignore-cluster-file.md) | Removed nodes of 0.5.0 granted a promote to a new credential |
 | [renewed-member-defers-attach-after-bar](bugs/renewed-member-defers-attach-after-bar.md) | After a bar that missed three nodes, attaches hung beside a renewed member |
 | [resume-skips-slack](bugs/resume-skips-slack.md) | `rollout --resume` restarted a cell's fourth member |
+| [retire-forgets-agent-after-restart](bugs/retire-forgets-agent-after-restart.md) | After nodes restarted, `keys retire` forgot a cut-off agent |
 | [retire-misses-cut-off-agent](bugs/retire-misses-cut-off-agent.md) | `keys retire` passed while a lagging agent was cut off |
 | [rollout-passes-wrong-answers](bugs/rollout-passes-wrong-answers.md) | A rollout can pass a release that answers wrongly, and two could run at once |
 | [silent-node-blocks-bar](bugs/silent-node-blocks-bar.md) | One silent node kept `bar` from succeeding |
@@ -204,7 +205,7 @@ Each page says what is left.
 | [up-starts-removed-nodes](bugs/up-starts-removed-nodes.md) | Removed nodes that started first granted promotes |
 | [watch-misses-deletion](bugs/watch-misses-deletion.md) | A watch followed the next volume of its name |
 
-### Fixed (247)
+### Fixed (250)
 
 | page | bug |
 | --- | --- |
@@ -224,6 +225,7 @@ Each page says what is left.
 | [attach-starves-writers-and-repair](bugs/attach-starves-writers-and-repair.md) | After one attach, a busy client outbid all other writers |
 | [attaches-spend-full-members-reserve](bugs/attaches-spend-full-members-reserve.md) | Attaches used up the room that full members kept for failovers |
 | [back-blocked-by-one-dead-node](bugs/back-blocked-by-one-dead-node.md) | One dead node on a live machine blocked `rollout --back` |
+| [back-leaves-unrecorded-hold](bugs/back-leaves-unrecorded-hold.md) | `rollout --back` succeeded and left nodes held |
 | [back-restarts-revived-nodes](bugs/back-restarts-revived-nodes.md) | `rollout --back` restarted running nodes with no check of slack |
 | [back-trusts-unconfirmed-hold](bugs/back-trusts-unconfirmed-hold.md) | `rollout --back` trusted a hold that was never confirmed |
 | [backup-from-stale-roster](bugs/backup-from-stale-roster.md) | A backup took its servers from one stale node |
@@ -300,6 +302,7 @@ Each page says what is left.
 | [keyed-promote-fast-clock](bugs/keyed-promote-fast-clock.md) | The retry of a granted promote was refused if its key was ahead |
 | [keyed-refusal-changes-reason](bugs/keyed-refusal-changes-reason.md) | A retry turned `barred` into `condition_failed` |
 | [keyed-write-twice](bugs/keyed-write-twice.md) | A key from a fast clock was applied again when its time came |
+| [keys-wait-misses-joined-node](bugs/keys-wait-misses-joined-node.md) | A waiting `keys` step missed a node that joined |
 | [keys-wait-undoes-seeds](bugs/keys-wait-undoes-seeds.md) | A waiting `keys` step wrote back an old cluster file |
 | [killed-start-forgets-doubt](bugs/killed-start-forgets-doubt.md) | A start that was killed at once forgot that its folder was restored |
 | [known-server-refused-after-promote](bugs/known-server-refused-after-promote.md) | The attach after a failover was refused a server that exists |
@@ -324,6 +327,7 @@ Each page says what is left.
 | [new-location-is-dead-end](bugs/new-location-is-dead-end.md) | A moving cell's new location was a dead end |
 | [new-watch-told-live-volume-deleted](bugs/new-watch-told-live-volume-deleted.md) | A new watch was told that a live volume was deleted |
 | [not-applied-try-left-a-receipt](bugs/not-applied-try-left-a-receipt.md) | A try that was called not applied had left its refusal |
+| [notice-swept-when-majority-returns](bugs/notice-swept-when-majority-returns.md) | A second rollout swept away a notice that was in force |
 | [null-argument-stops-client](bugs/null-argument-stops-client.md) | One null argument stopped the whole client |
 | [old-command-revocation-loses](bugs/old-command-revocation-loses.md) | A revocation by a command of 0.5.0 lost to an earlier one |
 | [old-copy-voids-real-folder](bugs/old-copy-voids-real-folder.md) | One start on an old copy voided the real folder |

@@ -145,9 +145,7 @@ class RolloutTest {
     @Test
     void theWayBackLeavesNothingOfARunThatWasKilledBeforeItRecordedItsStep() throws IOException, InterruptedException {
         yard.awaitOk("status");
-        Files.writeString(
-                own.resolve("record"), """
-                {"cluster":%d,"by":"MACHINE","touched":[],"passed":[],"finished":false}""".formatted(ClusterFile.read(yard.file).clusterId()));
+        rollWith("--by machine", own.resolve("absent")).exitsWith(Exit.UNHEALTHY);
         asRollout("record", fence -> fence.take(Set.of(NodeInfo.idOf("n7"))));
         roll("--back", "restart").exitsWith(Exit.OK);
         assertNoNodeIsHeld();
@@ -155,7 +153,7 @@ class RolloutTest {
         asRollout("record", StopFence::postNotice);
         roll("--back", "restart").exitsWith(Exit.OK);
         assertNoNodeIsHeld();
-        assertThat(notes()).containsExactly("back m7");
+        assertThat(notes()).containsExactlyInAnyOrder("back m1", "back m7");
     }
 
     @Test

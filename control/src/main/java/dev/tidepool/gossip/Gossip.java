@@ -109,9 +109,14 @@ public final class Gossip {
         if (!peers.seeds().isEmpty()) {
             // Every stored address may be out of date, here and elsewhere.
             int seed = anyOf(peers.seeds());
-            pullFrom(seed);
             if (whole) {
+                pullFrom(seed);
                 rpc.tell(List.of(seed), topic.news, Priority.BACKGROUND, invitation());
+            } else {
+                // A copy takes many round trips, and a wiped node cannot tell of its loss before it has one.
+                var inTurn = new ArrayList<>(peers.seeds());
+                Collections.rotate(inTurn, -inTurn.indexOf(seed));
+                pullFromQuickest(inTurn);
             }
         }
         compareLater();
@@ -285,8 +290,12 @@ public final class Gossip {
             pullNext = node;
             return;
         }
+        pullFromQuickest(List.of(node));
+    }
+
+    private void pullFromQuickest(List<Integer> nodes) {
         pulling = true;
-        pull.from(node, !whole, result -> {
+        pull.fromWhoever(nodes, !whole, (node, result) -> {
             pulling = false;
             if (result == Pull.Result.LEVEL) {
                 levelWith(node);

@@ -19,7 +19,6 @@ import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
 import dev.tidepool.rpc.RequestCount;
-import dev.tidepool.testing.KnownBug;
 import dev.tidepool.wire.Bytes;
 import java.util.ArrayList;
 import java.util.List;
@@ -89,15 +88,12 @@ class BatchingTest {
         pool.kill(doomed);
 
         pool.within(4 * SECOND, pool::whole);
+        assertThat(requests(pool, "accept") - before)
+                .as("accepts outside batches")
+                .isLessThan(cells.size());
         assertThat(cells)
                 .as("the dead member may have cast the fourth vote, so that swap comes first")
                 .allMatch(cell -> pool.newest(cell).generation() == 2);
-        KnownBug.expect(
-                "disks-die-faster-than-repair",
-                "accepts outside batches",
-                () -> assertThat(requests(pool, "accept") - before)
-                        .as("accepts outside batches")
-                        .isLessThan(cells.size()));
     }
 
     @Test

@@ -99,8 +99,7 @@ public final class Tally {
         return highest;
     }
 
-    @Nullable
-    Vote highestVoteAmongPromises(Ballot ballot) {
+    public @Nullable Vote highestVoteAmongPromises(Ballot ballot) {
         return highestVote(reply -> reply.promised().equals(ballot));
     }
 

@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** Brings a ledger level with one node's copy, a page at a time. The other side keeps no state for it. */
@@ -41,17 +42,22 @@ public final class Pull {
 
     /** Pulls from the first of the nodes to answer. A silent one delays the next only by one resend's pause. */
     public void fromAny(List<Integer> nodes, boolean newcomer, Consumer<Result> done) {
+        fromWhoever(nodes, newcomer, (node, result) -> done.accept(result));
+    }
+
+    /** As {@link #fromAny}, and tells which node answered, if one did. */
+    public void fromWhoever(List<Integer> nodes, boolean newcomer, BiConsumer<Integer, Result> done) {
         var question = new Topic.Compare(ledger.root(), newcomer);
         List<Integer> inOrder =
                 nodes.stream().sorted(Comparator.comparing(stalled::contains)).toList();
         rpc.askWhoever(inOrder, topic.compare, priority, question, COMPARE_TIMEOUT_NS, (node, summary) -> {
             if (summary == null) {
-                done.accept(Result.NO_ANSWER);
+                done.accept(node, Result.NO_ANSWER);
             } else if (summary.offered()) {
-                pullOn(node, summary.groupDigests(), 0, done);
+                pullOn(node, summary.groupDigests(), 0, result -> done.accept(node, result));
             } else {
                 ledger.merge(summary.referral());
-                done.accept(Result.DECLINED);
+                done.accept(node, Result.DECLINED);
             }
         });
     }

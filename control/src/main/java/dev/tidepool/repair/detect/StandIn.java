@@ -6,8 +6,10 @@ import dev.tidepool.health.Returns;
 import dev.tidepool.repair.schedule.RepairQueue;
 import dev.tidepool.repair.schedule.RepairTask;
 import dev.tidepool.roster.RosterView;
+import dev.tidepool.rpc.Congestion;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * others, or behind, or without its row. Each cell has a clock of its own, which no news of other cells or nodes sets back.
  */
 public final class StandIn {
-    /** For each driver ahead. Among late nodes it is longer, since a second driver would only add to their load. */
+    /** For each driver ahead. Among late nodes it is longer, unless the cell is pressing. */
     private static final long TURN_NS = 2 * Scheduler.SECOND;
 
     private static final long CHECK_NS = Scheduler.SECOND / 2;
@@ -47,6 +49,9 @@ public final class StandIn {
         /** Null while no swap is possible. The clock then stands still. */
         @Nullable
         RepairTask need;
+
+        /** The members that are left, if the cell has no slack. */
+        List<Integer> needed = List.of();
 
         int turn;
         long waitedNs;
@@ -85,7 +90,8 @@ public final class StandIn {
             overflowed |= turn > 0;
             return turn == 0;
         }
-        boolean due = wait.waitedNs >= turn * turnNs();
+        wait.needed = need.endangered() ? needs.answering() : List.of();
+        boolean due = wait.waitedNs >= turn * turnNs(isPressing(wait), health.patienceNs());
         wait.turn = turn;
         wait.need = due ? null : need;
         if (!due && !checkDue) {
@@ -111,7 +117,7 @@ public final class StandIn {
 
     private void check() {
         checkDue = false;
-        long turnNs = turnNs();
+        long patienceNs = health.patienceNs();
         long passedNs = roster.repairStopped()
                 ? 0
                 : health.returns() == Returns.NONE ? CHECK_NS : CHECK_NS / SLOWER_AMID_RETURNS;
@@ -124,10 +130,13 @@ public final class StandIn {
             if (need == null) {
                 return;
             }
-            if (!busy.contains(need)) {
+            boolean pressing = isPressing(wait);
+            if (pressing) {
+                wait.waitedNs += passedNs;
+            } else if (!busy.contains(need)) {
                 wait.waitedNs += inQueues && !need.endangered() ? passedNs / SLOWER_AMID_PROGRESS : passedNs;
             }
-            if (wait.waitedNs >= wait.turn * turnNs) {
+            if (wait.waitedNs >= wait.turn * turnNs(pressing, patienceNs)) {
                 wait.need = null;
                 queue.add(need, cell);
             } else {
@@ -140,7 +149,13 @@ public final class StandIn {
         }
     }
 
-    private long turnNs() {
-        return Math.max(TURN_NS, health.patienceNs());
+    /** A second driver cannot help a cell that waits for a swamped member, and would add to its load. */
+    private boolean isPressing(Wait wait) {
+        return !wait.needed.isEmpty()
+                && wait.needed.stream().allMatch(node -> health.reportedWaitNs(node) < Congestion.SWAMPED_NS);
+    }
+
+    private static long turnNs(boolean pressing, long patienceNs) {
+        return pressing ? TURN_NS : Math.max(TURN_NS, patienceNs);
     }
 }

@@ -120,8 +120,7 @@ final class Reconfiguration {
         begin(new Phase(ballot, null, carried != null, new Step.AskPromise(prepare)));
     }
 
-    private void accept(Ballot ballot, Membership next) {
-        var value = new Batch(List.of(new Command(Command.ANONYMOUS, 0, new Action.Reseat(next))));
+    private void accept(Ballot ballot, Batch value) {
         var accept = new Accept(state.cell(), state.slot() + 1, new Vote(ballot, value), null);
         begin(new Phase(ballot, value, false, new Step.AskVote(accept)));
     }
@@ -151,15 +150,22 @@ final class Reconfiguration {
         Ballot ballot = counted.ballot;
         if (counted.value != null) {
             if (state.slot() == counted.slot && tally.votedIn(ballot)) {
-                decide(counted.value);
+                if (decide(counted.value)) {
+                    tryAgain(Ballot.NONE);
+                }
                 return;
             }
-        } else if (tally.promised(ballot) && promisersKnowNoVote(tally, ballot)) {
+        } else if (tally.promised(ballot)
+                && !isOfAClient(tally.highestVoteAmongPromises(ballot))
+                && tally.chosen() == null) {
+            Vote earlier = tally.highestVoteAmongPromises(ballot);
             counted.stopTimer();
             if (!custody.isUnbroken()) {
                 end(null);
+            } else if (earlier != null) {
+                accept(ballot, earlier.value());
             } else if (next != null) {
-                accept(ballot, next);
+                accept(ballot, new Batch(List.of(new Command(Command.ANONYMOUS, 0, new Action.Reseat(next)))));
             }
             return;
         } else {
@@ -182,8 +188,13 @@ final class Reconfiguration {
         }
     }
 
-    private static boolean promisersKnowNoVote(Tally tally, Ballot ballot) {
-        return tally.highestVote(status -> status.promised().equals(ballot)) == null;
+    /** A fault leaves whole groups of swaps half voted. The driver takes a few at a time, so those are finished here. */
+    private static boolean isOfAClient(@Nullable Vote vote) {
+        if (vote == null) {
+            return false;
+        }
+        List<Command> commands = vote.value().commands();
+        return commands.size() != 1 || !(commands.get(0).action() instanceof Action.Reseat);
     }
 
     private boolean mayDoBetter(Phase counted, Tally tally) {
@@ -197,7 +208,7 @@ final class Reconfiguration {
         Tally tally = counted.tally();
         if (counted.replies().size() < Seat.MAJORITY || !mayDoBetter(counted, tally)) {
             end(null);
-        } else if (counted.value == null && tally.highestVote(status -> true) != null) {
+        } else if (counted.value == null && isOfAClient(tally.highestVote(status -> true))) {
             leaveToDriver(); // Another's value may have to be finished first.
         } else {
             tryAgain(tally.highestPromise());

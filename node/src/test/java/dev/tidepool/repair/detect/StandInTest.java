@@ -10,7 +10,6 @@ import dev.tidepool.repair.Pool;
 import dev.tidepool.repair.RepairSettings;
 import dev.tidepool.repair.schedule.RepairQueue;
 import dev.tidepool.repair.schedule.RepairTask;
-import dev.tidepool.testing.KnownBug;
 import dev.tidepool.topology.NodeInfo;
 import java.util.Comparator;
 import java.util.List;
@@ -37,12 +36,7 @@ class StandInTest {
         assertThat(standIn.isTurn(state.cell(), needs, next)).isFalse();
         pool.clock.runFor(2_100 * MS);
 
-        KnownBug.expect(
-                "disks-die-faster-than-repair",
-                "cells taken on",
-                () -> assertThat(queue.count(RepairTask::endangered))
-                        .as("cells taken on")
-                        .isEqualTo(2));
+        assertThat(queue.count(RepairTask::endangered)).isEqualTo(2);
     }
 
     private ClusterView viewWithout(List<Integer> dead) {

@@ -39,17 +39,12 @@ class NoSlackTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 4, 5})
+    @ValueSource(ints = {1, 2, 3, 4, 5, 7, 10})
     void soTheCellGetsASeatSoonAfterItsLosses(int seed) {
         Pool pool = withAFarMember(seed);
         assertThat(getsASeatWithin(pool, wipeTheLastThreeDrivers(pool), 2 * SECOND))
                 .as("mended")
                 .isTrue();
-    }
-
-    @Test
-    void andOnEverySeed() {
-        KnownBug.expect("disks-die-faster-than-repair", "mended", () -> soTheCellGetsASeatSoonAfterItsLosses(10));
     }
 
     @Test

@@ -9,10 +9,12 @@ import dev.tidepool.testing.SimCore;
 import dev.tidepool.testing.SimHost;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Repair on a node that gets a core only now and then. All times are simulated. */
 class StarvationTest {
-    private final Pool pool = new Pool(1, 7, 7, 1, 2_000);
+    private Pool pool = new Pool(1, 7, 7, 1, 2_000);
     private final int starved = pool.id(3);
 
     @Test
@@ -41,19 +43,31 @@ class StarvationTest {
         assertThat(busy.longerNs()).isLessThan(250 * MS);
     }
 
-    /** Its clients alone keep the node half busy. They ask 1,200 times in this minute. */
     @Test
     void aNeededNodeThatIsSwampedRecovers() {
+        ClientLoad.Waits busy = swampANeededNodeAndSeeItRecover();
+        KnownBug.expect(
+                "slow-node-stays-swamped",
+                "the clients' wait",
+                () -> assertThat(busy.longerNs()).as("the clients' wait").isLessThan(SECOND));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3, 4, 5, 6, 7, 8})
+    void andOnOtherSeeds(int seed) {
+        pool = new Pool(seed, 7, 7, 1, 2_000);
+        swampANeededNodeAndSeeItRecover();
+    }
+
+    /** Its clients alone keep the node half busy. They ask 1,200 times in this minute. */
+    private ClientLoad.Waits swampANeededNodeAndSeeItRecover() {
         ClientLoad clients = rebootBesideANeededNodeThatTakes(5 * MS);
         pool.clock.runFor(60 * SECOND);
         ClientLoad.Waits busy = clients.take();
         assertThat(pool.census().swapped()).isGreaterThan(1_000);
         assertThat(busy.unanswered()).isZero();
         assertThat(busy.longerNs()).isLessThan(3 * SECOND);
-        KnownBug.expect(
-                "slow-node-stays-swamped",
-                "the clients' wait",
-                () -> assertThat(busy.longerNs()).as("the clients' wait").isLessThan(SECOND));
+        return busy;
     }
 
     @Test

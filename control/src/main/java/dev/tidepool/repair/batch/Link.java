@@ -196,7 +196,7 @@ final class Link {
     }
 
     private void remember(StepCall call) {
-        if (call.step instanceof Step.InstallState install) {
+        if (call.step() instanceof Step.InstallState install) {
             hints.add(install.state().cell(), scheduler.nowNs());
         }
     }
@@ -244,7 +244,7 @@ final class Link {
         Flight(List<Entry> entries) {
             this.entries = entries;
             var steps = new ArrayList<Step>(entries.size());
-            entries.forEach(entry -> steps.add(entry.call.step));
+            entries.forEach(entry -> steps.add(entry.call.step()));
             exchange = links.rpc.open(StepBatch.METHOD, Priority.BACKGROUND, this);
             var batch = new StepBatch(steps);
             exchange.send(List.of(node), batch);

@@ -134,6 +134,10 @@ public final class Links {
         return node != replicas.node() && isUp(node) && !rpc.congestion().isSwamped(node);
     }
 
+    public boolean hasSwampedMember(CellState state) {
+        return state.membership().nodes().stream().anyMatch(rpc.congestion()::isSwamped);
+    }
+
     /** Any node that may pass a request on to the partner. */
     public @Nullable Integer thirdNodeFor(int partner) {
         List<Integer> others = roster.nodeIds().stream()

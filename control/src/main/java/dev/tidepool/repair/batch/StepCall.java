@@ -1,10 +1,11 @@
 package dev.tidepool.repair.batch;
 
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One step, put to any number of nodes. */
 public final class StepCall {
-    final Step step;
+    private final Supplier<Step> step;
     final int bytes;
     final boolean urgent;
     private final Listener listener;
@@ -18,15 +19,24 @@ public final class StepCall {
 
     /** An urgent step, which is for a cell with no slack, passes the others that wait for a node. */
     public StepCall(Step step, boolean urgent, Listener listener) {
+        this(() -> step, urgent, listener);
+    }
+
+    /** For a step that is made anew for each batch, since it may have waited for seconds. */
+    public StepCall(Supplier<Step> step, boolean urgent, Listener listener) {
         this.urgent = urgent;
         this.step = step;
         this.listener = listener;
-        bytes = step.encode().length;
+        bytes = step.get().encode().length;
     }
 
     /** The listener hears no more, and nodes that were too slow to be sent the step are spared it. */
     public void cancel() {
         wanted = false;
+    }
+
+    Step step() {
+        return step.get();
     }
 
     boolean isWanted() {

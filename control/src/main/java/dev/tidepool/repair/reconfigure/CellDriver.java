@@ -82,6 +82,12 @@ public final class CellDriver {
         return replicas.quarantine().callOrNull(before.cell(), () -> value.applyTo(before));
     }
 
+    /** This node's own state of the cell if that is later, or else the given one. */
+    CellState newestHeld(CellState known) {
+        CellState own = replicas.state(known.cell());
+        return own != null && own.canFollow(known) ? own : known;
+    }
+
     void learn(@Nullable CellState decided) {
         if (decided != null) {
             replicas.catchUp(decided.cell(), decided);

@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -116,13 +117,19 @@ final class Reconfiguration {
         Ballot ballot = Ballot.draw(rival.round() + 1, false, rpc.random());
         custody.ballotDrawn();
         CellState carried = ballots++ == 0 ? null : state;
-        var prepare = new Prepare(state.cell(), state.slot(), ballot, Action.ANY_EPOCH, null, carried);
-        begin(new Phase(ballot, null, carried != null, new Step.AskPromise(prepare)));
+        Supplier<Step> ask = () ->
+                new Step.AskPromise(new Prepare(state.cell(), known().slot(), ballot, Action.ANY_EPOCH, null, carried));
+        begin(new Phase(ballot, null, carried != null, ask));
+    }
+
+    /** A shard is written while its steps wait. Every member would send this node a large state that it holds itself. */
+    private CellState known() {
+        return state.isSystem() ? driver.newestHeld(state) : state;
     }
 
     private void accept(Ballot ballot, Batch value) {
         var accept = new Accept(state.cell(), state.slot() + 1, new Vote(ballot, value), null);
-        begin(new Phase(ballot, value, false, new Step.AskVote(accept)));
+        begin(new Phase(ballot, value, false, () -> new Step.AskVote(accept)));
     }
 
     private void begin(Phase next) {
@@ -286,7 +293,7 @@ final class Reconfiguration {
         int awaited;
         Scheduler.@Nullable Timer timer;
 
-        Phase(Ballot ballot, @Nullable Batch value, boolean carries, Step step) {
+        Phase(Ballot ballot, @Nullable Batch value, boolean carries, Supplier<Step> step) {
             this.ballot = ballot;
             this.value = value;
             this.carries = carries;
@@ -339,6 +346,9 @@ final class Reconfiguration {
             awaited--;
             AcceptorState status = answer == null ? null : answer.status();
             CellState news = status == null ? null : status.state();
+            if (news == null && status != null && status.slot() > state.slot() && known().slot() >= status.slot()) {
+                news = known();
+            }
             if (news != null && news.canFollow(state) && !learn(news)) {
                 return;
             }

@@ -126,6 +126,10 @@ public final class Scrub {
     }
 
     public boolean visit(CellState known, Runnable done) {
+        if (links.hasSwampedMember(known) && awaitsMending(known)) {
+            queue.retry(RepairTask.SCRUB, known.cell()); // Its swap needs that member's time more.
+            return false;
+        }
         if (known.isSystem()) {
             level(known, done);
             return true;
@@ -138,12 +142,22 @@ public final class Scrub {
                 done.run();
                 return;
             }
-            if (listed != null && listed.generation() < known.generation()) {
+            if (listed != null && listed.generation() < known.generation() && !mayLag(listed, known)) {
                 locations.publish(known, published -> {});
             }
             level(known, done);
         });
         return true;
+    }
+
+    private boolean awaitsMending(CellState state) {
+        RepairTask need = new RepairNeed(state, cluster.now()).task();
+        return need != null && need.urgent();
+    }
+
+    /** The entry names the right nodes, and a swamped member that falls behind in a shard is sent all of it. */
+    private boolean mayLag(Location listed, CellState state) {
+        return listed.nodes().equals(state.membership().nodes()) && links.hasSwampedMember(state);
     }
 
     private void level(CellState known, Runnable done) {

@@ -20,8 +20,8 @@ No cell was lost, but one went 18 s with three lost disks. So it cannot be said 
 | A contended swap with no slack queued behind those of other cells in `RoundGate`, and could be turned away for one | Real: swaps with no slack stayed open for up to 24 s, and one cell failed nine in 11 s. That fits the gate, which was not itself logged | Such swaps have their own gate. They still wait for each other |
 | The swap needs all four members that are left | Real: cuts and a pause took one away for most of those 18 s | No quorum, so no chance |
 | Only a member drives, and it must reach the other three | Simulated: two cut links stop the repair, though other nodes reach all four | Fixed from protocol level 4: `StepRelay` takes the steps through a third node |
-| The next driver waits longer among late nodes, and while a zone returns | Real: 8 s for each place in line, in place of 2 | Open |
-| The members hear late that nodes were wiped | Simulated, three at once beside a far node: 9 s on one seed of three. A wiped node announces itself only once it has the roster, which takes a round trip for each group, and it had drawn the far seed | Open |
+| The next driver waits longer among late nodes, and while a zone returns | Real: 8 s for each place in line, in place of 2 | Fixed by C below, unless a zone returns or a member is swamped |
+| The members hear late that nodes were wiped | Simulated, three at once beside a far node: 9 s on one seed of three. A wiped node announces itself only once it has the roster, which takes a round trip for each group, and it had drawn the far seed | Fixed by B below |
 
 **Not shown.** That other drivers' batches for cells with slack crowd such a cell out at a member. They do add to the late answers and the swamping above.
 
@@ -52,7 +52,7 @@ The nodes' loops took half of the CPU, and compilers and syncs about a sixth eac
 | --- | --- |
 | A cell with four wiped members passed for one with no slack, in case they had only rebooted. Its members retried it every 300 ms, ahead of all that could be saved | Fixed: it counts as in doubt. Simulated, 3,000 lost cells cost 1,056 requests in 10 s, and cost 28,416 |
 | A cell that lacked two members was slowed up to 100 times, and waited for wiped members, which run cold code | Fixed: its driver's load does not slow it, and it replaces a wiped member that is slow. Simulated: 1.5 s, in place of 23.5 |
-| A cut leaves groups of swaps half voted. Each then goes to the single-cell driver, whose gate turns most away. Several traced cells failed so, 2 s at a time, until they were lost | Open |
+| A cut leaves groups of swaps half voted. Each then goes to the single-cell driver, whose gate turns most away. Several traced cells failed so, 2 s at a time, until they were lost | Fixed by A below |
 
 These pairs had the same faults for 300 s and 12,000 volumes. The two patched builds ran at once, on three cores each. Cells with four lost disks were counted from the log of swaps, which misses a killed driver's last 0.1 s.
 
@@ -64,7 +64,7 @@ These pairs had the same faults for 300 s and 12,000 volumes. The two patched bu
 
 Only the pair with A and B ran to its end. `verify` passed both, and 2,841 and 1,122 cells ended with no quorum. Single runs prove little here: with 20,000 volumes the old build lost 304 cells once, and 1,661 the next time. No run of 30 minutes was repeated.
 
-**Tried, and not kept.**
+**Further changes.** A to C are kept, and D to G are not.
 
 | change | result |
 | --- | --- |
@@ -76,15 +76,15 @@ Only the pair with A and B ran to its end. `verify` passed both, and 2,841 and 1
 | F. Once a cell has no slack, all mending goes unpaced, in groups of 256 | Three simulated deaths on busy cores were mended in 32.5 s, not 35, but 1,651 requests went unanswered, not 299 |
 | G. A swamped node leaves the swap of a shard to others | No gain over eight seeds of `StarvationTest` |
 
-**Next to try.** A to C are left out because `StarvationTest.aNeededNodeThatIsSwampedRecovers` fails with them: clients' p99 is 3.2 s, and its limit 3. Over eight seeds that p99 is 1.5 to 3.4 s with them and 1.5 to 4.1 s with none of these changes.
-So [that bug](slow-node-stays-swamped.md) is in their way. With A but not C, `ZoneRebootTest` also counts 7,204 swaps, against a limit of 7,200.
+A to C were first left out, because `StarvationTest.aNeededNodeThatIsSwampedRecovers` gave a p99 of 3.2 s with them, against a limit of 3. They came in with the third fix of [that bug](slow-node-stays-swamped.md).
+The real pairs were not repeated with that build. `ZoneRebootTest` stays near its limit of 7,200 swaps: 7,111, and 5,751 and 6,256 on two other seeds.
 
 **Cost.** A far or slow node gets its batches back to back while cells with no slack need it. A swamped member may get two contended swaps from a node at once, in place of one.
 While two deaths are mended in a storm on busy cores, clients' simulated p99 is 81 to 101 ms, and was about 66. A cell that replaces a slow wiped member moves again later.
 
 **Tests.** `NoSlackTest.aFarMemberGetsNoRestBetweenTheSteps` and `aContendedSwapPassesThoseOfCellsWithSlack`. The first counts from when the driver knows of the losses: counted from the wipes, two of its seeds took 6 and 10 s even with the fix.
-The later fixes have `itIsMendedThoughNoMemberReachesAllTheOthers`, `BatchingTest.cellsThatAreLostDoNotKeepTheirNodesBusy`, `NeglectTest.cellsAtRiskDoNotWaitForWipedMembersThatAreSlow` and `PacerTest`.
-These are expected failures: `CrowdingTest.noCellIsLostToDeathsFourSecondsApartOnBusyCores`, `BatchingTest.halfVotedSwapsAreFinishedInBatches`, `StandInTest` and `NoSlackTest.contendedSwapsTakeTurnsBesideASwampedMemberAndNoneIsTurnedAway`.
+The later fixes have `itIsMendedThoughNoMemberReachesAllTheOthers`, `BatchingTest.cellsThatAreLostDoNotKeepTheirNodesBusy`, `NeglectTest.cellsAtRiskDoNotWaitForWipedMembersThatAreSlow`, `PacerTest`, `BatchingTest.halfVotedSwapsAreFinishedInBatches` and `StandInTest`.
+These are expected failures: `CrowdingTest.noCellIsLostToDeathsFourSecondsApartOnBusyCores` and `NoSlackTest.contendedSwapsTakeTurnsBesideASwampedMemberAndNoneIsTurnedAway`.
 
-The third model found that the first test's seed 3 passes without the fix, and that seed 10 takes 19.6 s with it. So `soTheCellGetsASeatSoonAfterItsLosses` counts from the wipes, on three seeds that took 7 to 11 s before, and `andOnEverySeed` is an expected failure.
+The third model found that the first test's seed 3 passes without the fix, and that seed 10 takes 19.6 s with it. So `soTheCellGetsASeatSoonAfterItsLosses` counts from the wipes, on seven seeds. Three of them took 7 to 11 s before, and seed 10 needs B.
 No test would notice if `Reconfiguration` stopped telling the gate that a swap is urgent.

@@ -29,8 +29,25 @@ These are simulated runs on 4 to 8 seeds, for the minute after the reboot. Clien
 On 8 seeds every request is now answered, and clients' p99 is 0.7 to 2.1 s, where it was 3 to 10. Smaller batches of steps for a swamped node made no difference, and were not kept.
 On real processes, with a needed node that ran 5% of the time, one run each gave a longest wait of 3.5 s before and 1.5 s after. Both answered every call, and the machine was busy.
 
-**Still open.** The test also asks for a p99 under 1 s. The longest waits come when the slow node lags in a shard and drives its swap, so that four members each send it the shard's state. The simulated core has no lanes, and takes 250 ms for one such message.
+**The third fix.** After other changes the p99 was 1.3 to 5.3 s. A model logged each message that the slow node heard. The long queues that it traced began with four or five copies of a shard's state, at 250 ms each.
+
+- The scrub published each renewal, so every shard was written once a second, and the slow node was always behind in them. Beside a swamped member it now publishes only a change of nodes.
+- A shard's swap named the slot that its driver knew when it began, though the step might wait for seconds. It now names the one that the driver holds when the step is sent.
+- The scrub's reads competed with the swaps. A cell with a swamped member is now mended first.
+
+| build, simulated | seeds | p99 | over 3 s |
+| --- | --- | --- | --- |
+| As it was | 12 | 1.3 to 5.3 s | 3 |
+| Repair's look-ups hedge later (not kept) | 12 | 1.1 to 4.1 s | 2 |
+| A swamped member is asked again before it is sent a large state (not kept) | 12 | 1.5 to 5.3 s | 2 |
+| The first change alone | 12 | 1.0 to 2.5 s | 0 |
+| **All three** | 18 | 0.9 to 2.1 s, and 2.7 on seed 7 | 0 |
+
+This fix was not measured on real processes.
+
+**Still open.** The test also asks for a p99 under 1 s. A slow node that drives a shard whose last decision is still in its socket gets the state from four members, as on seed 7. The simulated core has no lanes.
 
 **Cost.** A swap that meets a client's vote in a cell with a swamped member may wait 2 s for its next try. A cell with no slack waits only [for others like it](disks-die-faster-than-repair.md). Clients take a node that is short of CPU for a crowded one, and hold back their other work. An accept that really is stuck is given up later in a queue. Nodes of 0.5.0 do not report their lateness.
+An entry's generation may lag for another scrub. A node's scrub pauses while 256 of its cells wait for mending beside a swamped member.
 
-**Test.** `StarvationTest.aNeededNodeThatIsSwampedRecovers`, whose last check is an expected failure.
+**Test.** `StarvationTest.aNeededNodeThatIsSwampedRecovers`, whose last check is an expected failure, and `andOnOtherSeeds`. Seeds 1, 2 and 6 fail without the third fix.

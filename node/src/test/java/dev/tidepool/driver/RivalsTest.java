@@ -107,6 +107,23 @@ class RivalsTest {
         assertThat(outcomes).last().isInstanceOf(Outcome.Answered.class);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {600, 750})
+    void soDoesAFarOneWhoseTimeoutIsUnderFourRoundTrips(int roundTripMs) {
+        OneCell.Client writer = farClient(roundTripMs);
+        writer.run(Transaction.READ);
+        OneCell.Client dead = farClient(400);
+        dead.submit(new Action.Promote("east", 1), outcome -> {});
+        cell.clock.runFor(300 * MS);
+        dead.host.kill();
+
+        var outcomes = new ArrayList<Outcome>();
+        for (int i = 0; i < 5; i++) {
+            outcomes.add(writer.run(Request.of(PUT, 2 * SECOND)));
+        }
+        assertThat(outcomes).anyMatch(Outcome.Answered.class::isInstance);
+    }
+
     @Test
     void soDoesOneThatStartsAfreshInEachTryAsRepairDoes() {
         OneCell.Client far = farClient(900);

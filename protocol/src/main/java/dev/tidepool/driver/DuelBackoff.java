@@ -65,7 +65,8 @@ final class DuelBackoff {
         this.leastRound = mode == ProtocolMode.NONE ? Ballot.FIRST_DURABLE_ROUND : 0;
     }
 
-    Ballot ordinaryBallot(long waitedNs) {
+    Ballot ordinaryBallot(long waitedNs, long passedRound) {
+        roundToBeat = Math.max(roundToBeat, passedRound);
         urgentRound = 0; // This ballot replaces the urgent promise, so later slots need not outrank that.
         return Ballot.draw(Math.max(leastRound + seniority(waitedNs), roundToBeat) + 1, false, random);
     }

@@ -156,7 +156,9 @@ final class Proposer {
     private Ballot nextBallot() {
         custody.ballotDrawn();
         if (!urgent) {
-            return duels.ordinaryBallot(backlog.ageNs());
+            Ballot ordinary = duels.ordinaryBallot(backlog.ageNs(), route.standoff.passedRound());
+            route.standoff.drewOrdinary(ordinary);
+            return ordinary;
         }
         Ballot ballot = duels.urgentBallot(
                 priority == Priority.FAILOVER, Math.max(route.phaseNs(), backlog.ageNs()), route.openUrgentRound());

@@ -16,8 +16,25 @@ final class Standoff {
 
     private boolean waiting;
 
-    /** A wait that has run out counts against one ballot only, so a writer that cannot finish starves no promote. */
+    /** Of the last rival that was waited out, or of this party's ballots since. A try may be too short to learn it again. */
+    private long passedRound;
+
+    long passedRound() {
+        return passedRound;
+    }
+
+    void drewOrdinary(Ballot own) {
+        passedRound = passedRound == 0 ? 0 : own.round();
+    }
+
     boolean hasRunOut(Ballot rival, long nowNs, long timeoutNs, long leftNs) {
+        boolean over = isOver(rival, nowNs, timeoutNs, leftNs);
+        passedRound = over ? Math.max(passedRound, rival.round()) : passedRound;
+        return over;
+    }
+
+    /** A wait that has run out counts against one ballot only, so a writer that cannot finish starves no promote. */
+    private boolean isOver(Ballot rival, long nowNs, long timeoutNs, long leftNs) {
         if (rival.outranks(highest)) {
             highest = rival;
             highestSinceNs = nowNs;
@@ -28,8 +45,7 @@ final class Standoff {
             return stoodNs >= DuelBackoff.turnNs(timeoutNs);
         }
         // One that had lately decided nothing here is no busy writer, and may come with a new route in each try, as
-        // repair
-        // does. It must get past a dead rival within this one.
+        // repair does. It must get past a dead rival within this one.
         boolean wasBusy = waitingSinceNs < busyUntilNs;
         long mostNs = Math.min(DuelBackoff.MAX_GIVE_WAY_NS, wasBusy ? Long.MAX_VALUE : leftNs / 2);
         waiting = stoodNs < DuelBackoff.giveWayNs(rival) && nowNs - waitingSinceNs < mostNs;
@@ -43,5 +59,6 @@ final class Standoff {
     void slotClosed() {
         highest = Ballot.NONE;
         waiting = false;
+        passedRound = 0;
     }
 }

@@ -446,6 +446,20 @@ class MissedBarTest {
     }
 
     @Test
+    void aRevocationThatACloneLeavesInDoubtStillLeavesItsNotices() {
+        pool.change(new RosterChange().stopRepair(true));
+        pool.network.isolate(away::contains);
+        pool.replaceWithClone(outsiders(1).get(0));
+        pool.clock.runFor(20 * SECOND);
+        long slot = pool.newest(cell).slot();
+        String doubt = pool.await(done ->
+                inventory.leaveNotices(roster.nodes(), Set.copyOf(away), why -> done.accept(String.valueOf(why))));
+        assertThat(doubt).isEqualTo("too many nodes did not answer");
+        pool.clock.runFor(SECOND);
+        assertThat(pool.newest(cell).slot()).isGreaterThan(slot);
+    }
+
+    @Test
     void besideACloneTwoNodesMayStillBeSilent() {
         pool.change(new RosterChange().stopRepair(true));
         pool.network.isolate(away.subList(0, 2)::contains);

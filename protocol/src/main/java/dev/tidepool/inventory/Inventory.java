@@ -228,8 +228,9 @@ public final class Inventory {
      */
     public void leaveNotices(List<NodeInfo> asked, Set<Integer> missed, Consumer<@Nullable String> done) {
         fetch(TIMEOUT_NS, fetched -> {
-            if (!fetched || !tooMany(missed).isEmpty()) {
-                done.accept("too many nodes did not answer");
+            String silence = "too many nodes did not answer";
+            if (!fetched || !unexcused(missed).isEmpty()) {
+                done.accept(silence);
                 return;
             }
             evict(
@@ -238,7 +239,8 @@ public final class Inventory {
                     true,
                     new Reach(asked, missed),
                     () -> true,
-                    report -> done.accept(report.settled() ? null : report.doubt()));
+                    report -> done.accept(
+                            !tooMany(missed).isEmpty() ? silence : report.settled() ? null : report.doubt()));
         });
     }
 

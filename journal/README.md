@@ -205,7 +205,7 @@ Each page says what is left.
 | [up-starts-removed-nodes](bugs/up-starts-removed-nodes.md) | Removed nodes that started first granted promotes |
 | [watch-misses-deletion](bugs/watch-misses-deletion.md) | A watch followed the next volume of its name |
 
-### Fixed (250)
+### Fixed (252)
 
 | page | bug |
 | --- | --- |
@@ -339,6 +339,7 @@ Each page says what is left.
 | [other-404s-stop-keyed-create](bugs/other-404s-stop-keyed-create.md) | Writes to other missing names made a keyed creation `forgotten` |
 | [outsiders-promote-never-answered](bugs/outsiders-promote-never-answered.md) | The promote of a server with no copy was never answered |
 | [overwritten-segment-unnoticed](bugs/overwritten-segment-unnoticed.md) | A segment that was overwritten in place went unnoticed |
+| [own-promise-restarts-each-try](bugs/own-promise-restarts-each-try.md) | A far writer never got past a dead promise |
 | [own-stand-in-attached](bugs/own-stand-in-attached.md) | A primary could attach its own stand-in |
 | [paused-gateway-applies-twice](bugs/paused-gateway-applies-twice.md) | A paused node applied a keyed write twice |
 | [promote-overtakes-own-write](bugs/promote-overtakes-own-write.md) | A promote overtook the write that its thread had just made |
@@ -391,6 +392,7 @@ Each page says what is left.
 | [retry-changes-answer](bugs/retry-changes-answer.md) | A keyed retry got another answer than the first |
 | [reused-name-old-pair-acknowledges](bugs/reused-name-old-pair-acknowledges.md) | A deleted volume's pair served the next volume of that name |
 | [revocation-undone-by-older-one](bugs/revocation-undone-by-older-one.md) | An earlier revocation undid a later one |
+| [revoke-unconfirmed-with-three-silent](bugs/revoke-unconfirmed-with-three-silent.md) | A revocation left no notices beside three silent nodes |
 | [revoked-promote-lands-later](bugs/revoked-promote-lands-later.md) | A promote that was sent after a confirmed revocation took effect later |
 | [revoked-token-blocks-retire](bugs/revoked-token-blocks-retire.md) | A revoked token held up `keys retire` |
 | [revoked-watch-goes-on](bugs/revoked-watch-goes-on.md) | A watch outlived the revocation of its credential or token |

@@ -79,6 +79,8 @@ public final class FolderOrigin implements AutoCloseable {
     interface Steps {
         default void beforeInstall() {}
 
+        default void afterRename() {}
+
         default void force(Path path) throws IOException {
             FileDisk.force(path);
         }
@@ -191,10 +193,10 @@ public final class FolderOrigin implements AutoCloseable {
                 position.save(0);
             }
             boolean mended = !touched.isEmpty() || anyNoteWasTouched();
-            // A stall inside an install spoils its note.
+            // A second stall inside an install leaves its note spoiled.
             int tries = 0;
             do {
-                renewNotes(next);
+                mended |= renewNotes(next);
             } while (anyNoteWasTouched() && ++tries < MOST_TRIES);
             mended |= tries > 0;
             if (has(NOTE_OF_0_4) && !isOriginalOf04()) {
@@ -218,14 +220,20 @@ public final class FolderOrigin implements AutoCloseable {
         }
     }
 
-    private void renewNotes(Path next) throws IOException {
+    /** Returns whether a note had to be mended. */
+    private boolean renewNotes(Path next) throws IOException {
         Files.deleteIfExists(next);
         noteLength = noteLength % LONGEST_NOTE + 1;
         try (var note = new RandomAccessFile(next.toFile(), "rw")) {
             note.setLength(noteLength);
         }
-        install(next, FILE_NOTE);
-        install(Files.createSymbolicLink(next, Path.of(LogStore.IDENTITY_FILE)), LINK_NOTE);
+        boolean mended = install(next, FILE_NOTE);
+        mended |= install(Files.createSymbolicLink(next, Path.of(LogStore.IDENTITY_FILE)), LINK_NOTE);
+        if (mended) {
+            // A link cannot be synced, but a journal saves its times with a later change to the folder.
+            Files.delete(Files.createFile(next));
+        }
+        return mended;
     }
 
     private void writeNoteOf04(Path next) throws IOException {
@@ -243,12 +251,23 @@ public final class FolderOrigin implements AutoCloseable {
         return (has(FILE_NOTE) && !isOriginal(FILE_NOTE)) || (has(LINK_NOTE) && !isOriginal(LINK_NOTE));
     }
 
-    private void install(Path next, String note) throws IOException {
-        FileTime stamp = FileTime.from(time(next, "unix:ctime").minus(BACKDATED));
-        Files.getFileAttributeView(next, BasicFileAttributeView.class, NOFOLLOW_LINKS)
-                .setTimes(stamp, stamp, null);
+    /** Returns whether the rename, which moves the change time, was so slow that the note had to be stamped again. */
+    private boolean install(Path next, String note) throws IOException {
+        stamp(next);
         steps.beforeInstall();
         Files.move(next, folder.resolve(note), StandardCopyOption.ATOMIC_MOVE);
+        steps.afterRename();
+        boolean spoiled = !isOriginal(note);
+        if (spoiled) {
+            stamp(folder.resolve(note));
+        }
+        return spoiled;
+    }
+
+    private static void stamp(Path note) throws IOException {
+        FileTime stamp = FileTime.from(time(note, "unix:ctime").minus(BACKDATED));
+        Files.getFileAttributeView(note, BasicFileAttributeView.class, NOFOLLOW_LINKS)
+                .setTimes(stamp, stamp, null);
     }
 
     private boolean isOriginal(String name) throws IOException {

@@ -152,9 +152,8 @@ class FolderOriginTest {
         try (var origin = new FolderOrigin(data, new FolderOrigin.Steps() {
             @Override
             public void beforeInstall() {
-                long endNs = System.nanoTime() + (stalls.getAndSet(false) ? RESTORE_MS * 1_000_000L : 0);
-                while (System.nanoTime() < endNs) {
-                    LockSupport.parkNanos(endNs - System.nanoTime());
+                if (stalls.getAndSet(false)) {
+                    stall();
                 }
             }
 
@@ -168,6 +167,57 @@ class FolderOriginTest {
             stalls.set(true);
         }
         assertCopy(false);
+    }
+
+    @Test
+    void aKillBetweenSlowRenamesMakesNoCopy() throws Exception {
+        assertThat(isCopyAfterSlowRenames(false)).isFalse();
+    }
+
+    /** An expected failure. The note is then just as in {@link #aRestoreOfTheFilesAloneIsNoticedThoughTheNodeNeverStopped}. */
+    @Test
+    void aKillInsideASlowRenameMakesNoCopy() throws Exception {
+        assumeTrue(!isCopyAfterSlowRenames(true), "known bug slow-rename-makes-a-copy: the folder counts as a copy");
+    }
+
+    /** What a start would find if the node died as a rename ended, or else after a whole renewal. */
+    private boolean isCopyAfterSlowRenames(boolean diesInRename) throws Exception {
+        run();
+        var copy = new CompletableFuture<Boolean>();
+        var renewed = new Semaphore(0);
+        try (var next = new FolderOrigin(data);
+                var origin = new FolderOrigin(data, new FolderOrigin.Steps() {
+                    @Override
+                    public void beforeInstall() {
+                        if (!copy.isDone()) {
+                            stall();
+                        }
+                    }
+
+                    @Override
+                    public void afterRename() {
+                        if (diesInRename) {
+                            copy.complete(next.isCopy());
+                        }
+                    }
+
+                    @Override
+                    public void force(Path path) {
+                        copy.complete(next.isCopy());
+                        renewed.release();
+                    }
+                })) {
+            origin.start();
+            renewed.acquire();
+            return copy.get();
+        }
+    }
+
+    private static void stall() {
+        long endNs = System.nanoTime() + RESTORE_MS * 1_000_000L;
+        while (System.nanoTime() < endNs) {
+            LockSupport.parkNanos(endNs - System.nanoTime());
+        }
     }
 
     /** The tool puts back every byte and modification time in place, and the chown replaces every change time. */

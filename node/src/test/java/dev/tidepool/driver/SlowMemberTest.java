@@ -13,6 +13,7 @@ import dev.tidepool.creation.NewVolume;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.volumes.Volumes;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -39,6 +40,35 @@ class SlowMemberTest {
         for (int volume = 1; volume < 10; volume++) {
             assertThat(afterABlipNs("v" + volume, Transaction.READ)).isLessThan(2 * SECOND);
         }
+    }
+
+    @Test
+    void lookUpsThatMeetItDoNotHoldBackReads() {
+        answer("v0", Transaction.READ);
+        var readsNs = new LongSummaryStatistics();
+        var lookUpsNs = new LongSummaryStatistics();
+        for (int tick = 0; tick < 5_000; tick++) {
+            if (tick % 1_000 == 0) {
+                pool.at(slow).host().pause();
+            } else if (tick % 1_000 == 980) {
+                pool.at(slow).host().resume();
+            }
+            timeRead("v0", readsNs);
+            timeRead("missing" + tick, lookUpsNs);
+            pool.clock.runFor(5 * MS);
+        }
+        pool.clock.runFor(20 * SECOND);
+        assertThat(readsNs.getCount() + lookUpsNs.getCount()).isEqualTo(10_000);
+        assertThat(readsNs.getMax()).isLessThan(100 * MS);
+        assertThat(lookUpsNs.getMax()).isLessThan(SECOND);
+    }
+
+    private void timeRead(String volume, LongSummaryStatistics timesNs) {
+        long startNs = pool.clock.nowNs();
+        volumes.submit(
+                volume,
+                Request.of(Transaction.READ, 10 * SECOND),
+                outcome -> timesNs.accept(pool.clock.nowNs() - startNs));
     }
 
     /** It grants a seat in time, but not the install that follows. */

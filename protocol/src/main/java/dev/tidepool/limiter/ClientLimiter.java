@@ -35,7 +35,7 @@ public final class ClientLimiter {
 
     /** Work that sends requests, as the limiter sees it. */
     public interface Round {
-        /** The members of its cell. A look-up has none, and is taken to meet the queue of the node heard last. */
+        /** The members of its cell. A look-up has none, and can avoid any queue that is not widespread. */
         List<Integer> members();
 
         /** Whether work for these members waits for the same replies as this round, and could not end before it. */
@@ -91,7 +91,9 @@ public final class ClientLimiter {
     }
 
     private boolean isCrowded(Place place) {
-        return place.members.isEmpty() ? congestion.latestNs() > 0 : congestion.isCrowded(place.members, Seat.MAJORITY);
+        return place.members.isEmpty()
+                ? congestion.widespreadNs() > 0
+                : congestion.isCrowded(place.members, Seat.MAJORITY);
     }
 
     private boolean mayGo(Place place, boolean first, long nowNs) {
@@ -151,7 +153,7 @@ public final class ClientLimiter {
     }
 
     private long delayNs(Place place) {
-        return place.members.isEmpty() ? congestion.latestNs() : congestion.delayNs(place.members, Seat.MAJORITY);
+        return place.members.isEmpty() ? congestion.widespreadNs() : congestion.delayNs(place.members, Seat.MAJORITY);
     }
 
     private void admit(Place place, long nowNs) {

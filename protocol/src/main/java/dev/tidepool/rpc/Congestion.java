@@ -87,6 +87,11 @@ public final class Congestion {
         return delayNs(lastNode, Priority.CLIENT);
     }
 
+    /** How long a client's request is likely to queue, if any node can answer it. */
+    public long widespreadNs() {
+        return isWidespread() ? latestNs() : 0;
+    }
+
     /** Whether any node has lately reported a queue of clients' requests. */
     public boolean hasHeardOfAQueue() {
         return anyQueueUntilNs - scheduler.nowNs() > 0;

@@ -151,7 +151,7 @@ Each page says what was tried.
 | [stolen-credential-lives-on](bugs/stolen-credential-lives-on.md) | Expiry does not always end a stolen credential |
 | [unexplained-on-the-fleet](bugs/unexplained-on-the-fleet.md) | Three results on the fleet were never explained |
 
-### Fixed in part (47)
+### Fixed in part (48)
 
 Each page says what is left.
 
@@ -197,6 +197,7 @@ Each page says what is left.
 | [slightly-fast-key-fails-others-writes](bugs/slightly-fast-key-fails-others-writes.md) | A key that was a little ahead stopped the name's next volume |
 | [slow-machine-stalls-renewal](bugs/slow-machine-stalls-renewal.md) | A zone's renewal did not end beside one slow machine |
 | [slow-node-stays-swamped](bugs/slow-node-stays-swamped.md) | A slow node that quorums need stayed swamped |
+| [slow-rename-makes-a-copy](bugs/slow-rename-makes-a-copy.md) | A slow rename before a kill makes a true folder count as a copy |
 | [small-faults](bugs/small-faults.md) | Six small mismatches between the API and its manual |
 | [suspect-node-takes-seats-unrenewed](bugs/suspect-node-takes-seats-unrenewed.md) | Repair moved good seats to a suspect node, and nothing renewed them |
 | [timed-out-bar-runs-on-after-unbar](bugs/timed-out-bar-runs-on-after-unbar.md) | A bar that had timed out ran on after an `unbar` |
@@ -205,7 +206,7 @@ Each page says what is left.
 | [up-starts-removed-nodes](bugs/up-starts-removed-nodes.md) | Removed nodes that started first granted promotes |
 | [watch-misses-deletion](bugs/watch-misses-deletion.md) | A watch followed the next volume of its name |
 
-### Fixed (252)
+### Fixed (253)
 
 | page | bug |
 | --- | --- |
@@ -424,6 +425,7 @@ Each page says what is left.
 | [stale-shard-rows](bugs/stale-shard-rows.md) | A node that missed a shard's whole move kept its seat for good |
 | [stale-shortage-refuses-growth](bugs/stale-shortage-refuses-growth.md) | Callers said `full` for up to 10 s after the members had room |
 | [stalled-note-makes-copy](bugs/stalled-note-makes-copy.md) | A stall while a note was made left a false sign of a copy |
+| [stalling-node-overloads-client](bugs/stalling-node-overloads-client.md) | One stalling node made a client hold back and refuse its ordinary work |
 | [stand-in-counted-as-other-copy](bugs/stand-in-counted-as-other-copy.md) | After an interrupted `unbar`, a sole copy was counted as handed to its other copy |
 | [standing-vouch-shared-machines](bugs/standing-vouch-shared-machines.md) | The standing vouch did not apply to four members on two machines |
 | [stranger-spoils-keys](bugs/stranger-spoils-keys.md) | Any server's token could stop another volume's keyed writes |

@@ -131,12 +131,13 @@ Each page has the argument, and says whether a second model tried to refute it.
 | [two-old-disks](bugs/two-old-disks.md) | Two old disks in one cell give an epoch two primaries |
 | [vouch-for-old-disk](bugs/vouch-for-old-disk.md) | A vouch for an old disk gives an epoch two primaries |
 
-### Open, after a fix failed (5)
+### Open, after a fix failed (6)
 
 Each page says what was tried.
 
 | page | bug |
 | --- | --- |
+| [drain-crawls-with-loss-on-busy-nodes](bugs/drain-crawls-with-loss-on-busy-nodes.md) | A drain crawls when packets are lost on busy nodes |
 | [old-agent-cannot-attach-after-fast-clocks](bugs/old-agent-cannot-attach-after-fast-clocks.md) | An agent of 0.5.0 cannot re-mirror a volume that took keys from the future |
 | [resume-waits-on-its-own-hold](bugs/resume-waits-on-its-own-hold.md) | `rollout --resume` waits for slack that its own hold keeps repair from making |
 | [rogue-holder-grants-twice](bugs/rogue-holder-grants-twice.md) | A server that breaks the protocol can have its own volume's epoch granted twice |

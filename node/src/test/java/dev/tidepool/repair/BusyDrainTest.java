@@ -1,0 +1,55 @@
+package dev.tidepool.repair;
+
+import static dev.tidepool.env.Scheduler.MS;
+import static dev.tidepool.env.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidepool.cell.Action;
+import dev.tidepool.driver.Driver;
+import dev.tidepool.driver.Request;
+import dev.tidepool.roster.NodeRole;
+import dev.tidepool.roster.RosterChange;
+import dev.tidepool.testing.KnownBug;
+import org.junit.jupiter.api.Test;
+
+/** A drain in a storm that never ends, on nodes whose timers run late. All times are simulated. */
+class BusyDrainTest {
+    private static final int NODES = 9;
+
+    private final Pool pool = new Pool(1, NODES, NODES, 1, 1_000);
+    private final Driver client = new Driver(pool.client, (lost, priority) -> {});
+
+    @Test
+    void itEndsThoughPacketsAreLost() {
+        keepLate();
+        keepWaving();
+        pool.network.loss(0.15);
+        pool.clock.runFor(5 * SECOND);
+        Repair drained = pool.at(pool.id(5)).node().repair();
+
+        pool.change(new RosterChange().setRole("n5", NodeRole.DRAINING));
+        pool.clock.runFor(150 * SECOND);
+
+        assertThat(drained.pace().inStorm()).isTrue();
+        assertThat(pool.census().swapped()).isPositive();
+        KnownBug.expect(
+                "drain-crawls-with-loss-on-busy-nodes",
+                "seats left",
+                () -> assertThat(drained.census().seats()).as("seats left").isZero());
+    }
+
+    private void keepLate() {
+        for (int i = 0; i < 8; i++) {
+            pool.running.values().forEach(each -> each.node().health().load().sample(2 * MS));
+        }
+        pool.clock.after(10 * MS, this::keepLate);
+    }
+
+    private void keepWaving() {
+        for (int volume = 0; volume < 200; volume++) {
+            var promote = new Action.Promote("s" + (volume + 1) % NODES, 1);
+            client.submit(pool.routes.get(volume), Request.of(promote, SECOND), outcome -> {});
+        }
+        pool.clock.after(SECOND, this::keepWaving);
+    }
+}

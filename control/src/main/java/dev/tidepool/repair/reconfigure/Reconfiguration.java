@@ -155,6 +155,7 @@ final class Reconfiguration {
     private void count(Phase counted, @Nullable Membership next) {
         Tally tally = counted.tally();
         Ballot ballot = counted.ballot;
+        Vote earlier = tally.highestVoteAmongPromises(ballot);
         if (counted.value != null) {
             if (state.slot() == counted.slot && tally.votedIn(ballot)) {
                 if (decide(counted.value)) {
@@ -162,10 +163,7 @@ final class Reconfiguration {
                 }
                 return;
             }
-        } else if (tally.promised(ballot)
-                && !isOfAClient(tally.highestVoteAmongPromises(ballot))
-                && tally.chosen() == null) {
-            Vote earlier = tally.highestVoteAmongPromises(ballot);
+        } else if (tally.promised(ballot) && !isOfAClient(earlier) && tally.chosen() == null) {
             counted.stopTimer();
             if (!custody.isUnbroken()) {
                 end(null);

@@ -207,7 +207,7 @@ Each page says what is left.
 | [up-starts-removed-nodes](bugs/up-starts-removed-nodes.md) | Removed nodes that started first granted promotes |
 | [watch-misses-deletion](bugs/watch-misses-deletion.md) | A watch followed the next volume of its name |
 
-### Fixed (253)
+### Fixed (257)
 
 | page | bug |
 | --- | --- |
@@ -304,6 +304,7 @@ Each page says what is left.
 | [keyed-promote-fast-clock](bugs/keyed-promote-fast-clock.md) | The retry of a granted promote was refused if its key was ahead |
 | [keyed-refusal-changes-reason](bugs/keyed-refusal-changes-reason.md) | A retry turned `barred` into `condition_failed` |
 | [keyed-write-twice](bugs/keyed-write-twice.md) | A key from a fast clock was applied again when its time came |
+| [keys-wait-ends-at-short-cut](bugs/keys-wait-ends-at-short-cut.md) | A waiting `keys` step gave up in a cut |
 | [keys-wait-misses-joined-node](bugs/keys-wait-misses-joined-node.md) | A waiting `keys` step missed a node that joined |
 | [keys-wait-undoes-seeds](bugs/keys-wait-undoes-seeds.md) | A waiting `keys` step wrote back an old cluster file |
 | [killed-start-forgets-doubt](bugs/killed-start-forgets-doubt.md) | A start that was killed at once forgot that its folder was restored |
@@ -340,6 +341,7 @@ Each page says what is left.
 | [one-slow-node-fails-creations](bugs/one-slow-node-fails-creations.md) | One node with a slow disk made creations fail |
 | [other-404s-stop-keyed-create](bugs/other-404s-stop-keyed-create.md) | Writes to other missing names made a keyed creation `forgotten` |
 | [outsiders-promote-never-answered](bugs/outsiders-promote-never-answered.md) | The promote of a server with no copy was never answered |
+| [overlapping-restores-shut-out-old-creators](bugs/overlapping-restores-shut-out-old-creators.md) | After overlapping restores, 0.5.0 could not create volumes |
 | [overwritten-segment-unnoticed](bugs/overwritten-segment-unnoticed.md) | A segment that was overwritten in place went unnoticed |
 | [own-promise-restarts-each-try](bugs/own-promise-restarts-each-try.md) | A far writer never got past a dead promise |
 | [own-stand-in-attached](bugs/own-stand-in-attached.md) | A primary could attach its own stand-in |
@@ -381,6 +383,7 @@ Each page says what is left.
 | [restore-doubles-epochs](bugs/restore-doubles-epochs.md) | Overlapping restores doubled the epoch, and a later one took it down |
 | [restore-exits-2-after-barring](bugs/restore-exits-2-after-barring.md) | `restore` exited 2 after it had changed the cluster |
 | [restore-hides-stand-in](bugs/restore-hides-stand-in.md) | `restore` gave a volume a stand-in, and did not say so |
+| [restore-ignores-plans-last-epoch](bugs/restore-ignores-plans-last-epoch.md) | `restore` passed a volume that its plan showed to reuse epochs |
 | [restore-keeps-older-unbar](bugs/restore-keeps-older-unbar.md) | `restore` and `recover` dropped a backup's bars and revocations |
 | [restore-keeps-stand-in-unsaid](bugs/restore-keeps-stand-in-unsaid.md) | `restore` brought back a stand-in and did not say so |
 | [restore-refuses-its-own-plan](bugs/restore-refuses-its-own-plan.md) | `restore` refused a plan that it had written |
@@ -429,6 +432,7 @@ Each page says what is left.
 | [stalling-node-overloads-client](bugs/stalling-node-overloads-client.md) | One stalling node made a client hold back and refuse its ordinary work |
 | [stand-in-counted-as-other-copy](bugs/stand-in-counted-as-other-copy.md) | After an interrupted `unbar`, a sole copy was counted as handed to its other copy |
 | [standing-vouch-shared-machines](bugs/standing-vouch-shared-machines.md) | The standing vouch did not apply to four members on two machines |
+| [stopped-back-reopens-record](bugs/stopped-back-reopens-record.md) | A `rollout --back` that took no step reopened a finished rollout |
 | [stranger-spoils-keys](bugs/stranger-spoils-keys.md) | Any server's token could stop another volume's keyed writes |
 | [survivors-never-compare-rosters](bugs/survivors-never-compare-rosters.md) | Four rebooted members waited by chance for the standing vouch |
 | [take-over-forgets-volume](bugs/take-over-forgets-volume.md) | Two recoveries forgot a volume, and an epoch got two primaries |

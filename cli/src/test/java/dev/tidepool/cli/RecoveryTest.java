@@ -106,6 +106,13 @@ class RecoveryTest {
             Run first = fresh.run("restore --trust-records", backup);
             first.exitsWith(Exit.UNKNOWN);
             assertThat(first.out()).contains("not restored: v1: another volume of this name");
+            fresh.ok("promote v1 --server s1 --epoch 1");
+            fresh.ok("attach v1 s2 --server s1 --epoch 2");
+            Path plan = Files.writeString(
+                    folder.resolve("plan.csv"), "volume,primary,secondary,last_epoch\nv0,s1,,1\nv1,s2,,4\n");
+            assertThat(fresh.run("restore", backup, "--copies", plan).exitsWith(Exit.UNKNOWN))
+                    .as("past the backup's epoch, but not the plan's")
+                    .contains("not restored: v1: another volume of this name");
             fresh.ok("delete v1");
             assertThat(fresh.ok("restore --trust-records", backup)).contains("1 volumes restored", "1 exist");
             fresh.run("promote v1 --server s1 --epoch 1").exitsWith(Exit.REFUSED);

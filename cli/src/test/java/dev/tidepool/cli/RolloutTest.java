@@ -143,6 +143,21 @@ class RolloutTest {
     }
 
     @Test
+    void aWayBackThatTookNoStepLeavesTheRecordFinished() throws IOException, InterruptedException {
+        yard.awaitOk("status");
+        rollWith("--by machine", own.resolve("absent")).exitsWith(Exit.UNHEALTHY);
+        Path record = own.resolve("record");
+        Files.writeString(
+                record,
+                Files.readString(record)
+                        .replace("\"finished\":false", "\"finished\":true")
+                        .replace("\"touched\":[]", "\"touched\":[\"m1\"]"));
+        asRollout("elsewhere", fence -> fence.take(Set.of(NodeInfo.idOf("n7"))));
+        roll("--back --timeout 3", "restart").exitsWith(Exit.UNHEALTHY);
+        assertThat(Files.readString(own.resolve("record"))).contains("\"finished\":true");
+    }
+
+    @Test
     void theWayBackLeavesNothingOfARunThatWasKilledBeforeItRecordedItsStep() throws IOException, InterruptedException {
         yard.awaitOk("status");
         rollWith("--by machine", own.resolve("absent")).exitsWith(Exit.UNHEALTHY);

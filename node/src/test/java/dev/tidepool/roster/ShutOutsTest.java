@@ -2,8 +2,10 @@ package dev.tidepool.roster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidepool.gossip.Entry;
 import dev.tidepool.gossip.Ledger;
 import dev.tidepool.topology.Site;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -31,6 +33,21 @@ class ShutOutsTest {
 
         assertThat(restored.barred("s2")).isTrue();
         assertThat(restored.generationOf("s2")).isZero();
+    }
+
+    @Test
+    void ofTwoRestoresAtOnceTheHigherEraStays() {
+        List.of(live, restored).forEach(view -> apply(view, new RosterChange().raiseProtocol(Protocol.V4)));
+        List<Entry> higher = new RosterChange().raiseFirstEpoch(3_000).entries(live);
+        apply(live, new RosterChange().raiseFirstEpoch(1_000));
+        apply(live, new RosterChange().raiseFirstEpoch(2_000));
+        live.ledger.merge(higher);
+        restored.ledger.merge(higher);
+        apply(restored, new RosterChange().raiseFirstEpoch(2_000));
+
+        assertThat(List.of(live, restored))
+                .map(view -> view.setting(RosterView.FIRST_EPOCH))
+                .containsOnly("3000");
     }
 
     @Test

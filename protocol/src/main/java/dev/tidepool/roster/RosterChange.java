@@ -40,6 +40,7 @@ public final class RosterChange {
     private boolean keepsKnownServers;
     private @Nullable Reservation reserved;
     private int protocol = Protocol.V1;
+    private long firstEpoch;
 
     /** Also relabels a node. A removed one stays removed. A running node has the last word on its own labels. */
     public RosterChange addNode(NodeInfo node) {
@@ -132,7 +133,8 @@ public final class RosterChange {
     }
 
     public RosterChange raiseFirstEpoch(long epoch) {
-        return set(RosterView.FIRST_EPOCH, Long.toString(epoch));
+        firstEpoch = epoch;
+        return this;
     }
 
     public RosterChange stopRepair(boolean stopped) {
@@ -253,6 +255,16 @@ public final class RosterChange {
             long version = mixed(view) ? Math.max(1, held) : Math.max(next, held + 1);
             entries.put(key, new Entry(key, version, Kind.encode(new Setting(name, Long.toString(next)))));
         });
+        if (firstEpoch > view.number(RosterView.FIRST_EPOCH, 0)) {
+            long key = Kind.SETTING.key(RosterView.FIRST_EPOCH);
+            // The version follows the epoch, so that of two runs at once the higher wins, as it does in the catalog.
+            long version = Math.max(
+                    view.ledger.version(key) + 1, mixed(view) ? 0 : Math.min(firstEpoch, Entry.MAX_VERSION / 2));
+            entries.put(
+                    key,
+                    new Entry(
+                            key, version, Kind.encode(new Setting(RosterView.FIRST_EPOCH, Long.toString(firstEpoch)))));
+        }
         shards.forEach(shard -> entries.merge(shard.key(), shard, (one, other) -> one.beats(other) ? one : other));
         if (protocol > view.protocol()) {
             Entry level = Protocol.entry(protocol);

@@ -53,6 +53,9 @@ public final class Reviver {
     /** Of the batch's volumes that exist: those that may have no copy, or may be strangers to their images. */
     private final List<Image> doubtful = new ArrayList<>();
 
+    /** What the plan says of the batch's volumes. */
+    private final Map<String, Long> lastEpochs = new TreeMap<>();
+
     private final Map<String, String> problems = new TreeMap<>();
     private final List<String> notes = new ArrayList<>();
     private long revived;
@@ -157,7 +160,8 @@ public final class Reviver {
                 VolumeRecord record = answered.result().record();
                 noteStandIn(image.name(), record.primary(), notes);
                 if (answered.state().cell() != image.cell()
-                        && record.epoch() <= image.record().epoch()) {
+                        && (record.epoch() <= image.record().epoch()
+                                || record.epoch() < lastEpochs.getOrDefault(image.name(), 0L))) {
                     problems.put(
                             image.name(),
                             "another volume of this name uses its epochs again; delete that, and run this again");
@@ -181,6 +185,7 @@ public final class Reviver {
                 ? new Heritage(image.keys(), era.nowUs(), 0)
                 : replaces.heritage(image.keys(), era.nowUs());
         images.add(image);
+        lastEpochs.put(image.name(), copies.lastEpoch());
         batch.add(new NewVolume(image.name(), copies.primary(), copies.secondary(), era.firstEpoch(), heritage));
         if (batch.size() >= (replaces == null ? BATCH : Heritage.MAX_REPLACEMENTS)) {
             flush();
@@ -240,6 +245,7 @@ public final class Reviver {
                 done -> BoundedWork.over(doubtful, READS_AT_ONCE, check, () -> done.accept(true)));
         doubtful.clear();
         images.clear();
+        lastEpochs.clear();
         batch.clear();
     }
 

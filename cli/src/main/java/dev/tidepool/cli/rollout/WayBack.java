@@ -63,8 +63,10 @@ public final class WayBack {
         Rollout.keepWayBack(operator, notes);
         // A run may have been killed before it recorded its step, and only a restart frees those nodes.
         List<Integer> held = fence.inherited();
-        file.begin(Unit.names(
-                steps.units().stream().filter(unit -> unit.hasAnyOf(held)).toList()));
+        if (!held.isEmpty()) {
+            file.begin(Unit.names(
+                    steps.units().stream().filter(unit -> unit.hasAnyOf(held)).toList()));
+        }
         var patience = new Patience(settings.timeout());
         for (List<Unit> left = left(); !left.isEmpty(); left = left()) {
             List<Unit> silent = silentAmong(left);

@@ -143,18 +143,31 @@ public final class KeysCommand extends ClusterCommand {
                     }
                 }
                 if (obstacles.list().isEmpty()) {
-                    obstacles.checkRoster(
-                            operator.fetchFreshRoster(),
-                            namesOf(operator.members().nodes()));
+                    try {
+                        obstacles.checkRoster(
+                                operator.fetchFreshRoster(),
+                                namesOf(operator.members().nodes()));
+                    } catch (CommandFailure unanswered) {
+                        obstacles.checkRoster(false, List.of());
+                    }
                 }
                 if (last || obstacles.list().isEmpty()) {
                     return obstacles.list();
                 }
                 Thread.sleep(Math.max(POLL_MS, Math.min(pauseMs, (deadlineNs - System.nanoTime()) / Scheduler.MS)));
                 if (!uses.isEmpty()) {
-                    nodes = operator.members().nodes();
+                    nodes = membersOr(nodes, operator);
                 }
             }
+        }
+    }
+
+    /** A cut must not end the wait. The verdict needs a fresh list in any case. */
+    private static List<NodeInfo> membersOr(List<NodeInfo> known, Operator operator) {
+        try {
+            return operator.members().nodes();
+        } catch (CommandFailure unanswered) {
+            return known;
         }
     }
 

@@ -4,6 +4,7 @@ import static dev.tidepool.env.Scheduler.MS;
 import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.driver.Outcome;
@@ -106,6 +107,56 @@ class NeglectTest {
         pool.within(10 * SECOND, () -> pool.census().cellsWith(5) > 500);
 
         pool.within(5 * SECOND, () -> pool.census().cellsWithAtMost(5) == 0);
+    }
+
+    @Test
+    void butASlowRackThatWasWipedGivesNoOtherAMajority() {
+        Pool pool = threeRacksAfterAFailover();
+        for (int wiped : pool.idsIn(0)) {
+            pool.startEmpty(wiped);
+            pool.at(wiped).host().runOn(new SimCore(pool.clock, 5 * MS));
+        }
+        assertMendedWithNoRackMajority(pool);
+    }
+
+    /** The first deaths leave racks of three, two and four nodes. */
+    @Test
+    void norDoesASlowSpare() {
+        Pool pool = threeRacksAfterAFailover();
+        List<Integer> rack = pool.idsIn(0);
+        for (int dead : List.of(rack.get(0), pool.idsIn(1).get(0), pool.idsIn(1).get(1))) {
+            pool.kill(dead);
+            pool.clock.runFor(Pool.HOLD_NS + 30 * SECOND);
+        }
+        pool.kill(rack.get(2));
+        pool.storage(rack.get(3)).disk().setSyncNs(() -> 200 * MS);
+        assertMendedWithNoRackMajority(pool);
+    }
+
+    /** Cells that await an attach do not move, so a bad shape would stay. */
+    private static Pool threeRacksAfterAFailover() {
+        var pool = new Pool(1, 12, 3, 1, 3_000);
+        for (int volume = 0; volume < 3_000; volume += 3) {
+            pool.answer(volume, new Action.Promote("s1", 1));
+        }
+        pool.clock.runFor(20 * SECOND);
+        return pool;
+    }
+
+    private static void assertMendedWithNoRackMajority(Pool pool) {
+        pool.within(30 * SECOND, () -> !pool.whole());
+        pool.within(300 * SECOND, pool::whole);
+        for (int rack = 0; rack < 3; rack++) {
+            List<Integer> nodes = pool.idsIn(rack);
+            assertThat(IntStream.range(0, 1_000)
+                            .filter(third -> pool.members(3 * third).stream()
+                                            .filter(nodes::contains)
+                                            .count()
+                                    >= Seat.MAJORITY)
+                            .count())
+                    .as("cells with a majority in rack %d", rack)
+                    .isZero();
+        }
     }
 
     @Test

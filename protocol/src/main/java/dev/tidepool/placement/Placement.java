@@ -89,8 +89,7 @@ public final class Placement {
             List<Integer> members,
             List<Integer> mustGo,
             IntPredicate welcome) {
-        Site only = primary == null ? secondary : secondary == null ? primary : null;
-        Homes homes = only == null ? Homes.of(fleet, primary, secondary) : Homes.inferred(fleet, only, members);
+        Homes homes = homesOf(primary, secondary, members);
         var staying = new ArrayList<>(members);
         staying.removeAll(mustGo);
         var draw = new Draw(fleet, usable, shapeOf(homes, staying), cell, welcome);
@@ -114,8 +113,13 @@ public final class Placement {
     /** Whether one set of members lets a rack, zone or machine take the quorum with it where another does not. */
     public boolean isRiskier(
             @Nullable Site primary, @Nullable Site secondary, List<Integer> these, List<Integer> those) {
-        Homes homes = Homes.of(fleet, primary, secondary);
+        Homes homes = homesOf(primary, secondary, those);
         return shapeOf(homes, these).danger() > shapeOf(homes, those).danger();
+    }
+
+    private Homes homesOf(@Nullable Site primary, @Nullable Site secondary, List<Integer> members) {
+        Site only = primary == null ? secondary : secondary == null ? primary : null;
+        return only == null ? Homes.of(fleet, primary, secondary) : Homes.inferred(fleet, only, members);
     }
 
     private Shape shapeOf(Homes homes, List<Integer> members) {

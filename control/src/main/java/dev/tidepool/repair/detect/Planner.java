@@ -109,8 +109,12 @@ public final class Planner {
                         List.of(member),
                         welcome.and(node -> node != member));
         // Room to grow is not worth a failover: a full member still votes, and its labels spread the cell.
-        boolean worse = view.placement().isRiskier(primary(state), secondary(state), nodes, members);
+        boolean worse = isRiskier(state, view, nodes, members);
         return nodes.equals(members) || worse ? null : Plan.of(state, nodes, List.of(), false);
+    }
+
+    public boolean isRiskier(CellState state, ClusterView view, List<Integer> these, List<Integer> those) {
+        return view.placement().isRiskier(primary(state), secondary(state), these, those);
     }
 
     /** Members that stay keep their positions, so the cell mostly keeps its driver, who counts it in the census. */

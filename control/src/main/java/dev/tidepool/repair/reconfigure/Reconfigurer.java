@@ -107,6 +107,22 @@ public final class Reconfigurer {
         // A second-best newcomer now is worth more than the best one later. The cell moves to its place afterwards.
         // A wiped member is asked by all its cells at once, so one at risk does not wait for it either.
         IntPredicate quick = node -> isWelcome(node) && !links.isSlow(node);
+        Plan other = insteadOf(plan, state, need, quick);
+        if (!planner.isRiskier(state, cluster.now(), other.nodes(), plan.nodes())) {
+            return other;
+        }
+        // A cell that awaits an attach does not move, and would keep that majority in one place. One slow node may
+        // avert it.
+        for (int slow : plan.asked()) {
+            Plan mixed = insteadOf(plan, state, need, quick.or(node -> node == slow));
+            if (!planner.isRiskier(state, cluster.now(), mixed.nodes(), plan.nodes())) {
+                return mixed;
+            }
+        }
+        return need == RepairTask.MEND_NO_SLACK ? other : plan;
+    }
+
+    private Plan insteadOf(Plan plan, CellState state, RepairTask need, IntPredicate quick) {
         Plan other = planner.mend(state, cluster.now(), quick, need.atRisk() ? quick : this::isWelcome);
         return other != null && other.asked().size() == plan.asked().size() ? other : plan;
     }

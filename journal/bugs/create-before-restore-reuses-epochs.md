@@ -11,6 +11,8 @@
 **What is left.** The promote is granted until the operator deletes that volume. Before the restore, the nodes cannot tell a cluster that replaces another from one that is the first. `restore` deletes nothing, as the new volume may hold data.
 It does not name one whose epoch has already passed the backup's.
 
+**A form that went too far.** At first a volume with the backup's very record also gave exit code 4. That broke a script which founds its new cluster with one such volume. No known epoch is contradicted there, so it is now only named.
+
 **Cost.** A second run reads each volume that the first restored once more.
 
 **Test.** `RecoveryTest.aNameThatTheNewClusterUsedTooEarlyIsReported`.

@@ -102,6 +102,7 @@ class RecoveryTest {
             old.ok("backup", backup);
         }
         try (var fresh = new Yard(folder.resolve("new"))) {
+            fresh.ok("create v0 s1 s2");
             fresh.ok("create v1 s1 s2");
             Run first = fresh.run("restore --trust-records", backup);
             first.exitsWith(Exit.UNKNOWN);
@@ -114,7 +115,8 @@ class RecoveryTest {
                     .as("past the backup's epoch, but not the plan's")
                     .contains("not restored: v1: another volume of this name");
             fresh.ok("delete v1");
-            assertThat(fresh.ok("restore --trust-records", backup)).contains("1 volumes restored", "1 exist");
+            assertThat(fresh.ok("restore --trust-records", backup))
+                    .contains("1 volumes restored", "1 exist", "made anew: v0");
             fresh.run("promote v1 --server s1 --epoch 1").exitsWith(Exit.REFUSED);
         }
     }

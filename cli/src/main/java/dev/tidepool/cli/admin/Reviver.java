@@ -159,16 +159,25 @@ public final class Reviver {
             if (read instanceof Outcome.Answered answered) {
                 VolumeRecord record = answered.result().record();
                 noteStandIn(image.name(), record.primary(), notes);
-                if (answered.state().cell() != image.cell()
-                        && (record.epoch() <= image.record().epoch()
-                                || record.epoch() < lastEpochs.getOrDefault(image.name(), 0L))) {
-                    problems.put(
-                            image.name(),
-                            "another volume of this name uses its epochs again; delete that, and run this again");
+                if (answered.state().cell() != image.cell()) {
+                    checkStranger(image, record);
                 }
             }
             done.accept(read instanceof Outcome.Answered);
         });
+    }
+
+    /** One with the backup's very record contradicts no epoch that is known. */
+    private void checkStranger(Image image, VolumeRecord record) {
+        boolean belowPlan = record.epoch() < lastEpochs.getOrDefault(image.name(), 0L);
+        if (!belowPlan && record.equals(image.record())) {
+            notes.add(
+                    "made anew: " + image.name()
+                            + " has the backup's record, but is another volume. Unless the old one never changed again, delete it and run this again");
+        } else if (belowPlan || record.epoch() <= image.record().epoch()) {
+            problems.put(
+                    image.name(), "another volume of this name uses its epochs again; delete that, and run this again");
+        }
     }
 
     /** Adds the warning for a volume that has no copy. */

@@ -152,7 +152,7 @@ Each page says what was tried.
 | [stolen-credential-lives-on](bugs/stolen-credential-lives-on.md) | Expiry does not always end a stolen credential |
 | [unexplained-on-the-fleet](bugs/unexplained-on-the-fleet.md) | Three results on the fleet were never explained |
 
-### Fixed in part (48)
+### Fixed in part (49)
 
 Each page says what is left.
 
@@ -199,6 +199,7 @@ Each page says what is left.
 | [slow-machine-stalls-renewal](bugs/slow-machine-stalls-renewal.md) | A zone's renewal did not end beside one slow machine |
 | [slow-node-stays-swamped](bugs/slow-node-stays-swamped.md) | A slow node that quorums need stayed swamped |
 | [slow-rename-makes-a-copy](bugs/slow-rename-makes-a-copy.md) | A slow rename before a kill makes a true folder count as a copy |
+| [slow-spare-gives-a-rack-a-majority](bugs/slow-spare-gives-a-rack-a-majority.md) | A death beside a slow spare gave a rack a majority |
 | [small-faults](bugs/small-faults.md) | Six small mismatches between the API and its manual |
 | [suspect-node-takes-seats-unrenewed](bugs/suspect-node-takes-seats-unrenewed.md) | Repair moved good seats to a suspect node, and nothing renewed them |
 | [timed-out-bar-runs-on-after-unbar](bugs/timed-out-bar-runs-on-after-unbar.md) | A bar that had timed out ran on after an `unbar` |
@@ -207,7 +208,7 @@ Each page says what is left.
 | [up-starts-removed-nodes](bugs/up-starts-removed-nodes.md) | Removed nodes that started first granted promotes |
 | [watch-misses-deletion](bugs/watch-misses-deletion.md) | A watch followed the next volume of its name |
 
-### Fixed (257)
+### Fixed (258)
 
 | page | bug |
 | --- | --- |
@@ -462,6 +463,7 @@ Each page says what is left.
 | [whole-outlives-blocks](bugs/whole-outlives-blocks.md) | A copy's mark of being whole outlived its blocks |
 | [wiped-full-node-keeps-cells-short](bugs/wiped-full-node-keeps-cells-short.md) | A wiped node with too little room kept its cells short |
 | [wiped-member-ends-proxy-write](bugs/wiped-member-ends-proxy-write.md) | One wiped member turned a deposed server's refusal into `unknown` |
+| [wiped-rack-gives-another-a-majority](bugs/wiped-rack-gives-another-a-majority.md) | A rack that returned wiped left another with a majority |
 | [wiped-recruit-is-attached](bugs/wiped-recruit-is-attached.md) | The manual's re-mirroring attached a wiped server |
 | [wiped-server-unfences-old-primary](bugs/wiped-server-unfences-old-primary.md) | A wiped server let a deposed primary serve again |
 | [writer-starves-create](bugs/writer-starves-create.md) | Writes to a missing name made its creation fail |

@@ -8,6 +8,8 @@
 
 **Fix.** The same as for [a wiped rack](wiped-rack-gives-another-a-majority.md).
 
+**Left.** If the spare is taken for dead, repair has no better choice, and the cell keeps that shape until its attach. Letting such a cell move when that removes a majority has not been tried. `NeglectTest.norOneThatIsTakenForDeadForAWhile` is the expected failure.
+
 **Cost.** As there.
 
 **Test.** `NeglectTest.norDoesASlowSpare`.

@@ -11,12 +11,14 @@ import dev.tidepool.driver.Outcome;
 import dev.tidepool.health.NodeState;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterChange;
+import dev.tidepool.testing.KnownBug;
 import dev.tidepool.testing.SimCore;
 import dev.tidepool.topology.NodeInfo;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -119,9 +121,23 @@ class NeglectTest {
         assertMendedWithNoRackMajority(pool);
     }
 
-    /** The first deaths leave racks of three, two and four nodes. */
     @Test
     void norDoesASlowSpare() {
+        assertMendedWithNoRackMajority(
+                deathBeside((pool, spare) -> pool.storage(spare).disk().setSyncNs(() -> 200 * MS)));
+    }
+
+    @Test
+    void norOneThatIsTakenForDeadForAWhile() {
+        Pool after = deathBeside((pool, spare) -> pool.at(spare).host().runOn(new SimCore(pool.clock, 5 * MS)));
+        KnownBug.expect(
+                "slow-spare-gives-a-rack-a-majority",
+                "cells with a majority",
+                () -> assertMendedWithNoRackMajority(after));
+    }
+
+    /** The first deaths leave racks of three, two and four nodes. */
+    private static Pool deathBeside(BiConsumer<Pool, Integer> slowSpare) {
         Pool pool = threeRacksAfterAFailover();
         List<Integer> rack = pool.idsIn(0);
         for (int dead : List.of(rack.get(0), pool.idsIn(1).get(0), pool.idsIn(1).get(1))) {
@@ -129,8 +145,8 @@ class NeglectTest {
             pool.clock.runFor(Pool.HOLD_NS + 30 * SECOND);
         }
         pool.kill(rack.get(2));
-        pool.storage(rack.get(3)).disk().setSyncNs(() -> 200 * MS);
-        assertMendedWithNoRackMajority(pool);
+        slowSpare.accept(pool, rack.get(3));
+        return pool;
     }
 
     /** Cells that await an attach do not move, so a bad shape would stay. */

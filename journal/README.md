@@ -144,10 +144,12 @@ Each page says what was tried.
 | [slow-after-flood](bugs/slow-after-flood.md) | Some operations still wait for seconds after a flood |
 | [storm-repair-slows-clients](bugs/storm-repair-slows-clients.md) | The repair of two deaths in a storm slows clients too much |
 
-### Open, with no fix tried (3)
+### Open, with no fix tried (5)
 
 | page | bug |
 | --- | --- |
+| [bar-unsettled-after-cold-upgrade](bugs/bar-unsettled-after-cold-upgrade.md) | A bar just after a cold upgrade ended as unknown |
+| [forbidden-write-applied-by-retry](bugs/forbidden-write-applied-by-retry.md) | A keyed write that was forbidden is applied by a later try |
 | [operator-token-not-revocable](bugs/operator-token-not-revocable.md) | An operator's or monitor's token cannot be revoked |
 | [stolen-credential-lives-on](bugs/stolen-credential-lives-on.md) | Expiry does not always end a stolen credential |
 | [unexplained-on-the-fleet](bugs/unexplained-on-the-fleet.md) | Three results on the fleet were never explained |

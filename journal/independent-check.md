@@ -762,3 +762,16 @@ A model that wrote none of the code recorded 355,487 tries through Java, the age
 - Five drains stalled or took over 150 s amid faults. Five attempts did not repeat that.
 
 Another model passed the cold upgrade from 0.5.0 at that commit, with 20,395 operations. Behaviour has changed since, so neither is a check of the release.
+
+# A second check for 0.6.0, at `78ca81b7`
+
+Another model that wrote none of the code recorded 383,195 tries through Java, the agent, HTTPS and gRPC in one run of 30 minutes, with seed 830719 and 706 faults. Its checker made no excuse for known bugs, and caught 60 of 60 planted faults.
+
+- All 235 volumes' histories were linearizable. No write was lost, and no epoch had two primaries.
+- One keyed write was [forbidden and later applied](bugs/forbidden-write-applied-by-retry.md), and 14 keys were both forbidden and refused.
+- 5,603 of 21,092 promotes got no answer. By the faults' times, 5,273 of them had a timeout of at most 30 ms, asked a process that was down, or lacked four nodes. 34 had a quorum in reach, amid loss, delay or a burst, or with a timeout of 1 s. Two are unexplained: their volume stalled for 6 s with two nodes out and one just wiped.
+- 62 other tries failed with at most three nodes out, and were not traced.
+- Only 2 of 11 drains finished within 150 s, on [busy cores](bugs/drain-crawls-with-loss-on-busy-nodes.md).
+
+At the same commit we ran 30 minutes of `chaos` with seed 31, 15 nodes and 4,000 volumes on seven cores. All 4,064 cells ended whole, and `verify` passed 233,297 operations. Every promote was answered. 15 attaches ended as unknown, which we did not trace.
+Repair and `restore` have changed since, so neither is a check of the release.

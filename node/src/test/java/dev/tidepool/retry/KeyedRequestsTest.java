@@ -707,6 +707,18 @@ class KeyedRequestsTest {
     }
 
     @Test
+    void norIsItAppliedOnceItsServerIsPrimary() {
+        pool.answer(0, Transaction.put("s0", 1, KEY, Bytes.utf8("x".repeat(2_000))));
+        Request write = withNoEpoch("s2", 0, List.of(KEY));
+        assertThat(write("v0", write)).isNotInstanceOf(Outcome.Unknown.class);
+        pool.answer(0, new Action.Attach("s0", 1, "s2"));
+        pool.answer(0, new Action.Promote("s2", 2));
+        Verdict late = result(write("v0", write)).verdict();
+        KnownBug.expect(
+                "forbidden-write-applied-by-retry", "OK", () -> assertThat(late).isEqualTo(Verdict.REFUSED));
+    }
+
+    @Test
     void aMemberRunsOnlyWhatTheServerMayAsk() {
         SimHost host = pool.network.start(-1_000);
         var stranger = new Rpc(host, host, new SplittableRandom(1));

@@ -708,9 +708,11 @@ class KeyedRequestsTest {
 
     @Test
     void norIsItAppliedOnceItsServerIsPrimary() {
-        pool.answer(0, Transaction.put("s0", 1, KEY, Bytes.utf8("x".repeat(2_000))));
-        Request write = withNoEpoch("s2", 0, List.of(KEY));
-        assertThat(write("v0", write)).isNotInstanceOf(Outcome.Unknown.class);
+        for (int i = 0; i < 2 * ProxyWrite.MAX_RECENT_REFUSALS; i++) {
+            write("v0", withNoEpoch("s3", 0, List.of()));
+        }
+        Request write = withNoEpoch("s2", 0, List.of());
+        assertThat(write("v0", write).reason()).isEqualTo(Outcome.Reason.FORBIDDEN);
         pool.answer(0, new Action.Attach("s0", 1, "s2"));
         pool.answer(0, new Action.Promote("s2", 2));
         Verdict late = result(write("v0", write)).verdict();

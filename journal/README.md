@@ -154,7 +154,7 @@ Each page says what was tried.
 | [stolen-credential-lives-on](bugs/stolen-credential-lives-on.md) | Expiry does not always end a stolen credential |
 | [unexplained-on-the-fleet](bugs/unexplained-on-the-fleet.md) | Three results on the fleet were never explained |
 
-### Fixed in part (49)
+### Fixed in part (50)
 
 Each page says what is left.
 
@@ -182,6 +182,7 @@ Each page says what is left.
 | [one-fast-key-ends-servers-refusals](bugs/one-fast-key-ends-servers-refusals.md) | One promote from a fast clock ended its server's keyed refusals |
 | [outsider-stuck-on-deferred-attach](bugs/outsider-stuck-on-deferred-attach.md) | A credential with no copy got no answer behind a deferred attach |
 | [overloaded-without-overload](bugs/overloaded-without-overload.md) | Callers were told of an overload that was not there |
+| [own-promise-restarts-each-try](bugs/own-promise-restarts-each-try.md) | A far writer never got past a dead promise |
 | [plain-link-with-token](bugs/plain-link-with-token.md) | `up` printed a link that sent a token in the clear |
 | [promote-unknown-on-healthy-cluster](bugs/promote-unknown-on-healthy-cluster.md) | A promote can end as unknown on a healthy cluster |
 | [quarantine-blocks-its-own-mend](bugs/quarantine-blocks-its-own-mend.md) | A quarantined cell stopped the rollout that would mend it |
@@ -210,7 +211,7 @@ Each page says what is left.
 | [up-starts-removed-nodes](bugs/up-starts-removed-nodes.md) | Removed nodes that started first granted promotes |
 | [watch-misses-deletion](bugs/watch-misses-deletion.md) | A watch followed the next volume of its name |
 
-### Fixed (258)
+### Fixed (257)
 
 | page | bug |
 | --- | --- |
@@ -346,7 +347,6 @@ Each page says what is left.
 | [outsiders-promote-never-answered](bugs/outsiders-promote-never-answered.md) | The promote of a server with no copy was never answered |
 | [overlapping-restores-shut-out-old-creators](bugs/overlapping-restores-shut-out-old-creators.md) | After overlapping restores, 0.5.0 could not create volumes |
 | [overwritten-segment-unnoticed](bugs/overwritten-segment-unnoticed.md) | A segment that was overwritten in place went unnoticed |
-| [own-promise-restarts-each-try](bugs/own-promise-restarts-each-try.md) | A far writer never got past a dead promise |
 | [own-stand-in-attached](bugs/own-stand-in-attached.md) | A primary could attach its own stand-in |
 | [paused-gateway-applies-twice](bugs/paused-gateway-applies-twice.md) | A paused node applied a keyed write twice |
 | [promote-overtakes-own-write](bugs/promote-overtakes-own-write.md) | A promote overtook the write that its thread had just made |

@@ -8,8 +8,12 @@
 
 **Fix.** Once a rival is waited out, the party's later tries in that slot start above it, and above their own.
 
-At 900 ms a simulated writer still got no answer in five tries of 2 s, and at 750 ms only one. We did not trace that. A write takes three round trips whenever members lag, which those timeouts do not allow.
+**What is left.** A writer whose timeout is between two and three round trips. Once a try ends between its accept and the replies, the next finds that vote, spends a second round trip on promises for the new slot, and again ends just after its accept. Each write is applied, and each is answered as unknown. A longer timeout, a read or a keyed retry ends that. Promotes are not affected, since the next try finds its own grant.
+
+We weighed two fixes and built neither. Withholding an accept whose replies cannot come in time rests on a guess at the round trip, and fails writes whose first phase only waited for a cut to end. Keeping the round open past the timeout keeps work alive that overload is meant to drop.
+
+**A loosened test.** The test first asked that the last of five tries be answered, at 600, 750 and 900 ms. When it failed we dropped 900 ms and took any answer of the five, which hid what is left. It has its first form again.
 
 **Cost.** Eight bytes a route.
 
-**Test.** `RivalsTest.soDoesAFarOneWhoseTimeoutIsUnderFourRoundTrips`.
+**Tests.** `RivalsTest.soDoesAFarOneWhoseTimeoutIsUnderFourRoundTrips`, and the expected failure `andOneWhoseTimeoutIsUnderThree`.

@@ -11,3 +11,5 @@
 **Cost.** Past that mark, attaches and repair cannot use the member, as in 0.5.0.
 
 **Tests.** `FullNodesTest.norIfThreeAreBehind` and `LimitsTest.aFailoverBringsInALargerStateUnlessThatWouldEndTheProcess`.
+
+**Checked** by a model that wrote none of it. `LimitsTest` fails if other rounds may use the room up to the ceiling.

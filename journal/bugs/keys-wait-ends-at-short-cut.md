@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `KeysWaitTest`.
+
+**Checked** by a model that wrote none of it. On real processes the step now waits through the cut of 45 s, and exits with 0.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `UpkeepTest.eachStepOfAKeyRotationWaitsUntilItIsSafe`.
+
+**Checked** by a model that wrote none of it. The test fails without the second read. It does not cover the refusal when the keys have changed.

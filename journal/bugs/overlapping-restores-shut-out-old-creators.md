@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `ShutOutsTest.ofTwoRestoresAtOnceTheHigherEraStays`.
+
+**Checked** by a model that wrote none of it. On real processes 0.5.0 created a volume after each of 42 rounds of four restores, and of 58 rounds of two with 5% loss. Before the fix it failed within 13.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `RecoveryTest.aNameThatTheNewClusterUsedTooEarlyIsReported`.
+
+**Checked** by a model that wrote none of it. On real processes `restore` now exits with 4 and names the volume. After its deletion and a second run, the old promote is refused.

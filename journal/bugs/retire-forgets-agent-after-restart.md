@@ -15,3 +15,5 @@ The script of [another bug](agent-goes-back-to-old-credential.md) requires that,
 **Cost.** After a rollout, or the founding, `retire` can wait four minutes more.
 
 **Tests.** `KeyObstaclesTest.nodesThatStartedLatelyMayHaveForgottenAServer`. `soMayOneAlone` is an expected failure.
+
+**Checked** by a model that wrote none of it. The first test fails if young nodes are no obstacle. It covers the rule, and not that the command applies it.

@@ -13,3 +13,5 @@
 **Cost.** A server that died under the old key delays the step by four minutes more.
 
 **Test.** `KeyObstaclesTest.aServerThatHasGoneQuietCountsUnlessItHasShownANewCredential`.
+
+**Checked** by a model that wrote none of it. The test fails without the longer wait.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `KeyObstaclesTest.aNodeThatDoesNotTellOfItsTokensMayHaveSeenOldOnes`.
+
+**Checked** by a model that wrote none of it. The test fails if silence about tokens is no obstacle.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `MissedBarTest.aRevocationThatACloneLeavesInDoubtStillLeavesItsNotices`.
+
+**Checked** by a model that wrote none of it. On real processes the command exits with 4, and with 0 if no node has rebooted, as the manual says. That run does not look at the notices.

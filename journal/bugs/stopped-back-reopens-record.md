@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `RolloutTest.aWayBackThatTookNoStepLeavesTheRecordFinished`.
+
+**Checked** by a model that wrote none of it. On real processes `--back` stops at the hold, and the next rollout now begins its first step.

@@ -18,3 +18,5 @@ We did not build it. An empty folder does not prove that the seat's disk is gone
 **Cost.** None. The rule for a quorum is unchanged.
 
 **Tests.** `AdviceTest.aCellThatNeedsAllSevenSaysSoAndAsksOnlyForNodesThatCouldHelp`. `RebootTest.sixMembersCommitThoughTwoAreSuspectOneRebootedAndTheSeventhIsWiped` is an expected failure.
+
+**Checked** by a model that wrote none of it. On real processes all 84 cells still wait after 100 s. `explain` says that 6 can vote and 7 are needed, and advises only the `vouch`.

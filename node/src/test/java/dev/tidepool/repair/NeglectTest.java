@@ -136,6 +136,25 @@ class NeglectTest {
                 () -> assertMendedWithNoRackMajority(after));
     }
 
+    @Test
+    void aMajorityEndsOnceARacksLastNodeIsQuickAgain() {
+        Pool pool = threeRacksAfterAFailover();
+        List<Integer> rack = pool.idsIn(0);
+        rack.subList(0, 2).forEach(pool::kill);
+        pool.clock.runFor(Pool.HOLD_NS + 30 * SECOND);
+        pool.kill(rack.get(2));
+        int last = rack.get(3);
+        pool.at(last).host().runOn(new SimCore(pool.clock, 5 * MS));
+        pool.within(300 * SECOND, pool::whole);
+
+        pool.kill(last);
+        pool.start(last);
+        pool.clock.runFor(300 * SECOND);
+        assertThat(pool.whole()).isTrue();
+        KnownBug.expect(
+                "slow-spare-gives-a-rack-a-majority", "cells with a majority", () -> assertNoRackMajority(pool));
+    }
+
     /** The first deaths leave racks of three, two and four nodes. */
     private static Pool deathBeside(BiConsumer<Pool, Integer> slowSpare) {
         Pool pool = threeRacksAfterAFailover();
@@ -162,6 +181,10 @@ class NeglectTest {
     private static void assertMendedWithNoRackMajority(Pool pool) {
         pool.within(30 * SECOND, () -> !pool.whole());
         pool.within(300 * SECOND, pool::whole);
+        assertNoRackMajority(pool);
+    }
+
+    private static void assertNoRackMajority(Pool pool) {
         for (int rack = 0; rack < 3; rack++) {
             List<Integer> nodes = pool.idsIn(rack);
             assertThat(IntStream.range(0, 1_000)

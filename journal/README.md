@@ -242,7 +242,7 @@ Each page says what is left.
 | [bar-outlasts-unbar](bugs/bar-outlasts-unbar.md) | A `bar` and an `unbar` that overlapped both reported success |
 | [bar-relay-keeps-long-names](bugs/bar-relay-keeps-long-names.md) | A server can fill a node's memory with names |
 | [bar-undone-by-older-unbar](bugs/bar-undone-by-older-unbar.md) | An earlier `unbar` undid a bar that had reached every node |
-| [bar-unsettled-after-cold-upgrade](bugs/bar-unsettled-after-cold-upgrade.md) | A bar just after a cold upgrade ended as unknown |
+| [bar-unsettled-after-cold-upgrade](bugs/bar-unsettled-after-cold-upgrade.md) | A bar ended as unknown beside volumes that were busy or being deleted |
 | [barred-server-called-unknown](bugs/barred-server-called-unknown.md) | A barred server was refused as unknown |
 | [bulk-create-exits-3](bugs/bulk-create-exits-3.md) | `create --csv` exited 3 after it had created volumes |
 | [busy-writers-starve-far-attach](bugs/busy-writers-starve-far-attach.md) | Busy writers starved an attach from 800 ms away |

@@ -3,7 +3,8 @@ package dev.tidepool.inventory;
 import dev.tidepool.catalog.Entries;
 import dev.tidepool.cell.Amendment;
 import dev.tidepool.cell.BarNotice;
-import dev.tidepool.cell.Result;
+import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
@@ -17,7 +18,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Takes a name out of every volume's record, in favour of the other copy or else an heir. From then on the cells
@@ -28,6 +28,9 @@ final class Eviction {
     private static final long TIMEOUT_NS = 10 * Scheduler.SECOND;
     /** A record may change between its listing and its promote. The last pass only has to find nothing. */
     private static final int MAX_PASSES = 4;
+
+    /** A busy cell can drop the receipts by which it would know a write, before that arrives. */
+    private static final int MAX_CLOSINGS = 4;
 
     private static final String UNSETTLED = "some volumes did not answer, or kept changing";
 
@@ -113,31 +116,70 @@ final class Eviction {
 
     /** A vote or a creation that names the evicted may be under way for this volume, and could still be completed. */
     private void defeatLateWriter(String name, Outcome read, Runnable then) {
+        Consumer<Boolean> ended = defeated -> {
+            settled &= defeated;
+            then.run();
+        };
         if (read instanceof Outcome.Answered answered) {
-            long id = plan.missed().isEmpty()
-                    ? rpc.random().nextLong() | 1
-                    : BarNotice.newId(plan.missed(), answered.state(), rpc.random());
-            submit(name, Request.closingSlotAfter(answered.state(), TIMEOUT_NS, id), result -> {
-                settled &= result != null && !result.record().hasCopyOn(plan.evicted());
-                then.run();
-            });
+            closeSlot(answered.state(), MAX_CLOSINGS, ended);
         } else {
-            // Disowning any cell defeats every claim that was prepared before.
-            List<Amendment> disown =
-                    List.of(new Amendment.Disown(name, rpc.random().nextLong()));
-            volumes.catalog().amend(disown, Priority.CLIENT, TIMEOUT_NS, reply -> {
-                Entries entries = reply.answer();
-                settled &= entries != null && !entries.full() && entries.first().location() == null;
-                then.run();
-            });
+            defeatClaims(name, ended);
         }
     }
 
-    private void submit(String name, Request request, Consumer<@Nullable Result> then) {
-        volumes.submit(
-                name,
-                request,
-                outcome -> then.accept(outcome instanceof Outcome.Answered answered ? answered.result() : null));
+    /** Disowning any cell defeats every claim that was prepared before. So does the one claim that wins. */
+    private void defeatClaims(String name, Consumer<Boolean> ended) {
+        List<Amendment> disown = List.of(new Amendment.Disown(name, rpc.random().nextLong()));
+        volumes.catalog().amend(disown, Priority.CLIENT, TIMEOUT_NS, reply -> {
+            Entries entries = reply.answer();
+            if (entries == null || entries.full()) {
+                ended.accept(false);
+            } else if (entries.first().location() == null) {
+                ended.accept(true);
+            } else {
+                readAgain(name, ended, winner -> closeSlot(winner, MAX_CLOSINGS, ended));
+            }
+        });
+    }
+
+    private void closeSlot(CellState read, int triesLeft, Consumer<Boolean> ended) {
+        long id = plan.missed().isEmpty()
+                ? rpc.random().nextLong() | 1
+                : BarNotice.newId(plan.missed(), read, rpc.random());
+        volumes.submit(read.name(), Request.closingSlotAfter(read, TIMEOUT_NS, id), outcome -> {
+            if (outcome instanceof Outcome.Answered answered) {
+                ended.accept(!answered.result().record().hasCopyOn(plan.evicted()));
+            } else if (outcome.reason() != Outcome.Reason.GONE && outcome.reason() != Outcome.Reason.FORGOTTEN) {
+                ended.accept(false);
+            } else {
+                readAgain(read.name(), ended, now -> {
+                    boolean closed = othersClosed(read, now);
+                    if (closed || triesLeft == 1) {
+                        ended.accept(closed);
+                    } else {
+                        closeSlot(now, triesLeft - 1, ended);
+                    }
+                });
+            }
+        });
+    }
+
+    /** The name's next cell was begun after the search, like any later volume. Only the own write leaves a notice. */
+    private boolean othersClosed(CellState read, CellState now) {
+        return now.cell() != read.cell()
+                || (now.slot() > read.slot() && plan.missed().isEmpty());
+    }
+
+    /** For a name that has had a volume since the search. Once that is gone, no earlier vote or claim is left. */
+    private void readAgain(String name, Consumer<Boolean> ended, Consumer<CellState> ifClear) {
+        volumes.submit(name, new Request(Transaction.READ, Priority.CLIENT, TIMEOUT_NS), outcome -> {
+            if (outcome instanceof Outcome.Answered answered
+                    && !answered.state().record().hasCopyOn(plan.evicted())) {
+                ifClear.accept(answered.state());
+            } else {
+                ended.accept(Listing.isGone(outcome));
+            }
+        });
     }
 
     private void passed() {

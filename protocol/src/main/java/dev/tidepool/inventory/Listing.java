@@ -299,7 +299,7 @@ final class Listing {
         });
     }
 
-    private static boolean isGone(Outcome outcome) {
+    static boolean isGone(Outcome outcome) {
         return outcome instanceof Outcome.NotApplied failed && failed.reason() == Outcome.Reason.GONE;
     }
 

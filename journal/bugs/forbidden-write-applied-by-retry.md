@@ -1,11 +1,17 @@
-# A keyed write that was forbidden is applied by a later try
+# A keyed write that was forbidden was applied by a later try
 
-**Found by** a model that checked a record of requests under faults. It is open, and no fix has been tried.
+**Found by** a model that checked a record of requests under faults.
 
-**How it shows.** A volume has had 16 recent refusals. A server with no copy sends a keyed write with no epoch, and gets `forbidden`. It becomes primary, and writes a newer value. A late copy of the first request is then applied over that, in 3 of 3 runs.
+**How it showed.** A volume had had 16 recent refusals. A server with no copy sent a keyed write with no epoch, and got a 403. It became primary, and wrote a newer value. A late copy of the first request was then applied over that, in 3 of 3 runs.
+Its keyed put, promote, attach or switchover of an epoch that was still to come did the same, with no earlier refusals. On real processes all five showed, at a node and at an agent.
 
-**Cause.** Past the limits of [the fix for such writes](small-faults.md), no receipt binds the key, yet the answer looks final.
+**Cause.** No receipt binds such a key, as [that server gets no slot](stranger-spoils-keys.md). The driver called the outcome unknown. The API made that `not_applied`, since this one try had had no effect.
 
-**To try.** Answer it as unknown.
+**Fix.** The API answers `unknown`, with the reason `forbidden` and the record. The manual of 0.5.0 allows that for a server with no copy.
 
-**Test.** `KeyedRequestsTest.norIsItAppliedOnceItsServerIsPrimary`, an expected failure.
+**Not changed.** A bad token or credential, a key that is over 2 s ahead, and a request over an agent's 32 KiB are still `not_applied`. Like overload, they turn one try away before any cell has judged it. A try with a new token, at the key's time or at a node can be applied.
+The manual of 0.5.0 promises those errors, and `unknown` would hide what the caller must mend.
+
+**Cost.** Such a request gets a 504 where it got a 403, and its caller must allow for a late try.
+
+**Test.** `AccessTest.keyedWriteThatALaterTryCanApplyIsNotDenied`. It replaces an expected failure in `KeyedRequestsTest`, which ran below the API and so never saw the 403.

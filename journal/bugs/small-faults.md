@@ -23,7 +23,7 @@ The member takes only a transaction that needs the asker to be primary. It works
 **Cost.** Four more round trips and a slot for that refusal. Any server can now add about 16 receipts to any volume every minute or two, and more as the volume's own writes push them out.
 If no member runs it, as while all have 0.5.0, the write is `unknown` after 3 s, with the reason `forbidden`.
 
-**What is left.** So that strangers do no harm, the write stays `forbidden` in three cases: the volume keeps 16 refusals of the last two minutes, its refusals would hold over 1 KiB of reads, or the key is older than a minute or than the horizon.
-That answer has the record, speaks only of one try, and is true.
+**What is left.** So that strangers do no harm, the write is not refused in three cases: the volume keeps 16 refusals of the last two minutes, its refusals would hold over 1 KiB of reads, or the key is older than a minute or than the horizon.
+It is then [`unknown`](forbidden-write-applied-by-retry.md), with the reason `forbidden` and the record.
 
 **Test.** In `KeyedRequestsTest`, from `aDeposedServersWriteWithNoEpochIsRefused` to `aMemberRunsOnlyWhatTheServerMayAsk`. `oneThatReadsMuchIsRefusedToo` is an expected failure.

@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class AccessTest extends ServedCluster {
@@ -67,6 +68,29 @@ class AccessTest extends ServedCluster {
                         .get("/v1/read?volume=v")
                         .summary())
                 .isEqualTo(FORBIDDEN);
+    }
+
+    @Test
+    void keyedWriteThatALaterTryCanApplyIsNotDenied() {
+        Http spare = first.token(mint(Caller.Role.SERVER, "spare"));
+        String own = "{'volume':'v','server':'spare',";
+        // No receipt of a server with no copy may hold so much.
+        assertThat(first.write("put", PUT.formatted("x".repeat(2_000))).summary())
+                .isEqualTo("200 ok");
+        Http keyed = spare.key(Http.keyAt(Instant.now()));
+        Supplier<List<String>> tryAll = () -> Stream.of(
+                        keyed.post("promote", own + "'epoch':2}"),
+                        keyed.post("transact", own + "'reads':['k'],'writes':[{'key':'k','value':'a'}]}"),
+                        keyed.post("put", own + "'epoch':3,'key':'k','value':'b'}"),
+                        keyed.post("attach", own + "'epoch':3,'secondary':'west'}"),
+                        keyed.post("switchover", own + "'epoch':4}"))
+                .map(Http.Response::summary)
+                .toList();
+        assertThat(tryAll.get()).containsOnly("504 unknown forbidden");
+        assertThat(first.write("attach", "{'volume':'v','server':'east','epoch':1,'secondary':'spare'}")
+                        .summary())
+                .isEqualTo("200 ok");
+        assertThat(tryAll.get()).containsOnly("200 ok");
     }
 
     @Test

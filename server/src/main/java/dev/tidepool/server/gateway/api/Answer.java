@@ -25,6 +25,9 @@ record Answer(Code code, Reply reply) {
     private static final String FORGOTTEN =
             "the volume no longer knows what became of a request this old: read it to find out, and check your clock";
 
+    private static final String NO_COPY_YET =
+            "a server changes only the volumes of which it has a copy, and another try with this key may be applied once it has one";
+
     private static final String TOO_FEW = "too few nodes answered in time";
     private static final String REFUSED = "the nodes refuse the agent's credential, as ";
     private static final String FULL =
@@ -63,7 +66,9 @@ record Answer(Code code, Reply reply) {
         return switch (reason) {
             case OVERLOADED, FULL, NO_MAJORITY -> retryable(Code.TIMED_OUT, reason, 0);
             case GONE, FORGOTTEN -> unknown(reason);
-            case FORBIDDEN, CREDENTIAL_EXPIRED, CREDENTIAL_REVOKED, KEY_UNKNOWN ->
+            // Nothing binds the key, and the server may have a copy when another try arrives.
+            case FORBIDDEN -> plain(Code.UNKNOWN, "forbidden", NO_COPY_YET);
+            case CREDENTIAL_EXPIRED, CREDENTIAL_REVOKED, KEY_UNKNOWN ->
                 unknown.onlyOtherTries() ? notApplied(reason) : unknown(reason);
         };
     }

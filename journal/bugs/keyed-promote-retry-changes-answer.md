@@ -10,9 +10,17 @@
 
 **Cost.** A grant costs nothing more, nor does the refusal of a key that is above the cell's horizon. An operator's loser whose key is older than the members' memory gets `forgotten`. An operator's 404 takes a write to the catalog, and can wait half a second.
 
-**What is left.** Two cases, in which both answers deny and nothing takes effect. The fixes below were judged on paper only.
+**A second fix.** A key that is over 2 s ahead has a new stamp in each try, so its retry still showed the next epoch's record after 70 puts. An epoch has one record, so a loser's refusal never changes. Only one from before the epoch's end can, and that is for a server with no copy.
+An operator's promote of such a server is now `forgotten` if a try had another stamp, as it also has at a node that does not know the time yet. Grants and losers are answered as before.
 
-- A server's write or promote gets a 404 between the seating of a new cell and its claim. That cell refuses the retry, since the key is later than its seats. A server may set no fence, and the members do not know when the claim was made. So a fix would take the 404 from all servers, or make a loser wait for the catalog.
-- An operator's key is over 2 s ahead, so each try has a new stamp. Once the receipt of its refusal is dropped, a retry can show the next epoch's record. A fix would deny such a loser its refusal on every volume whose members have forgotten a receipt.
+**What is left.** Two cases, in which both answers deny and nothing takes effect.
 
-**Test.** In `KeyedRequestsTest`, from `noSuchVolumeHoldsForAnOperatorsPromote` to `soDoesAServersThatCameEarly`. `andAnOperatorsFromAFastClock` and `aServers404HoldsThoughACreationWasUnderWay` are expected to fail.
+- A server's write or promote gets a 404 between the seating of a new cell and its claim. That cell refuses the retry, since the key is later than its seats. A server may set no fence, so all nodes hold the same if the retry is a first try that was slow on its way.
+- Once that operator's key is under the cell's horizon, a try is given the refusal that the members remember. If they then forget it before any receipt of a later key, another try shows the next record. They hold the same for a loser's first try. Withholding what they remember would take the first answer from right keys too.
+
+**Failed fixes for the 404.** Two were built, and each broke a promise in plain use.
+
+- No server got a 404. Every keyed write to a deleted volume was then `unknown` (`aRefusalDoesNotTurnIntoNoSuchVolume`).
+- A volume refused no epoch from before its own first. A deposed server's first try was then `forgotten` (`noSuchVolumeHoldsForAServersRetryToo`), and any refusal two epochs back needed the catalog.
+
+**Test.** In `KeyedRequestsTest`, from `noSuchVolumeHoldsForAnOperatorsPromote` to `andAnOperatorsFromAFastClock`. `alsoIfTheMembersForgetItsReceiptBeforeAnyLaterKeys` and `aServers404HoldsThoughACreationWasUnderWay` are expected to fail.

@@ -84,11 +84,18 @@ final class FirstAnswer {
             done.accept(outcome);
         } else if (mayYetBeGranted(request.action(), own)) {
             bind(own);
-        } else if (request.action() instanceof Action.Promote promote && KeyedPromote.mayMissGrant(promote, own)) {
+        } else if (request.action() instanceof Action.Promote promote && needsOwnStamp(promote, own)) {
             mark(KeyMark.NONE, own, () -> noteUnlessOfEarlierVolume(promote, own, false));
         } else {
             note(own);
         }
+    }
+
+    /** Whether the refusal holds only if no try had another stamp. Under the horizon, every try asks for dropped receipts. */
+    private boolean needsOwnStamp(Action.Promote promote, Outcome.Answered own) {
+        return KeyedPromote.mayMissGrant(promote, own)
+                || (KeyedPromote.mayTurnIntoLoss(request, own)
+                        && !own.state().receipts().mayHaveDropped(key.stamp()));
     }
 
     /** A note ends with its volume and is not in the tombstone's horizon, so the key must be later than the deletion. */

@@ -121,6 +121,13 @@ public final class KeyedPromote {
                 && !isLost(promote, refusal.result().record());
     }
 
+    /** Whether a try that misses this refusal's receipt may be refused as a loser, with the next record. A server has a note. */
+    static boolean mayTurnIntoLoss(Request request, Outcome.Answered answered) {
+        return request.server() == null
+                && answered.result().verdict() != Verdict.OK
+                && answered.result().record().epoch() <= request.action().lastEpoch();
+    }
+
     /** The epoch had not ended, or the cell has every receipt that it ever made. */
     private static boolean hasAllGrants(Action.Promote promote, Outcome.Answered answered) {
         return answered.result().record().epoch() <= promote.epoch()
@@ -133,7 +140,9 @@ public final class KeyedPromote {
 
     private boolean holdsForAllStamps(Outcome outcome) {
         if (outcome instanceof Outcome.Answered answered) {
-            return hasAllGrants(promote, answered) && !FirstAnswer.mayYetBeGranted(promote, answered);
+            return hasAllGrants(promote, answered)
+                    && !FirstAnswer.mayYetBeGranted(promote, answered)
+                    && !mayTurnIntoLoss(request, answered);
         }
         return outcome instanceof Outcome.Unknown || outcome.reason() != Outcome.Reason.GONE;
     }

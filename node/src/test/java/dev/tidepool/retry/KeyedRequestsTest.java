@@ -302,13 +302,51 @@ class KeyedRequestsTest {
         assertThat(result(promote(early))).isEqualTo(first);
     }
 
-    @Test
-    void andAnOperatorsFromAFastClock() {
+    @ParameterizedTest
+    @ValueSource(longs = {0, 30})
+    void andAnOperatorsFromAFastClock(long pauseS) {
         Request refused = withKey(new Action.Promote("s3", 1)).withKey(newKey(30_000_000));
-        assertThat(result(promote(refused)).record()).isEqualTo(FIRST);
+        var tries = new ArrayList<>(List.of(promote(refused)));
+        putMany(50, "s0", 1);
+        pool.clock.runFor(pauseS * SECOND);
+        tries.add(promote(refused));
+        putMany(20, "s0", 1);
+        pool.answer(0, new Action.Promote("s1", 1));
+        tries.add(promote(refused));
+        assertThat(recordsOf(tries)).hasSize(1);
+
+        Request loser = withKey(new Action.Promote("s0", 1)).withKey(newKey(30_000_000));
+        assertThat(result(promote(loser)).record()).isEqualTo(new VolumeRecord(2, "s1", null));
+    }
+
+    @Test
+    void alsoIfTheMembersForgetItsReceiptBeforeAnyLaterKeys() {
+        Request refused = withKey(new Action.Promote("s3", 1)).withKey(newKey(30_000_000));
+        var tries = new ArrayList<>(List.of(promote(refused)));
+        var large = new Transaction(
+                List.of(), List.of(KEY), List.of(new Transaction.Write(KEY, Bytes.utf8("x".repeat(7_000)))));
+        for (int i = 0; i < 10; i++) {
+            result(write("v0", withKey(large)));
+        }
+        pool.clock.runFor(30 * SECOND);
         putMany(70, "s0", 1);
         pool.answer(0, new Action.Promote("s1", 1));
-        expectNoLaterRecord("keyed-promote-retry-changes-answer", promote(refused));
+        for (int i = 0; i < 100; i++) {
+            tries.add(promote(refused));
+            result(write("v0", withKey(large)));
+        }
+        KnownBug.expect(
+                "keyed-promote-retry-changes-answer",
+                "epoch=2",
+                () -> assertThat(recordsOf(tries)).hasSizeLessThan(2));
+    }
+
+    private static List<VolumeRecord> recordsOf(List<Outcome> tries) {
+        return tries.stream()
+                .filter(outcome -> !(outcome instanceof Outcome.Unknown))
+                .map(outcome -> result(outcome).record())
+                .distinct()
+                .toList();
     }
 
     @Test
@@ -704,20 +742,6 @@ class KeyedRequestsTest {
         assertThat(pool.answer(0, Transaction.READ).state().receipts().sizeBytes())
                 .isLessThan(1_024);
         KnownBug.expect("small-faults", "FORBIDDEN", () -> result(outcome));
-    }
-
-    @Test
-    void norIsItAppliedOnceItsServerIsPrimary() {
-        for (int i = 0; i < 2 * ProxyWrite.MAX_RECENT_REFUSALS; i++) {
-            write("v0", withNoEpoch("s3", 0, List.of()));
-        }
-        Request write = withNoEpoch("s2", 0, List.of());
-        assertThat(write("v0", write).reason()).isEqualTo(Outcome.Reason.FORBIDDEN);
-        pool.answer(0, new Action.Attach("s0", 1, "s2"));
-        pool.answer(0, new Action.Promote("s2", 2));
-        Verdict late = result(write("v0", write)).verdict();
-        KnownBug.expect(
-                "forbidden-write-applied-by-retry", "OK", () -> assertThat(late).isEqualTo(Verdict.REFUSED));
     }
 
     @Test

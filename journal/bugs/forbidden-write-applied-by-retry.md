@@ -15,3 +15,4 @@ The manual of 0.5.0 promises those errors, and `unknown` would hide what the cal
 **Cost.** Such a request gets a 504 where it got a 403, and its caller must allow for a late try.
 
 **Test.** `AccessTest.keyedWriteThatALaterTryCanApplyIsNotDenied`. It replaces an expected failure in `KeyedRequestsTest`, which ran below the API and so never saw the 403.
+`AgentCredentialTest.aKeyedWriteToAnothersVolumeIsInDoubtOnlyIfALaterTryCanApplyIt` had demanded the wrong 403. It now demands the 504 for the same request, and the 403 for one that names another server.

@@ -132,13 +132,17 @@ class AgentCredentialTest extends AgentRig {
     }
 
     @Test
-    void aKeyedWriteToAnothersVolumeIsForbiddenAndNotInDoubt() throws IOException {
+    void aKeyedWriteToAnothersVolumeIsInDoubtOnlyIfALaterTryCanApplyIt() throws IOException {
         operator.create(new NewVolume("foreign", "east", "spare")).join();
         give(issue(Role.SERVER, "west", YEAR));
         try (var agent = startWithCredential()) {
             assertThat(post(
                             "transact",
                             "{'volume':'foreign','server':'west','epoch':2,'writes':[{'key':'k','value':'v'}]}"))
+                    .contains(" 504 ", "unknown", "forbidden", "east");
+            assertThat(post(
+                            "transact",
+                            "{'volume':'foreign','server':'east','epoch':2,'writes':[{'key':'k','value':'v'}]}"))
                     .contains(" 403 ", "not_applied");
         }
     }

@@ -209,7 +209,7 @@ Each page says what is left.
 | [up-starts-removed-nodes](bugs/up-starts-removed-nodes.md) | Removed nodes that started first granted promotes |
 | [watch-misses-deletion](bugs/watch-misses-deletion.md) | A watch followed the next volume of its name |
 
-### Fixed (259)
+### Fixed (261)
 
 | page | bug |
 | --- | --- |
@@ -389,6 +389,7 @@ Each page says what is left.
 | [restore-ignores-plans-last-epoch](bugs/restore-ignores-plans-last-epoch.md) | `restore` passed a volume that its plan showed to reuse epochs |
 | [restore-keeps-older-unbar](bugs/restore-keeps-older-unbar.md) | `restore` and `recover` dropped a backup's bars and revocations |
 | [restore-keeps-stand-in-unsaid](bugs/restore-keeps-stand-in-unsaid.md) | `restore` brought back a stand-in and did not say so |
+| [restore-passes-early-twin](bugs/restore-passes-early-twin.md) | `restore` exited with 0 for an early volume that lacked the backup's keys, or contradicted the plan |
 | [restore-refuses-its-own-plan](bugs/restore-refuses-its-own-plan.md) | `restore` refused a plan that it had written |
 | [restore-rerun-omits-no-copy](bugs/restore-rerun-omits-no-copy.md) | A second `restore` did not say which volumes have no copy |
 | [restore-revokes-new-credentials](bugs/restore-revokes-new-credentials.md) | A restore revoked the new cluster's credentials |
@@ -449,6 +450,7 @@ Each page says what is left.
 | [unread-output](bugs/unread-output.md) | A node froze when its JVM's output was not read |
 | [unreadable-locations-never-replaced](bugs/unreadable-locations-never-replaced.md) | A locations file that could not be read was never replaced |
 | [up-breaks-on-reused-address](bugs/up-breaks-on-reused-address.md) | `up` and `down` failed after a successor took an address |
+| [up-returns-before-api](bugs/up-returns-before-api.md) | `up` printed an address that did not serve yet |
 | [up-says-ok-unfounded](bugs/up-says-ok-unfounded.md) | `up` exited 0 on a cluster that was never founded |
 | [upgrade-hold-misses-risen-level](bugs/upgrade-hold-misses-risen-level.md) | `upgrade hold` said that nodes could go back after the level had risen |
 | [upgrade-refuses-log-without-store-id](bugs/upgrade-refuses-log-without-store-id.md) | A whole log of 0.5.0 that lacked `store.id` could not be opened after a reboot |

@@ -13,3 +13,4 @@ Nodes beyond a cut that nobody on this side can cross still look dead. Going bac
 **Cost.** A few seconds for each 32 nodes that are down.
 
 **Test.** `RolloutSilenceTest.aNodeThatOnlyTheOperatorCannotHearIsNotRestarted`.
+`LossCheckTest.runningNodesBeyondAWholeCutAreNotCalledDown` is the expected failure for what is left.

@@ -17,3 +17,4 @@
 **Cost.** One more pass over each node's shards for `what-if`, `remove --lost` and each check of a rollout.
 
 **Test.** `UnclaimedCellsTest`.
+`UnclaimedCellsTest.notEvenBeforeTheUpgradeIsFinished` is the expected failure for what is left.

@@ -8,4 +8,4 @@
 
 **What helps.** [Rotating the key](../../docs/runbooks.md#rotate-the-key) ends it, with every other token and credential under that key.
 
-**Test.** None, as there is no call that a test could make.
+**Test.** `CredentialsTest.aMonitorsTokenCanBeRevoked` is an expected failure.

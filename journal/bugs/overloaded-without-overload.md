@@ -18,3 +18,4 @@ It now books by that pace only in a flood. And a backlog no longer explains the 
 **Cost.** Parties of 0.5.0 drop the new reply. They take it for silence, and so repeat at their own pace.
 
 **Test.** `HiddenMoveTest.failedDisksAreNotOverload`, the three tests after it, and `OverloadTest.aCutAfterABurstBringsNoLongHints`.
+`OverloadTest.norIsItCalledOverload` is the expected failure for what is left.

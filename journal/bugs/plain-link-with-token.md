@@ -11,3 +11,4 @@
 **Cost.** The browser must be told to trust `cluster.crt`.
 
 **Test.** `CommandsTest.everyTokenExpiresAndAServersOnlyWhenItWasToldTo`.
+`AccessTest.aTokenInTheClearIsRefusedByDefault` is the expected failure for what is left.

@@ -13,3 +13,4 @@
 **Cost.** Seven questions for each quarantined replica, in each check. A node can get a release before its stage. `what-if --json` has one more field.
 
 **Test.** The last two of `SlackProofTest`.
+`SlackProofTest.norDoesARowWhoseHeadThrows` is the expected failure for what is left.

@@ -22,3 +22,4 @@ If no cell is known to have had the name, [the operator chooses](recover-tie-goe
 **Cost.** None.
 
 **Tests.** `ShardRebuildTest.theCellOfAKilledRestoreDoesNotDisplaceOneThatHadTheName`, and the one after it for the other side.
+`ShardRebuildTest.aRestoredCellGetsItThoughTheSurvivorsMissedBothTheDeletionAndTheRestore` is the expected failure for what is left.

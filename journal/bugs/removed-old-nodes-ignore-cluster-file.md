@@ -13,3 +13,4 @@
 **Cost.** A line in each new credential for each removed node.
 
 **Test.** `AddressBookTest.aCredentialKeepsItsHolderFromRemovedNodes`.
+What is left shares the earlier bug's expected failure in `LimitsOfRecoveryTest`.

@@ -11,3 +11,4 @@
 **Cost.** As there.
 
 **Test.** `RolloutSilenceTest.aNodeThatOnlyTheOperatorCannotHearIsNotRestarted`.
+`LossCheckTest.runningNodesBeyondAWholeCutAreNotCalledDown` is the expected failure for what is left.

@@ -15,3 +15,4 @@
 **Test.** `KeyObstaclesTest.aServerThatHasGoneQuietCountsUnlessItHasShownANewCredential`.
 
 **Checked** by a model that wrote none of it. The test fails without the longer wait.
+`KeyObstaclesTest.soDoesOneThatHasBeenCutOffForFiveMinutes` is the expected failure for what is left.

@@ -135,10 +135,28 @@ class RecoveryTest {
             fresh.ok("create v1 s1 s2");
             Path plan = Files.writeString(folder.resolve("plan.csv"), "volume,primary,secondary\nv0,s1,s2\nv1,s2,\n");
             Run restore = fresh.run("restore", backup, "--copies", plan);
-            assumeTrue(
-                    !restore.out().contains("made anew"),
-                    "known bug create-before-restore-reuses-epochs: keys and copies are not compared");
             assertThat(restore.exitsWith(Exit.UNKNOWN)).contains("not restored: v0", "not restored: v1");
+            assertThat(fresh.run("restore --trust-records", backup).exitsWith(Exit.UNKNOWN))
+                    .contains("not restored: v0", "made anew: v1");
+        }
+    }
+
+    @Test
+    void norIsOneThatHasPassedTheBackupsEpoch() throws IOException {
+        Path backup = folder.resolve("backup");
+        try (var old = new Yard(folder.resolve("old"))) {
+            old.createVolumes(1);
+            old.ok("backup", backup);
+            old.ok("promote v0 --server s2 --epoch 1");
+        }
+        try (var fresh = new Yard(folder.resolve("new"))) {
+            fresh.ok("create v0 s1 s2");
+            fresh.ok("promote v0 --server s1 --epoch 1");
+            Run restore = fresh.run("restore --trust-records", backup);
+            assumeTrue(
+                    restore.exitCode() != Exit.OK,
+                    "known bug create-before-restore-reuses-epochs: epoch 2 has had two primaries");
+            assertThat(restore.exitsWith(Exit.UNKNOWN)).contains("not restored: v0");
         }
     }
 

@@ -156,6 +156,29 @@ class OverloadTest {
 
     @Test
     void aCutAfterABurstBringsNoLongHints() {
+        assertThat(readsAcrossABurstAndACut())
+                .filteredOn(OverloadTest::isRefusedWithHint)
+                .isNotEmpty()
+                .allMatch(
+                        each -> ((Outcome.NotApplied) each.outcome()).retryAfterNs() < Scheduler.SECOND, "short hints")
+                .allMatch(each -> each.startNs() < 7 * Scheduler.SECOND, "soon after the burst");
+    }
+
+    @Test
+    void norIsItCalledOverload() {
+        List<Ended> afterTheCut = readsAcrossABurstAndACut().stream()
+                .filter(each -> each.startNs() > 2 * Scheduler.SECOND)
+                .toList();
+        assertThat(afterTheCut).isNotEmpty();
+        long hinted =
+                afterTheCut.stream().filter(OverloadTest::isRefusedWithHint).count();
+        KnownBug.expect(
+                "overloaded-without-overload",
+                "hints beside a dead majority",
+                () -> assertThat(hinted).as("hints beside a dead majority").isZero());
+    }
+
+    private static List<Ended> readsAcrossABurstAndACut() {
         var crowd = new Crowd(19, 1);
         crowd.timeoutNs = Scheduler.SECOND;
         Rpc other = crowd.rpc(50);
@@ -169,13 +192,7 @@ class OverloadTest {
         crowd.clock.after(Scheduler.SECOND, () -> crowd.loops.subList(0, 4).forEach(loop -> loop.deaf = true));
         List<Ended> reads = crowd.stream(0, 30_000, 1_500, crowd::anyClient, crowd::anyCell, () -> Transaction.READ);
         crowd.run();
-
-        assertThat(reads)
-                .filteredOn(OverloadTest::isRefusedWithHint)
-                .isNotEmpty()
-                .allMatch(
-                        each -> ((Outcome.NotApplied) each.outcome()).retryAfterNs() < Scheduler.SECOND, "short hints")
-                .allMatch(each -> each.startNs() < 7 * Scheduler.SECOND, "soon after the burst");
+        return reads;
     }
 
     @Test

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.roster.SimCluster;
 import dev.tidepool.roster.SimCluster.Member;
+import dev.tidepool.testing.KnownBug;
 import dev.tidepool.topology.NodeInfo;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -44,6 +45,18 @@ class LossCheckTest {
                 OPERATOR.or(ids(cluster.running(node -> node.site().zone().equals("z0")))));
         List<Member> beyond = cluster.running(node -> node.site().rack().equals("r1"));
         assertThat(objectionTo(beyond).orElseThrow()).contains("this machine may be cut off");
+    }
+
+    /** A rollout restarts such nodes together, on its way back and when it is resumed. */
+    @Test
+    void runningNodesBeyondAWholeCutAreNotCalledDown() {
+        List<Member> beyond = cluster.running(node -> node.site().zone().equals("z0"));
+        cluster.network.isolate(ids(beyond));
+        Optional<String> objection = objectionTo(beyond);
+        KnownBug.expect(
+                "back-restarts-unheard-nodes-at-once, resume-skips-slack",
+                "an objection",
+                () -> assertThat(objection).as("an objection").isPresent());
     }
 
     @Test

@@ -16,6 +16,8 @@ import dev.tidepool.recovery.SalvageTest;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterView;
+import dev.tidepool.store.Table;
+import dev.tidepool.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -83,6 +85,22 @@ class SlackProofTest {
             assertThat(forecast.cellsCanLose()).containsExactly(0L, 0L, 24L, 0L);
         }
         assertThat(stopOf(pool, members.subList(0, 4)).addsNoHarm()).isFalse();
+    }
+
+    @Test
+    void norDoesARowWhoseHeadThrows() {
+        Pool pool = still(new Pool(1, 7, 7, 1, 20));
+        List<Integer> members = pool.members(0);
+        CellState state = pool.answer(0, Transaction.READ).state();
+        SalvageTest.makeUnreadable(pool, state);
+        members.forEach(node -> pool.at(node).store().put(Table.REPLICAS, state.cell(), new byte[] {-1}));
+        Forecast forecast = stopOf(pool, members.subList(0, 1));
+        KnownBug.expect(
+                "quarantine-blocks-its-own-mend",
+                "the stop of one node",
+                () -> assertThat(forecast.addsNoHarm())
+                        .as("the stop of one node")
+                        .isTrue());
     }
 
     @ParameterizedTest

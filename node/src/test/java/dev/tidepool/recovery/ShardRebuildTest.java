@@ -18,6 +18,7 @@ import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.consensus.Ballot;
 import dev.tidepool.consensus.Vote;
 import dev.tidepool.member.Replica;
+import dev.tidepool.testing.KnownBug;
 import dev.tidepool.wire.Bytes;
 import java.util.ArrayList;
 import java.util.List;
@@ -101,6 +102,16 @@ class ShardRebuildTest {
                 List.of(wreck(wreck(live).sealed()), wreck(unclaimed)),
                 List.of(wreck(live, batch(new Action.Delete())), wreck(unclaimed)));
         assertThat(histories).allMatch(cells -> named(new ShardRebuild(wreck(shard), cells)) == 2);
+    }
+
+    @Test
+    void aRestoredCellGetsItThoughTheSurvivorsMissedBothTheDeletionAndTheRestore() {
+        CellState restored = cell(2, "v", ERA);
+        long named = named(new ShardRebuild(wreck(shard), List.of(wreck(written), wreck(restored))));
+        KnownBug.expect(
+                "recover-prefers-unclaimed-cell",
+                "the deleted volume",
+                () -> assertThat(named).as("the deleted volume").isNotEqualTo(written.cell()));
     }
 
     @Test

@@ -2,6 +2,7 @@ package dev.tidepool.cli.admin;
 
 import dev.tidepool.catalog.ShardMap;
 import dev.tidepool.catalog.Shards;
+import dev.tidepool.cell.Keys;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.cli.console.CommandFailure;
@@ -54,7 +55,7 @@ public final class Reviver {
     private final List<Image> doubtful = new ArrayList<>();
 
     /** What the plan says of the batch's volumes. */
-    private final Map<String, Long> lastEpochs = new TreeMap<>();
+    private final Map<String, Copies> planned = new TreeMap<>();
 
     private final Map<String, String> problems = new TreeMap<>();
     private final List<String> notes = new ArrayList<>();
@@ -84,8 +85,9 @@ public final class Reviver {
      * Who holds a volume from now on.
      *
      * @param lastEpoch the highest that the operator knows a server to have seen, or 0
+     * @param trusted whether they are taken from the last record, and not from a plan
      */
-    public record Copies(String primary, @Nullable String secondary, long lastEpoch) {
+    public record Copies(String primary, @Nullable String secondary, long lastEpoch, boolean trusted) {
         public List<String> servers() {
             return secondary == null ? List.of(primary) : List.of(primary, secondary);
         }
@@ -160,20 +162,21 @@ public final class Reviver {
                 VolumeRecord record = answered.result().record();
                 noteStandIn(image.name(), record.primary(), notes);
                 if (answered.state().cell() != image.cell()) {
-                    checkStranger(image, record);
+                    checkStranger(image, record, answered.state().keys());
                 }
             }
             done.accept(read instanceof Outcome.Answered);
         });
     }
 
-    /** One with the backup's very record contradicts no epoch that is known. */
-    private void checkStranger(Image image, VolumeRecord record) {
-        boolean belowPlan = record.epoch() < lastEpochs.getOrDefault(image.name(), 0L);
-        if (!belowPlan && record.equals(image.record())) {
+    /** If the operator trusts the backup's record, one with that and its keys contradicts nothing. */
+    private void checkStranger(Image image, VolumeRecord record, Keys keys) {
+        Copies copies = planned.get(image.name());
+        boolean belowPlan = copies != null && record.epoch() < copies.lastEpoch();
+        if (copies != null && copies.trusted() && record.equals(image.record()) && keys.equals(image.keys())) {
             notes.add(
                     "made anew: " + image.name()
-                            + " has the backup's record, but is another volume. Unless the old one never changed again, delete it and run this again");
+                            + " has the backup's record and keys, but is another volume. Unless the old one never changed again, delete it and run this again");
         } else if (belowPlan || record.epoch() <= image.record().epoch()) {
             problems.put(
                     image.name(), "another volume of this name uses its epochs again; delete that, and run this again");
@@ -194,7 +197,7 @@ public final class Reviver {
                 ? new Heritage(image.keys(), era.nowUs(), 0)
                 : replaces.heritage(image.keys(), era.nowUs());
         images.add(image);
-        lastEpochs.put(image.name(), copies.lastEpoch());
+        planned.put(image.name(), copies);
         batch.add(new NewVolume(image.name(), copies.primary(), copies.secondary(), era.firstEpoch(), heritage));
         if (batch.size() >= (replaces == null ? BATCH : Heritage.MAX_REPLACEMENTS)) {
             flush();
@@ -254,7 +257,7 @@ public final class Reviver {
                 done -> BoundedWork.over(doubtful, READS_AT_ONCE, check, () -> done.accept(true)));
         doubtful.clear();
         images.clear();
-        lastEpochs.clear();
+        planned.clear();
         batch.clear();
     }
 

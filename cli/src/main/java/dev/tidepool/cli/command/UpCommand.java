@@ -4,6 +4,7 @@ import dev.tidepool.cli.admin.Founding;
 import dev.tidepool.cli.admin.Operator;
 import dev.tidepool.cli.admin.Topology;
 import dev.tidepool.cli.console.Exit;
+import dev.tidepool.cli.local.ApiPorts;
 import dev.tidepool.cli.local.LocalNodes;
 import dev.tidepool.cli.local.Loopback;
 import dev.tidepool.cli.local.NodeJvm;
@@ -109,6 +110,11 @@ public final class UpCommand extends ClusterCommand {
                         nodes.stream().map(Topology::infoOf).toList(), servers, console);
             }
         }
+        List<String> apis =
+                noApi ? List.of() : nodes.stream().map(Node::address).toList();
+        if (isNew) {
+            ApiPorts.await(apis).forEach(address -> console.note(address + " serves no HTTP or gRPC; see its log"));
+        }
         console.result(
                 nodes.size() + " nodes are running (" + started + " started now)\ncluster file:  " + cluster.path()
                         + "\ndata and logs: " + folder
@@ -126,7 +132,7 @@ public final class UpCommand extends ClusterCommand {
                         "cluster_file",
                         cluster.path().toString(),
                         "api",
-                        noApi ? List.of() : nodes.stream().map(Node::address).toList(),
+                        apis,
                         "data",
                         folder.toString()));
         return Exit.OK;

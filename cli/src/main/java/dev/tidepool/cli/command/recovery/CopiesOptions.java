@@ -63,7 +63,7 @@ final class CopiesOptions {
     /** Null if the volume is to be left alone. */
     Reviver.@Nullable Copies of(Image image) {
         if (listed == null) {
-            return image.isBlank() ? null : new Reviver.Copies(image.record().primary(), null, 0);
+            return image.isBlank() ? null : new Reviver.Copies(image.record().primary(), null, 0, true);
         }
         return listed.match(image.name());
     }

@@ -93,7 +93,10 @@ final class Plan {
         }
         matched.set(row);
         return new Reviver.Copies(
-                rows.primary(row), rows.secondary(row).isEmpty() ? null : rows.secondary(row), lastEpochs.get(row));
+                rows.primary(row),
+                rows.secondary(row).isEmpty() ? null : rows.secondary(row),
+                lastEpochs.get(row),
+                false);
     }
 
     /** Refuses the plan, at the line of its first row that matched nothing in {@code where}. */

@@ -18,7 +18,7 @@ class PlanTest {
         Path file = folder.resolve("plan.csv");
         long epoch = 9_100_000_000_000_001L;
         Plan.write(file, rows -> rows.accept(new Image("v", 1, 0, new VolumeRecord(epoch, "s1", null), Keys.NONE), ""));
-        assertThat(new Plan(file).match("v")).isEqualTo(new Reviver.Copies("s1", null, epoch));
+        assertThat(new Plan(file).match("v")).isEqualTo(new Reviver.Copies("s1", null, epoch, false));
     }
 
     @Test

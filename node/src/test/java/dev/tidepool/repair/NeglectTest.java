@@ -11,7 +11,6 @@ import dev.tidepool.driver.Outcome;
 import dev.tidepool.health.NodeState;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterChange;
-import dev.tidepool.testing.KnownBug;
 import dev.tidepool.testing.SimCore;
 import dev.tidepool.topology.NodeInfo;
 import java.util.HashSet;
@@ -130,10 +129,10 @@ class NeglectTest {
     @Test
     void norOneThatIsTakenForDeadForAWhile() {
         Pool after = deathBeside((pool, spare) -> pool.at(spare).host().runOn(new SimCore(pool.clock, 5 * MS)));
-        KnownBug.expect(
-                "slow-spare-gives-a-rack-a-majority",
-                "cells with a majority",
-                () -> assertMendedWithNoRackMajority(after));
+        after.within(30 * SECOND, () -> !after.whole());
+        // While the spare counts as dead, only a majority in the largest rack makes a cell whole.
+        after.within(300 * SECOND, () -> after.whole() && cellsWithAMajorityIn(2, after) == 0);
+        assertNoRackMajority(after);
     }
 
     @Test
@@ -151,8 +150,26 @@ class NeglectTest {
         pool.start(last);
         pool.clock.runFor(300 * SECOND);
         assertThat(pool.whole()).isTrue();
-        KnownBug.expect(
-                "slow-spare-gives-a-rack-a-majority", "cells with a majority", () -> assertNoRackMajority(pool));
+        assertNoRackMajority(pool);
+    }
+
+    /** One rack is held, and only the slow spares of a second would keep the third from a majority. */
+    @Test
+    void aCellWithNoSlackDoesNotWaitForASlowSpare() {
+        var pool = new Pool(1, 12, 3, 1, 1);
+        List<Integer> members = pool.members(0);
+        List<List<Integer>> racks = IntStream.range(0, 3)
+                .mapToObj(pool::idsIn)
+                .filter(rack -> rack.stream().filter(members::contains).count() == 2)
+                .toList();
+        racks.get(0).forEach(pool::kill);
+        pool.clock.runFor(20 * SECOND);
+        int dead = racks.get(1).stream().filter(members::contains).findFirst().orElseThrow();
+        racks.get(1).stream()
+                .filter(node -> !members.contains(node))
+                .forEach(spare -> pool.storage(spare).disk().setSyncNs(() -> 20 * SECOND));
+
+        isReplacedWithin(pool, dead, 9 * SECOND);
     }
 
     /** The first deaths leave racks of three, two and four nodes. */
@@ -168,7 +185,7 @@ class NeglectTest {
         return pool;
     }
 
-    /** Cells that await an attach do not move, so a bad shape would stay. */
+    /** Every third volume awaits an attach. */
     private static Pool threeRacksAfterAFailover() {
         var pool = new Pool(1, 12, 3, 1, 3_000);
         for (int volume = 0; volume < 3_000; volume += 3) {
@@ -186,16 +203,18 @@ class NeglectTest {
 
     private static void assertNoRackMajority(Pool pool) {
         for (int rack = 0; rack < 3; rack++) {
-            List<Integer> nodes = pool.idsIn(rack);
-            assertThat(IntStream.range(0, 1_000)
-                            .filter(third -> pool.members(3 * third).stream()
-                                            .filter(nodes::contains)
-                                            .count()
-                                    >= Seat.MAJORITY)
-                            .count())
+            assertThat(cellsWithAMajorityIn(rack, pool))
                     .as("cells with a majority in rack %d", rack)
                     .isZero();
         }
+    }
+
+    private static long cellsWithAMajorityIn(int rack, Pool pool) {
+        List<Integer> nodes = pool.idsIn(rack);
+        return IntStream.range(0, 1_000)
+                .filter(third ->
+                        pool.members(3 * third).stream().filter(nodes::contains).count() >= Seat.MAJORITY)
+                .count();
     }
 
     @Test

@@ -117,6 +117,21 @@ public final class Placement {
         return shapeOf(homes, these).danger() > shapeOf(homes, those).danger();
     }
 
+    /** The members of a cell with one copy that share a rack, zone or machine with too many others. */
+    public List<Integer> inAMajority(@Nullable Site copy, List<Integer> members) {
+        Homes homes = homesOf(copy, null, members);
+        long danger = shapeOf(homes, members).danger();
+        var crowded = new ArrayList<Integer>();
+        for (int at = 0; danger > 0 && at < members.size(); at++) {
+            var others = new ArrayList<>(members);
+            Integer member = others.remove(at);
+            if (shapeOf(homes, others).danger() < danger) {
+                crowded.add(member);
+            }
+        }
+        return crowded;
+    }
+
     private Homes homesOf(@Nullable Site primary, @Nullable Site secondary, List<Integer> members) {
         Site only = primary == null ? secondary : secondary == null ? primary : null;
         return only == null ? Homes.of(fleet, primary, secondary) : Homes.inferred(fleet, only, members);

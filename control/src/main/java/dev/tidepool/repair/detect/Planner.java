@@ -66,11 +66,12 @@ public final class Planner {
     /** The same, with the next best in the place of each newcomer that is not welcome. */
     public @Nullable Plan move(CellState state, ClusterView view, IntPredicate welcome) {
         var needs = new RepairNeed(state, view);
-        // Between a promote and the next attach nobody knows where the second copy will be.
-        boolean awaitsSecondary =
-                state.record().secondary() == null && state.record().epoch() > 1;
-        if (awaitsSecondary || needs.task() != null || !view.placement().canPlace()) {
+        if (needs.task() != null || !view.placement().canPlace()) {
             return null;
+        }
+        // Between a promote and the next attach nobody knows where the second copy will be.
+        if (state.record().secondary() == null && state.record().epoch() > 1) {
+            return outOfAMajority(state, view, welcome);
         }
         Site primary = primary(state);
         Site secondary = secondary(state);
@@ -92,6 +93,18 @@ public final class Planner {
         }
         // Silent members are left behind only for a better shape, as when a copy has left their rack.
         return held.isEmpty() || view.placement().isBetter(primary, secondary, plan.nodes(), members) ? plan : null;
+    }
+
+    /** Moves one seat out of a place that could take the quorum with it, if there is one. */
+    private @Nullable Plan outOfAMajority(CellState state, ClusterView view, IntPredicate welcome) {
+        List<Integer> members = state.membership().nodes();
+        for (int member : view.placement().inAMajority(primary(state), members)) {
+            Plan plan = without(member, state, view, welcome);
+            if (plan != null && isRiskier(state, view, members, plan.nodes())) {
+                return plan;
+            }
+        }
+        return null;
     }
 
     /** Replaces one member of a whole cell, if some welcome node can without a new majority in one place. */

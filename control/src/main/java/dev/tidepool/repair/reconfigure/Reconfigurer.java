@@ -111,15 +111,15 @@ public final class Reconfigurer {
         if (!planner.isRiskier(state, cluster.now(), other.nodes(), plan.nodes())) {
             return other;
         }
-        // A cell that awaits an attach does not move, and would keep that majority in one place. One slow node may
-        // avert it.
+        // One slow node may avert that majority in one place. A cell at risk must still get some seat at once.
         for (int slow : plan.asked()) {
             Plan mixed = insteadOf(plan, state, need, quick.or(node -> node == slow));
-            if (!planner.isRiskier(state, cluster.now(), mixed.nodes(), plan.nodes())) {
+            boolean inTime = !need.atRisk() || !mixed.asksOnly(quick.negate());
+            if (inTime && !planner.isRiskier(state, cluster.now(), mixed.nodes(), plan.nodes())) {
                 return mixed;
             }
         }
-        return need == RepairTask.MEND_NO_SLACK ? other : plan;
+        return need.atRisk() ? other : plan;
     }
 
     private Plan insteadOf(Plan plan, CellState state, RepairTask need, IntPredicate quick) {

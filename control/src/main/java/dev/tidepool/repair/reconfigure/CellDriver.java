@@ -35,9 +35,9 @@ public final class CellDriver {
     private final RoundGate swapsWithoutSlack;
 
     public CellDriver(Driver driver, Replicas replicas, RosterView roster, Rpc rpc) {
-        reads = new RoundGate(rpc);
-        swaps = new RoundGate(rpc);
-        swapsWithoutSlack = new RoundGate(rpc);
+        reads = new RoundGate(rpc, false);
+        swaps = new RoundGate(rpc, false);
+        swapsWithoutSlack = new RoundGate(rpc, true);
         this.roster = roster;
         this.driver = driver;
         this.replicas = replicas;

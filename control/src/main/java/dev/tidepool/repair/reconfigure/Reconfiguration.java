@@ -163,7 +163,7 @@ final class Reconfiguration {
                 }
                 return;
             }
-        } else if (tally.promised(ballot) && !isOfAClient(earlier) && tally.chosen() == null) {
+        } else if (tally.promised(ballot) && !isForTheDriver(earlier) && tally.chosen() == null) {
             counted.stopTimer();
             if (!custody.isUnbroken()) {
                 end(null);
@@ -193,27 +193,35 @@ final class Reconfiguration {
         }
     }
 
-    /** A fault leaves whole groups of swaps half voted. The driver takes a few at a time, so those are finished here. */
-    private static boolean isOfAClient(@Nullable Vote vote) {
-        if (vote == null) {
-            return false;
-        }
-        List<Command> commands = vote.value().commands();
+    /**
+     * The driver takes a few cells at a time, and has no relay. So swaps, which a fault leaves half voted in groups, are
+     * finished here, and so is any value of a cell with no slack.
+     */
+    private boolean isForTheDriver(@Nullable Vote vote) {
+        return vote != null && !hasNoSlack && isOfAClient(vote.value());
+    }
+
+    private static boolean isOfAClient(Batch value) {
+        List<Command> commands = value.commands();
         return commands.size() != 1 || !(commands.get(0).action() instanceof Action.Reseat);
     }
 
     private boolean mayDoBetter(Phase counted, Tally tally) {
         boolean carried = counted.carries && counted.slot == state.slot();
+        // With no slack, any other ballot would await the same late member.
+        boolean mayPassAVote = !hasNoSlack && tally.highestVote(status -> true) != null;
         return tally.highestPromise().outranks(counted.ballot)
-                || (counted.value == null ? tally.highestVote(status -> true) != null : state.slot() > counted.slot)
+                || (counted.value == null ? mayPassAVote : state.slot() > counted.slot)
                 || (!carried && counted.replies().stream().anyMatch(status -> status.slot() < state.slot()));
     }
 
     private void missedQuorum(Phase counted) {
         Tally tally = counted.tally();
-        if (counted.replies().size() < Seat.MAJORITY || !mayDoBetter(counted, tally)) {
+        if (counted.value != null && isOfAClient(counted.value)) {
+            leaveToDriver(); // Members may have refused it, and only the driver gets past a veto.
+        } else if (counted.replies().size() < Seat.MAJORITY || !mayDoBetter(counted, tally)) {
             end(null);
-        } else if (counted.value == null && isOfAClient(tally.highestVote(status -> true))) {
+        } else if (counted.value == null && isForTheDriver(tally.highestVote(status -> true))) {
             leaveToDriver(); // Another's value may have to be finished first.
         } else {
             tryAgain(tally.highestPromise());

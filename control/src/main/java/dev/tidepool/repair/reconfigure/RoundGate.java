@@ -3,7 +3,9 @@ package dev.tidepool.repair.reconfigure;
 import dev.tidepool.antientropy.RequestWindow;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.Rpc;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -21,10 +23,17 @@ final class RoundGate {
 
     private final Rpc rpc;
     private final RequestWindow window;
+    private final boolean keepsALine;
+
+    /** The rounds that get their turn beside a swamped member, unless their refusal comes first. */
+    private final Set<Waiter> line = new LinkedHashSet<>(0);
+
     private boolean oneWithASwampedMember;
 
-    RoundGate(Rpc rpc) {
+    /** With a line a swamped member gets no rest between the rounds. */
+    RoundGate(Rpc rpc, boolean keepsALine) {
         this.rpc = rpc;
+        this.keepsALine = keepsALine;
         window = new RequestWindow(rpc.scheduler(), MOST_ROUNDS);
     }
 
@@ -35,14 +44,40 @@ final class RoundGate {
                 round.accept(leave);
             } else if (oneWithASwampedMember) {
                 rpc.scheduler().soon(leave);
-                rpc.scheduler().after(REFUSAL_NS, refused);
+                var waiter = new Waiter(round, refused);
+                if (keepsALine) {
+                    line.add(waiter);
+                }
             } else {
                 oneWithASwampedMember = true;
                 round.accept(() -> {
-                    oneWithASwampedMember = false;
+                    passTheTurnOn();
                     leave.run();
                 });
             }
         });
+    }
+
+    private void passTheTurnOn() {
+        oneWithASwampedMember = !line.isEmpty();
+        if (oneWithASwampedMember) {
+            Waiter next = line.iterator().next();
+            line.remove(next);
+            next.refusal.cancel();
+            rpc.scheduler().soon(() -> next.round.accept(this::passTheTurnOn));
+        }
+    }
+
+    private final class Waiter {
+        final Consumer<Runnable> round;
+        final Scheduler.Timer refusal;
+
+        Waiter(Consumer<Runnable> round, Runnable refused) {
+            this.round = round;
+            refusal = rpc.scheduler().after(REFUSAL_NS, () -> {
+                line.remove(this);
+                refused.run();
+            });
+        }
     }
 }

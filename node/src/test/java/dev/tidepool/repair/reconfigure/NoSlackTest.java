@@ -4,14 +4,23 @@ import static dev.tidepool.env.Scheduler.MS;
 import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidepool.cell.Action;
+import dev.tidepool.cell.Batch;
 import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Command;
 import dev.tidepool.cell.Membership;
 import dev.tidepool.cell.Seat;
+import dev.tidepool.cell.Transaction;
+import dev.tidepool.consensus.Accept;
+import dev.tidepool.consensus.Ballot;
+import dev.tidepool.consensus.Consensus;
+import dev.tidepool.consensus.Vote;
 import dev.tidepool.driver.Driver;
 import dev.tidepool.repair.Census;
 import dev.tidepool.repair.Pool;
+import dev.tidepool.roster.RosterChange;
 import dev.tidepool.rpc.Nothing;
-import dev.tidepool.testing.KnownBug;
+import dev.tidepool.wire.Bytes;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -90,24 +99,59 @@ class NoSlackTest {
 
         pool.clock.runFor(SECOND);
 
-        KnownBug.expect(
-                "disks-die-faster-than-repair",
-                "swapped",
-                () -> assertThat(pool.routes)
-                        .as("swapped")
-                        .allMatch(route -> pool.newest(route.cell()).generation() > 0));
+        assertThat(pool.routes)
+                .as("swapped")
+                .allMatch(route -> pool.newest(route.cell()).generation() > 0);
     }
 
     /** The swap needs all four members that are left, and only a member drives. */
     @Test
     void itIsMendedThoughNoMemberReachesAllTheOthers() {
         var pool = new Pool(1, 24, 12, 3, 1);
+        cutTwoLinks(pool);
+        boolean mended = getsASeatWithin(pool, wipeTheLastThreeDrivers(pool), 5 * SECOND);
+        assertThat(mended).isTrue();
+    }
+
+    /** With the votes of the wiped members the write was decided, and may have been confirmed. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void alsoIfAClientsWriteMustBeFinishedFirst(int seed) {
+        var pool = new Pool(seed, 24, 12, 3, 1);
+        leaveVotes(pool, drivers(pool).subList(3, 7), Transaction.put("s0", 1, Bytes.utf8("k"), Bytes.utf8("v")));
+        cutTwoLinks(pool);
+
+        assertThat(getsASeatWithin(pool, wipeTheLastThreeDrivers(pool), 5 * SECOND))
+                .as("mended")
+                .isTrue();
+        assertThat(pool.newest(pool.routes.get(0).cell()).keys().sizeBytes()).isPositive();
+    }
+
+    @Test
+    void aVoteThatTheMembersVetoDoesNotStopTheSwap() {
+        var pool = new Pool(1, 24, 12, 3, 1);
+        leaveVotes(pool, drivers(pool).subList(3, 4), new Action.Attach("s0", 1, "s5"));
+        pool.change(new RosterChange().barServer("s5", true));
+        pool.clock.runFor(2 * SECOND);
+
+        assertThat(getsASeatWithin(pool, wipeTheLastThreeDrivers(pool), 5 * SECOND))
+                .as("mended")
+                .isTrue();
+    }
+
+    private static void leaveVotes(Pool pool, List<Integer> voters, Action action) {
+        CellState state = pool.newest(pool.routes.get(0).cell());
+        var vote = new Vote(new Ballot(2, 2), new Batch(List.of(new Command(7, 1, action))));
+        for (int voter : voters) {
+            pool.ask(voter, Consensus.ACCEPT, new Accept(state.cell(), state.slot() + 1, vote, null));
+        }
+    }
+
+    private static void cutTwoLinks(Pool pool) {
         List<Integer> line = drivers(pool);
         for (List<Integer> pair : List.of(line.subList(0, 2), line.subList(2, 4))) {
             pool.network.cut(pair.get(0)::equals, pair.get(1)::equals);
         }
-        boolean mended = getsASeatWithin(pool, wipeTheLastThreeDrivers(pool), 5 * SECOND);
-        assertThat(mended).isTrue();
     }
 
     private static Pool withAFarMember(int seed) {

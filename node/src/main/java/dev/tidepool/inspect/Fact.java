@@ -8,6 +8,8 @@ public enum Fact {
     SHORTAGE(20),
     /** 1 if it refuses growth for that. */
     FULL(21),
+    /** 1 if its heap is so far over capacity that it cannot vote in a cell that grew without it. */
+    CANNOT_CATCH_UP(22),
     /** The {@link dev.tidepool.witness.DiskCheck.Finding} of this start, unless the disk is trusted. */
     DISK(10),
     /** The incarnation that it grants seats in. */

@@ -61,9 +61,8 @@ public record Forecast(
                         > roll.nodes().size();
         var cannotSee = new ArrayList<>(roll.blindSpots(sighting));
         if (!unproven.isEmpty()) {
-            cannotSee.add(
-                    "These nodes prove nothing, as they are cut off, ask their witnesses, wait for their disks or have a replica in"
-                            + " quarantine: " + Words.some(roll.names(unproven)) + ".");
+            cannotSee.add("These nodes prove nothing, as they are cut off, ask their witnesses, wait for their disks,"
+                    + " are out of heap or have a replica in quarantine: " + Words.some(roll.names(unproven)) + ".");
         }
         if (sighting.missedVolumes() > 0) {
             cannotSee.add("No member counted " + Words.count(sighting.missedVolumes(), "volume") + " of the catalog.");

@@ -47,6 +47,7 @@ record Question(List<Scope> stopping, Set<Integer> lost) {
         return own.disk() == Finding.ASKING
                 || (own.facts().number(Fact.QUARANTINED, 0) > 0 && !judgedByCell)
                 || own.facts().number(Fact.SYNC_WAIT, 0) > 0
+                || own.facts().number(Fact.CANNOT_CATCH_UP, 0) > 0
                 || (own.cutOff() && mostInTouch);
     }
 

@@ -148,6 +148,7 @@ public final class Node {
         inspection.report(Fact.LAST_TURNED_AWAY, access.refusals()::otherExample);
         inspection.report(Fact.SHORTAGE, limits()::shortage);
         inspection.report(Fact.FULL, () -> limits().refusesGrowth() ? 1 : null);
+        inspection.report(Fact.CANNOT_CATCH_UP, () -> limits().canCatchUp() ? null : 1);
         inspection.report(Fact.STALLED_MOVES, () -> repair.stalledMoves() == 0 ? null : repair.stalledMoves());
         inspection.report(Fact.QUARANTINED_EXAMPLE, replicas.quarantine()::example);
         inspection.report(

@@ -11,6 +11,7 @@ import dev.tidepool.cell.Transaction;
 import dev.tidepool.consensus.Consensus;
 import dev.tidepool.consensus.Install;
 import dev.tidepool.consensus.Offer;
+import dev.tidepool.limits.Gauges;
 import dev.tidepool.node.Node;
 import dev.tidepool.recovery.SalvageTest;
 import dev.tidepool.repair.Pool;
@@ -18,6 +19,7 @@ import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.store.Table;
 import dev.tidepool.testing.KnownBug;
+import dev.tidepool.wire.Bytes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -129,6 +131,24 @@ class SlackProofTest {
                 .as("beside an unheard voter")
                 .isFalse();
         assertThat(stopOf(pool, quarantined.subList(0, 1)).addsNoHarm()).isTrue();
+    }
+
+    @Test
+    void aMemberThatHasNoHeapToCatchUpCountsAsDown() {
+        Pool pool = still(new Pool(6, 7, 3, 1, 400));
+        for (int volume = 0; volume < 400; volume++) {
+            pool.answer(volume, Transaction.put("s" + volume % 3, 1, Bytes.utf8("k"), Bytes.wrap(new byte[7_000])));
+        }
+        List<Integer> nodes = List.copyOf(pool.running.keySet());
+        var limits = pool.at(nodes.get(6)).node().limits();
+        limits.measured(new Gauges(1L << 30, 1, 1, 100));
+        assertThat(stopOf(pool, nodes.subList(0, 3)).safe()).as("short of disk").isTrue();
+
+        limits.measured(new Gauges(1_000, 1L << 40, 1, 100));
+        assertThat(stopOf(pool, nodes.subList(0, 3)).safe()).as("out of heap").isFalse();
+        assertThat(stopOf(pool, nodes.subList(4, 7)).safe())
+                .as("itself and two others")
+                .isTrue();
     }
 
     private static Pool still(Pool pool) {

@@ -132,8 +132,12 @@ public final class Limits {
         if (need == Need.FAILOVER || (held != null && held.generation() < newer.generation())) {
             return !grows || store.heapBytes() < ceilingBytes;
         }
-        // Other rounds leave half of the last room to failovers.
-        return !grows || (need == Need.ROUND && store.heapBytes() < memoryCapacityBytes / 2 + ceilingBytes / 2);
+        return !grows || (need == Need.ROUND && canCatchUp());
+    }
+
+    /** Whether any round may bring it a larger state. Half of the last room is left to failovers. */
+    public boolean canCatchUp() {
+        return store.heapBytes() < memoryCapacityBytes / 2 + ceilingBytes / 2;
     }
 
     private boolean reached(Pressure pressure) {

@@ -152,7 +152,7 @@ Each page says what was tried.
 | [stolen-credential-lives-on](bugs/stolen-credential-lives-on.md) | Expiry does not always end a stolen credential |
 | [unexplained-on-the-fleet](bugs/unexplained-on-the-fleet.md) | Three results on the fleet were never explained |
 
-### Fixed in part (50)
+### Fixed in part (49)
 
 Each page says what is left.
 
@@ -200,7 +200,6 @@ Each page says what is left.
 | [slow-machine-stalls-renewal](bugs/slow-machine-stalls-renewal.md) | A zone's renewal did not end beside one slow machine |
 | [slow-node-stays-swamped](bugs/slow-node-stays-swamped.md) | A slow node that quorums need stayed swamped |
 | [slow-rename-makes-a-copy](bugs/slow-rename-makes-a-copy.md) | A slow rename before a kill makes a true folder count as a copy |
-| [slow-spare-gives-a-rack-a-majority](bugs/slow-spare-gives-a-rack-a-majority.md) | A death beside a slow spare gave a rack a majority |
 | [small-faults](bugs/small-faults.md) | Six small mismatches between the API and its manual |
 | [suspect-node-takes-seats-unrenewed](bugs/suspect-node-takes-seats-unrenewed.md) | Repair moved good seats to a suspect node, and nothing renewed them |
 | [timed-out-bar-runs-on-after-unbar](bugs/timed-out-bar-runs-on-after-unbar.md) | A bar that had timed out ran on after an `unbar` |
@@ -209,7 +208,7 @@ Each page says what is left.
 | [up-starts-removed-nodes](bugs/up-starts-removed-nodes.md) | Removed nodes that started first granted promotes |
 | [watch-misses-deletion](bugs/watch-misses-deletion.md) | A watch followed the next volume of its name |
 
-### Fixed (261)
+### Fixed (263)
 
 | page | bug |
 | --- | --- |
@@ -333,6 +332,7 @@ Each page says what is left.
 | [name-with-two-addresses](bugs/name-with-two-addresses.md) | A host name with two addresses took a healthy cluster down |
 | [new-location-is-dead-end](bugs/new-location-is-dead-end.md) | A moving cell's new location was a dead end |
 | [new-watch-told-live-volume-deleted](bugs/new-watch-told-live-volume-deleted.md) | A new watch was told that a live volume was deleted |
+| [no-slack-waits-for-slow-spare](bugs/no-slack-waits-for-slow-spare.md) | A cell with no slack waited for a slow spare |
 | [not-applied-try-left-a-receipt](bugs/not-applied-try-left-a-receipt.md) | A try that was called not applied had left its refusal |
 | [notice-swept-when-majority-returns](bugs/notice-swept-when-majority-returns.md) | A second rollout swept away a notice that was in force |
 | [null-argument-stops-client](bugs/null-argument-stops-client.md) | One null argument stopped the whole client |
@@ -426,6 +426,7 @@ Each page says what is left.
 | [slow-links-defer-attaches](bugs/slow-links-defer-attaches.md) | Over slow links, rebooted members never voted for an attach |
 | [slow-member-delays-resends](bugs/slow-member-delays-resends.md) | One slow member delayed the resends to the healthy ones |
 | [slow-names-hold-up-good-ones](bugs/slow-names-hold-up-good-ones.md) | Slow host names held up the good ones after a restart |
+| [slow-spare-gives-a-rack-a-majority](bugs/slow-spare-gives-a-rack-a-majority.md) | A death beside a slow spare gave a rack a majority |
 | [stale-drain-undoes-removal](bugs/stale-drain-undoes-removal.md) | `drain` or `undrain` brought a removed node back |
 | [stale-mark-voids-good-disks](bugs/stale-mark-voids-good-disks.md) | A stale mark voided a good log |
 | [stale-name-promote-needs-shard-quorum](bugs/stale-name-promote-needs-shard-quorum.md) | One who knew a deleted volume needed the shard's quorum to find the next |

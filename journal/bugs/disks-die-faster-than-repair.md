@@ -79,12 +79,38 @@ Only the pair with A and B ran to its end. `verify` passed both, and 2,841 and 1
 A to C were first left out, because `StarvationTest.aNeededNodeThatIsSwampedRecovers` gave a p99 of 3.2 s with them, against a limit of 3. They came in with the third fix of [that bug](slow-node-stays-swamped.md).
 The real pairs were not repeated with that build. `ZoneRebootTest` stays near its limit of 7,200 swaps: 7,111, and 5,751 and 6,256 on two other seeds.
 
+**Open votes.** A fifth model found two more waits of a cell with no slack, and made D with a bound.
+
+| wait | now |
+| --- | --- |
+| Wiped members' replies passed for a majority. With any open vote, the fourth real member then had 50 ms for each of three ballots, and the swap went to the gate | The ballot waits for that member |
+| A client's open vote sent the swap to the gate, whose driver has no relay | The batch finishes the vote. Only if that fails, as with a veto, or a promote's ballot is ahead, does the driver |
+| Beside a swamped member the gate turned all swaps but one away for 2 s | They take turns, and only one that has waited 2 s is turned away |
+
+On real processes, with 40 half-voted promotes, three lost disks and two cut links, the cells had slack after 8.6 and 7.5 s, and after 9.6 and 9.9 s before. Those times include the nodes' starts.
+
+**Why cells are still lost in `CrowdingTest`.** At its best a swap costs about 30 ms of those cores, so a death takes some 10 s of what clients leave, and one comes every 4 s. Later deaths are also held for seconds, as late peers look like an outage.
+Once the first drivers publish their moves, single-cell background rounds take about two fifths of the cores, and swaps fall from 50 a second to 8. These were tried, on three seeds with 4,000 volumes:
+
+| change | cells lost | swaps |
+| --- | --- | --- |
+| None | 659, 668, 641 | 287, 342, 354 |
+| H. Drivers always hold their moves back from the catalog for 20 s | 588, 623, 545 | 749, 946, 867 |
+| I. A cell with no slack gives a swamped member no rest | 624, 668, 590 | 336, 342, 418 |
+| J. Nor does one that lacks two members | 618, 668, 531 | 374, 342, 411 |
+| H and J | 385, 540, 129 | 809, 900, 1,090 |
+| H and J, with no mending slowed by load | 379, 400, 494 | 1,215, 1,171, 1,112 |
+
+None is kept, and none ran on real processes. H with J is the best lead, but H leaves the catalog stale just when nodes die, and J takes away [a swamped node's protection](slow-node-stays-swamped.md).
+`Pull` still stays with the seed that answered first, if that then turns slow. No change to it was tried.
+
 **Cost.** A far or slow node gets its batches back to back while cells with no slack need it. A swamped member may get two contended swaps from a node at once, in place of one.
 While two deaths are mended in a storm on busy cores, clients' simulated p99 is 81 to 101 ms, and was about 66. A cell that replaces a slow wiped member moves again later.
 
 **Tests.** `NoSlackTest.aFarMemberGetsNoRestBetweenTheSteps` and `aContendedSwapPassesThoseOfCellsWithSlack`. The first counts from when the driver knows of the losses: counted from the wipes, two of its seeds took 6 and 10 s even with the fix.
 The later fixes have `itIsMendedThoughNoMemberReachesAllTheOthers`, `BatchingTest.cellsThatAreLostDoNotKeepTheirNodesBusy`, `NeglectTest.cellsAtRiskDoNotWaitForWipedMembersThatAreSlow`, `PacerTest`, `BatchingTest.halfVotedSwapsAreFinishedInBatches` and `StandInTest`.
-These are expected failures: `CrowdingTest.noCellIsLostToDeathsFourSecondsApartOnBusyCores` and `NoSlackTest.contendedSwapsTakeTurnsBesideASwampedMemberAndNoneIsTurnedAway`.
+Open votes have `NoSlackTest.alsoIfAClientsWriteMustBeFinishedFirst`, `aVoteThatTheMembersVetoDoesNotStopTheSwap`, which also passed before, and `contendedSwapsTakeTurnsBesideASwampedMemberAndNoneIsTurnedAway`.
+`CrowdingTest.noCellIsLostToDeathsFourSecondsApartOnBusyCores` is the expected failure.
 
 The third model found that the first test's seed 3 passes without the fix, and that seed 10 takes 19.6 s with it. So `soTheCellGetsASeatSoonAfterItsLosses` counts from the wipes, on seven seeds. Three of them took 7 to 11 s before, and seed 10 needs B.
 No test would notice if `Reconfiguration` stopped telling the gate that a swap is urgent.

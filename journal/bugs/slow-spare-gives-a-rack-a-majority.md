@@ -8,12 +8,12 @@
 
 **Fix.** The same as for [a wiped rack](wiped-rack-gives-another-a-majority.md).
 
-**Left.** If the spare is taken for dead, repair has no better choice, and the cell keeps that shape until its attach. Letting such a cell move when that removes a majority has been tried only in the check below. `NeglectTest.norOneThatIsTakenForDeadForAWhile` is the expected failure.
+**Second fix.** If the spare is taken for dead, repair has no better choice, and the cell kept that shape until its attach. A whole cell that awaits an attach now moves one seat at a time while that makes a majority smaller.
+Placing it afresh was not chosen, as that would pull a cell of two zones into its one copy's zone. On real processes, after a pause of 20 s of a rack's last node, 4 of 4 attaches were granted with the other rack stopped, where none had been.
 
-**Cost.** As there.
+**Cost.** Such a cell may move again after its attach. A majority in the rack or zone of its only copy stays until then, as it looks like that of a volume whose copies shared it.
 
-**Test.** `NeglectTest.norDoesASlowSpare`.
+**Tests.** `NeglectTest.norDoesASlowSpare`, `norOneThatIsTakenForDeadForAWhile` and `aMajorityEndsOnceARacksLastNodeIsQuickAgain`. The second once looked as soon as the cells were whole, when no better shape was possible. It now asks for both within the same 300 s.
 
-**Checked** by a model that wrote none of it. The test fails without the fix, in 163 of 1,000 cells. Its fault had been changed twice after it failed, and both earlier forms show what is left.
+**The first fix was checked** by a model that wrote none of it. Its test fails without the fix, in 163 of 1,000 cells. Its fault had been changed twice after it failed, and both earlier forms showed what was left.
 In the first, a rack's last node has a slow core, is taken for dead, and loses its seats. On real processes a pause of 20 s does that too, and attaches then failed when a rack with no copy stopped.
-That form is now the expected failure `aMajorityEndsOnceARacksLastNodeIsQuickAgain`, which passed in a trial that let such cells move. `norOneThatIsTakenForDeadForAWhile` did not: its spare stays slow, and it looks as soon as the cells are whole.

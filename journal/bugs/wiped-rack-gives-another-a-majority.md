@@ -4,11 +4,11 @@
 
 **How it showed.** One of three racks went off, volumes failed over, and it returned with empty disks. When a rack with no copies then stopped, 159 and 428 of 3,000 attaches got no answer.
 
-**Cause.** [A fix to repair](disks-die-faster-than-repair.md) replaces wiped members that are slow, and took the quick nodes whatever shape that gave. A cell that awaits an attach does not move, so the shape stayed.
+**Cause.** [A fix to repair](disks-die-faster-than-repair.md) replaces wiped members that are slow, and took the quick nodes whatever shape that gave. A cell that awaits an attach did not move, so the shape stayed.
 
-**Fix.** The quick nodes are taken only if that gives no rack, zone or machine a new majority. Otherwise one slow node is kept, or else all. Only a cell with no slack takes the worse shape before it waits, as its data is at stake.
+**Fix.** The quick nodes are taken only if that gives no rack, zone or machine a new majority. Otherwise one slow node is kept, or else all. Only [a cell at risk](no-slack-waits-for-slow-spare.md) takes the worse shape before it waits, as its data is at stake.
 
-**Cost.** Some cells wait for a slow node for their last seat. One that had no slack can keep a worse shape until its attach.
+**Cost.** Some cells wait for a slow node for their last seat. One that was at risk has a worse shape until it [moves](slow-spare-gives-a-rack-a-majority.md).
 
 **Test.** `NeglectTest.butASlowRackThatWasWipedGivesNoOtherAMajority`.
 

@@ -10,4 +10,4 @@
 
 **Cost.** As there.
 
-**Test.** `MissedBarTest.norOneThatFollowsAFailedBar`.
+**Tests.** `MissedBarTest.norOneThatFollowsAFailedBar` and `aFailedRemovalAndAFailedAdditionDoNotUndoALaterRemoval`.

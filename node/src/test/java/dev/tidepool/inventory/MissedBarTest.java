@@ -219,6 +219,23 @@ class MissedBarTest {
         assertThat(roster.nodeIds()).allMatch(this::shutsOut);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFailedRemovalAndAFailedAdditionDoNotUndoALaterRemoval(boolean reserved) {
+        SimHost host = fastHost();
+        RosterChange addition =
+                new RosterChange().addServer("s3", pool.infos.get(0).site());
+        assertThat(change(callerOn(host)::remove)).isEqualTo(Status.OK);
+        pool.change(addition);
+        failBeyondACut(host, Change.REMOVE, reserved);
+        applyBeyondTheCut(host, addition);
+        assertThat(away).noneMatch(this::shutsOut);
+        assertThat(change(inventory::remove)).isEqualTo(Status.OK);
+        pool.network.heal();
+        pool.clock.runFor(30 * SECOND);
+        assertThat(roster.nodeIds()).allMatch(this::shutsOut);
+    }
+
     @Test
     void repeatedBarsStayBehindTheClock() {
         for (int i = 0; i < 100; i++) {
@@ -330,23 +347,80 @@ class MissedBarTest {
     /** It stalls at each moment in turn. */
     @Test
     void norDoesItLeaveASoleCopyWithTheStandIn() {
-        pool.answer(0, ATTACH);
-        pool.answer(0, new Action.Promote("s3", 2));
+        makeSoleCopy();
         SimHost host = pool.network.start(-9);
         Inventory caller = callerOn(host);
-        for (int step = 0; step < 30 && record().primary().equals("s3"); step++) {
-            caller.make(Change.BAR, "s3", Requester.PRESENT, SECOND, ended -> {});
-            pool.clock.runFor(step * MS);
-            host.pause();
+        for (int step = 0; step < 30; step++) {
+            resumeBarAfterUnbar(host, caller, step * MS);
             pool.clock.runFor(2 * SECOND);
-            assertThat(change(inventory::unbar)).isEqualTo(Status.OK);
-            host.resume();
-            pool.clock.runFor(2 * SECOND);
+            assertThat(record()).as("step %d", step).isEqualTo(new VolumeRecord(record().epoch(), "s3", null));
         }
+    }
+
+    @Test
+    void norIfItThenDies() {
+        makeSoleCopy();
+        SimHost host = pool.network.start(-9);
+        Inventory caller = callerOn(host);
+        int step = 0;
+        do {
+            assertThat(step).as("no stall fell within a hand-over").isLessThan(30);
+            resumeBarAfterUnbar(host, caller, step++ * MS);
+        } while (!standInTakesOver());
+        host.kill();
+        pool.clock.runFor(2 * SECOND);
         KnownBug.expect(
                 "timed-out-bar-runs-on-after-unbar",
                 "barred:s3",
                 () -> assertThat(record().primary()).isEqualTo("s3"));
+    }
+
+    /** It stalls again, at each moment of giving the copy back. */
+    @Test
+    void norDoesItGiveACopyBackAfterALaterBar() {
+        makeSoleCopy();
+        SimHost host = pool.network.start(-9);
+        Inventory caller = callerOn(host);
+        int againMs = 0;
+        for (int tries = 0; againMs < 30; tries++) {
+            assertThat(tries).as("too few stalls fell within a hand-over").isLessThan(900);
+            resumeBarAfterUnbar(host, caller, tries % 30 * MS);
+            if (!standInTakesOver()) {
+                continue;
+            }
+            pool.clock.runFor(againMs++ * MS);
+            host.pause();
+            assertThat(change(inventory::bar)).isEqualTo(Status.IN_USE);
+            host.resume();
+            pool.clock.runFor(2 * SECOND);
+            assertThat(record().hasCopyOn("s3")).as("step %d", againMs).isFalse();
+            assertThat(change(inventory::unbar)).isEqualTo(Status.OK);
+        }
+    }
+
+    private void makeSoleCopy() {
+        pool.answer(0, ATTACH);
+        pool.answer(0, new Action.Promote("s3", 2));
+    }
+
+    private void resumeBarAfterUnbar(SimHost host, Inventory caller, long stallAfterNs) {
+        caller.make(Change.BAR, "s3", Requester.PRESENT, SECOND, ended -> {});
+        pool.clock.runFor(stallAfterNs);
+        host.pause();
+        pool.clock.runFor(2 * SECOND);
+        assertThat(change(inventory::unbar)).isEqualTo(Status.OK);
+        host.resume();
+    }
+
+    /** Runs until it does, or for 100 ms. */
+    private boolean standInTakesOver() {
+        for (int step = 0; step < 400; step++) {
+            if (pool.newest(cell).record().primary().equals("barred:s3")) {
+                return true;
+            }
+            pool.clock.runFor(MS / 4);
+        }
+        return false;
     }
 
     @ParameterizedTest
@@ -602,8 +676,11 @@ class MissedBarTest {
     }
 
     private void countedUnbar(SimHost host) {
-        new RosterEditor(new Rpc(host, host, new SplittableRandom(2)), away, node -> {})
-                .apply(new RosterChange().barServer("s3", false), problem -> {});
+        applyBeyondTheCut(host, new RosterChange().barServer("s3", false));
+    }
+
+    private void applyBeyondTheCut(SimHost host, RosterChange change) {
+        new RosterEditor(new Rpc(host, host, new SplittableRandom(2)), away, node -> {}).apply(change, problem -> {});
         pool.clock.runFor(5 * SECOND);
         host.kill();
     }

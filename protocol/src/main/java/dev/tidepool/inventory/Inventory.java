@@ -134,6 +134,7 @@ public final class Inventory {
 
     private void bar(String server, Requester requester, Consumer<ServerChange> done) {
         Consumer<Call> bar = call -> shutOut(
+                Change.BAR,
                 call,
                 new RosterChange().barServer(server, true),
                 Reservation.ofBar(roster(), server, nowUs()),
@@ -198,6 +199,7 @@ public final class Inventory {
     private void remove(String server, Requester requester, Consumer<ServerChange> done) {
         // The time ends even a generation that the roster has lost, as in a restore from files.
         Consumer<Call> remove = call -> shutOut(
+                Change.REMOVE,
                 call,
                 new RosterChange().removeServer(server).revoke(server, nowUs() / 1_000_000),
                 Reservation.ofRemoval(roster(), server, nowUs()),
@@ -264,7 +266,12 @@ public final class Inventory {
 
     /** Has the members veto the server, and then takes it out of every record. */
     private void shutOut(
-            Call call, RosterChange mark, Reservation reserved, BooleanSupplier stands, Consumer<ShutOut> then) {
+            Change kind,
+            Call call,
+            RosterChange mark,
+            Reservation reserved,
+            BooleanSupplier stands,
+            Consumer<ShutOut> then) {
         // Below this level any node may run 0.4.0, or go back to it, and would then vote for the server.
         boolean enforced = roster().protocol() >= Protocol.V3;
         String server = call.server();
@@ -272,17 +279,23 @@ public final class Inventory {
         change(call, mark, reserved, stands, reach -> {
             Consumer<Eviction.Report> conclude = report -> allNaming(standIn, "", new ArrayList<>(), sole -> {
                 var ended = new ShutOut(server, enforced, tooMany(reach.missed()), report, sole);
-                ifItStands(call, stands, ended.unreached().isEmpty(), () -> then.accept(ended));
+                Runnable fail = () -> call.done().accept(undone(server));
+                Runnable ifUndone = kind == Change.BAR && report.named() ? () -> giveBack(server, reach, fail) : fail;
+                ifItStands(call, stands, ended.unreached().isEmpty(), () -> then.accept(ended), ifUndone);
             });
             evict(server, standIn, true, reach, stands, conclude);
         });
     }
 
     /** An unbar that came meanwhile may have looked for the stand-in's volumes before it had them. */
-    private void ifItStands(Call call, BooleanSupplier stands, boolean maySucceed, Runnable then) {
+    private void giveBack(String server, Reach reach, Runnable then) {
+        evict(Names.standInFor(server), server, false, reach, () -> !roster().shutOut(server), report -> then.run());
+    }
+
+    private void ifItStands(Call call, BooleanSupplier stands, boolean maySucceed, Runnable then, Runnable ifUndone) {
         Consumer<Boolean> judge = fresh -> {
             if (!stands.getAsBoolean()) {
-                call.done().accept(undone(call.server()));
+                ifUndone.run();
             } else if (maySucceed && !fresh) {
                 call.done().accept(ServerChange.TOO_FEW);
             } else {

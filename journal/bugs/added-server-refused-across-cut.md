@@ -26,5 +26,10 @@ It costs an addition a second upload. In a cluster of over 64 nodes, `add-server
 
 **What is left.** Commands, clients and nodes of 0.5.0 keep the old rules. Above 64 nodes, a node that joins through four others beyond a cut can be a keeper there before the other side hears of it. That was found by reading, and then shown with 84 simulated nodes and six newcomers.
 
+**A fix that failed.** We had a newcomer introduce itself to keepers only, so that every search would hear of it. The 84-node case then passed.
+But a newcomer that reached 23 of the 84 nodes, three of them keepers, was no longer introduced, and until then it defers its votes for attaches. One new node and one cut would do for that, where the bug needs several newcomers. We took it out.
+
+**Not built.** A second introduction, to keepers, that only additions wait for. It needs a stored row and a new answer. Or an addition could need most keepers, but then it would fail while many listed nodes have yet to start.
+
 **Tests.** `AttachGuardTest.aServerThatWasAddedBeyondACutIsNotRefused`, and the five tests after it.
 Of those, `norDoNodesThatJoinedALargeClusterBeyondACut` is an expected failure.

@@ -30,6 +30,15 @@ Two more things were needed:
 
 **What it rests on.** The silent nodes and the disks from before the bar are together no more than four, and nobody vouches for such a disk. With five that hear only each other, the server gets a copy in simulation.
 
+In both of these histories, three members learn a notice, compare rosters with each other and two rebooted nodes, and are asked to attach `s3`. They get the same messages.
+
+| History | What happened | They vote | They do not |
+| --- | --- | --- | --- |
+| A | Another server was barred, and the two disks went back to before that | Right | A sound attach waits, though its caller reaches a majority |
+| B | `s3` was barred, and the two disks went back to before that | The barred server gets a copy | Right |
+
+This does not show that no fix is possible. A notice could name its server, or the caller could be made to bring the word of a member that has the bar. Neither was built. Asking for one roster more [was](bar-leaves-no-room-for-old-disk.md), and only moved the limit by one disk.
+
 **What is left.** The exit code is still 4 with more silent nodes, during an upgrade, or if a cell has no quorum. So it is while one node shares over 1,000 cells with silent ones, until repair has replaced them.
 `credential revoke server` succeeds with up to three silent nodes, as [members judge tokens](removed-server-token.md) and it [leaves notices too](revoked-promote-lands-later.md).
 

@@ -101,7 +101,7 @@ Once the first drivers publish their moves, single-cell background rounds take a
 | H and J | 385, 540, 129 | 809, 900, 1,090 |
 | H and J, with no mending slowed by load | 379, 400, 494 | 1,215, 1,171, 1,112 |
 
-None is kept, and none ran on real processes. H with J is the best lead, but H leaves the catalog stale just when nodes die, and J takes away [a swamped node's protection](slow-node-stays-swamped.md).
+None is kept, and none ran on real processes. H with J is the best lead, but H leaves the catalog stale just when nodes die, and J takes away [a swamped node's protection](slow-node-stays-swamped.md): with I alone, four of `StarvationTest`'s eight seeds fail.
 `Pull` still stays with the seed that answered first, if that then turns slow. No change to it was tried.
 
 **Cost.** A far or slow node gets its batches back to back while cells with no slack need it. A swamped member may get two contended swaps from a node at once, in place of one.
@@ -109,7 +109,7 @@ While two deaths are mended in a storm on busy cores, clients' simulated p99 is 
 
 **Tests.** `NoSlackTest.aFarMemberGetsNoRestBetweenTheSteps` and `aContendedSwapPassesThoseOfCellsWithSlack`. The first counts from when the driver knows of the losses: counted from the wipes, two of its seeds took 6 and 10 s even with the fix.
 The later fixes have `itIsMendedThoughNoMemberReachesAllTheOthers`, `BatchingTest.cellsThatAreLostDoNotKeepTheirNodesBusy`, `NeglectTest.cellsAtRiskDoNotWaitForWipedMembersThatAreSlow`, `PacerTest`, `BatchingTest.halfVotedSwapsAreFinishedInBatches` and `StandInTest`.
-Open votes have `NoSlackTest.alsoIfAClientsWriteMustBeFinishedFirst`, `aVoteThatTheMembersVetoDoesNotStopTheSwap`, which also passed before, and `contendedSwapsTakeTurnsBesideASwampedMemberAndNoneIsTurnedAway`.
+Open votes have `NoSlackTest.alsoIfAClientsWriteMustBeFinishedFirst`, `aVoteThatTheMembersVetoDoesNotStopTheSwap`, which passes even without the hand-over to the driver, and `contendedSwapsTakeTurnsBesideASwampedMemberAndNoneIsTurnedAway`.
 `CrowdingTest.noCellIsLostToDeathsFourSecondsApartOnBusyCores` is the expected failure.
 
 The third model found that the first test's seed 3 passes without the fix, and that seed 10 takes 19.6 s with it. So `soTheCellGetsASeatSoonAfterItsLosses` counts from the wipes, on seven seeds. Three of them took 7 to 11 s before, and seed 10 needs B.

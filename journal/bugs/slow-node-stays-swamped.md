@@ -50,4 +50,4 @@ This fix was not measured on real processes.
 **Cost.** A swap that meets a client's vote in a cell with a swamped member may wait 2 s for its next try. A cell with no slack waits only [for others like it](disks-die-faster-than-repair.md). Clients take a node that is short of CPU for a crowded one, and hold back their other work. An accept that really is stuck is given up later in a queue. Nodes of 0.5.0 do not report their lateness.
 An entry's generation may lag for another scrub. A node's scrub pauses while 256 of its cells wait for mending beside a swamped member.
 
-**Test.** `StarvationTest.aNeededNodeThatIsSwampedRecovers`, whose last check is an expected failure, and `andOnOtherSeeds`. Seeds 1, 2 and 6 fail without the third fix.
+**Test.** `StarvationTest.aNeededNodeThatIsSwampedRecovers` and `andOnOtherSeeds`, whose last check is an expected failure that some seeds pass. Seeds 1, 2 and 6 fail without the third fix.

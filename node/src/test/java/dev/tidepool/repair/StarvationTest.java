@@ -45,11 +45,7 @@ class StarvationTest {
 
     @Test
     void aNeededNodeThatIsSwampedRecovers() {
-        ClientLoad.Waits busy = swampANeededNodeAndSeeItRecover();
-        KnownBug.expect(
-                "slow-node-stays-swamped",
-                "the clients' wait",
-                () -> assertThat(busy.longerNs()).as("the clients' wait").isLessThan(SECOND));
+        swampANeededNodeAndSeeItRecover();
     }
 
     @ParameterizedTest
@@ -60,14 +56,17 @@ class StarvationTest {
     }
 
     /** Its clients alone keep the node half busy. They ask 1,200 times in this minute. */
-    private ClientLoad.Waits swampANeededNodeAndSeeItRecover() {
+    private void swampANeededNodeAndSeeItRecover() {
         ClientLoad clients = rebootBesideANeededNodeThatTakes(5 * MS);
         pool.clock.runFor(60 * SECOND);
         ClientLoad.Waits busy = clients.take();
         assertThat(pool.census().swapped()).isGreaterThan(1_000);
         assertThat(busy.unanswered()).isZero();
         assertThat(busy.longerNs()).isLessThan(3 * SECOND);
-        return busy;
+        KnownBug.expect(
+                "slow-node-stays-swamped",
+                "the clients' wait",
+                () -> assertThat(busy.longerNs()).as("the clients' wait").isLessThan(SECOND));
     }
 
     @Test

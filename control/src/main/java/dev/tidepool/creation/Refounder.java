@@ -2,22 +2,44 @@ package dev.tidepool.creation;
 
 import dev.tidepool.cell.Keys;
 import dev.tidepool.cell.Location;
+import dev.tidepool.env.Scheduler;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Makes a new cell for a catalog shard whose old one is lost. Its members tell the roster where it is. */
 public final class Refounder {
+    /**
+     * As long as a recovery waits for any node. A slow one cannot be left out of a second try: the first cell may be
+     * serving already, and the second would forget the names created there.
+     */
+    private static final long PATIENCE_NS = 10 * Scheduler.SECOND;
+
     private final Rpc rpc;
+    private final Set<String> silent = new TreeSet<>();
     private final Placer placer;
     private final Seeder seeder;
 
     public Refounder(Rpc rpc, RosterView roster, Installer<?> installer) {
         this.rpc = rpc;
         this.placer = new Placer(roster, rpc);
-        this.seeder = new Seeder(rpc, Priority.CLIENT, installer, placer::avoid);
+        this.seeder = new Seeder(
+                rpc,
+                Priority.CLIENT,
+                installer,
+                PATIENCE_NS,
+                node -> silent.add(Objects.requireNonNull(roster.node(node)).name()));
+    }
+
+    /** The nodes that did not answer, or refused the installer's message. */
+    public List<String> silentNodes() {
+        return List.copyOf(silent);
     }
 
     /** Needs 7 active nodes. {@code done} hears null unless all of them have synced the state. */

@@ -1,5 +1,6 @@
 package dev.tidepool.recovery;
 
+import static dev.tidepool.env.Scheduler.MS;
 import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -36,6 +37,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 public class SalvageTest {
     private final Pool pool = new Pool(1, 14, 7, 1, 1);
@@ -239,6 +242,33 @@ public class SalvageTest {
         assertThat(pool.run(0, Transaction.READ)).isInstanceOf(Outcome.Answered.class);
         assertThat(pool.<Boolean>await(done -> salvage().seal(List.of(wreck), next.installer(), done)))
                 .isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {700, 1_500, 3_000})
+    void aShardIsRemadeOnSlowDisks(int syncMs) {
+        RollCall nodes = rollCall();
+        var turn = new Turn(nodes, "the only one");
+        assertThat(take(turn, false)).isEmpty();
+        nodes.roster.nodeIds().forEach(node -> pool.storage(node).disk().setSyncNs(() -> syncMs * MS));
+        var refounder = new Refounder(nodes.rpc, nodes.roster, turn.installer());
+        assertThat(pool.<Boolean>await(
+                        done -> refounder.remake(0, 1L << 50, Keys.NONE, made -> done.accept(made != null))))
+                .isTrue();
+    }
+
+    @Test
+    void aNodeThatKeepsAShardFromBeingRemadeIsNamed() {
+        var seven = new Pool(1, 7, 3, 1, 1);
+        RosterView roster = seven.at(seven.id(0)).node().roster().view();
+        var refounder = new Refounder(seven.client, roster, Installer.PLAIN);
+        seven.kill(seven.id(6));
+        assertThat(seven.<Boolean>await(
+                        done -> refounder.remake(0, 1L << 50, Keys.NONE, made -> done.accept(made != null))))
+                .isFalse();
+        assertThat(refounder.silentNodes())
+                .containsExactly(
+                        Objects.requireNonNull(roster.node(seven.id(6))).name());
     }
 
     @Test

@@ -21,8 +21,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Courier<I, A, Q extends Writable, R extends Writable> {
     /** A message's share of patience: a busy node takes longer over a large one, and more depends on its answer. */
-    private static final long PATIENCE_NS = Scheduler.SECOND;
-
     private static final long PATIENCE_PER_ITEM_NS = 30 * Scheduler.MS;
 
     /** Well above a loaded node's sync, as a repeat costs it as much as the first. */
@@ -30,6 +28,7 @@ final class Courier<I, A, Q extends Writable, R extends Writable> {
 
     private final Rpc rpc;
     private final Service<I, A, Q, R> service;
+    private final long patienceNs;
     private final IntConsumer onSilent;
     private final Map<Integer, Lane> lanes = new HashMap<>();
 
@@ -49,9 +48,10 @@ final class Courier<I, A, Q extends Writable, R extends Writable> {
 
     private record Parcel<I, A>(I item, Recipient<A> recipient) {}
 
-    Courier(Rpc rpc, Service<I, A, Q, R> service, IntConsumer onSilent) {
+    Courier(Rpc rpc, Service<I, A, Q, R> service, long patienceNs, IntConsumer onSilent) {
         this.rpc = rpc;
         this.service = service;
+        this.patienceNs = patienceNs;
         this.onSilent = onSilent;
     }
 
@@ -100,7 +100,7 @@ final class Courier<I, A, Q extends Writable, R extends Writable> {
             Rpc.Exchange<Q, R> exchange = rpc.open(service.method(), service.priority(), this);
             resend = () -> exchange.send(List.of(node), request);
             close = exchange::close;
-            deadlineNs = rpc.scheduler().nowNs() + PATIENCE_NS + out.size() * PATIENCE_PER_ITEM_NS;
+            deadlineNs = rpc.scheduler().nowNs() + patienceNs + out.size() * PATIENCE_PER_ITEM_NS;
             repeat();
         }
 

@@ -7,6 +7,7 @@ import dev.tidepool.consensus.Consensus;
 import dev.tidepool.consensus.Install;
 import dev.tidepool.consensus.Offer;
 import dev.tidepool.env.Invariant;
+import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.wire.Writable;
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The two steps that make a cell, batched for each node: getting seats, and syncing the state that names them. */
 final class Seeder {
+    /** Short, as a creation can turn to another node. */
+    private static final long PATIENCE_NS = Scheduler.SECOND;
+
     private static final int MAX_OFFERS = 1_024;
 
     /** About 16 KB. */
@@ -31,10 +35,11 @@ final class Seeder {
 
     /** {@code onSilent} hears of a node that did not answer, before any of its items do. */
     Seeder(Rpc rpc, Priority priority, IntConsumer onSilent) {
-        this(rpc, priority, Installer.PLAIN, onSilent);
+        this(rpc, priority, Installer.PLAIN, PATIENCE_NS, onSilent);
     }
 
-    <Q extends Writable> Seeder(Rpc rpc, Priority priority, Installer<Q> installer, IntConsumer onSilent) {
+    <Q extends Writable> Seeder(
+            Rpc rpc, Priority priority, Installer<Q> installer, long patienceNs, IntConsumer onSilent) {
         this.rpc = rpc;
         offers = new Courier<>(
                 rpc,
@@ -45,6 +50,7 @@ final class Seeder {
                         cell -> 1,
                         cells -> new Offer(cells, List.of()),
                         Offer.Granted::seats),
+                patienceNs,
                 onSilent);
         installs = new Courier<>(
                 rpc,
@@ -55,6 +61,7 @@ final class Seeder {
                         state -> 1 + state.keys().sizeBytes() / KEY_BYTES_PER_INSTALL,
                         installer.pack(),
                         Install.Report::holdings),
+                patienceNs,
                 onSilent);
     }
 

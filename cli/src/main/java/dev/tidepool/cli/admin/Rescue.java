@@ -220,18 +220,22 @@ public final class Rescue implements AutoCloseable {
                     generation,
                     ShardEra.raised(rebuild.keys(), era.firstEpoch()),
                     location -> done.accept(Optional.ofNullable(location))));
-            change.setShard(
-                    shard,
-                    made.orElseThrow(() -> new CommandFailure(
-                            Exit.UNKNOWN,
-                            "the new nodes of shard " + shard
-                                    + " did not answer, or another recovery has taken over; run this again")));
+            change.setShard(shard, made.orElseThrow(() -> notMade(shard, refounder)));
             progress.accept(lost.headMap(shard, true).size());
         });
         if (leftLost.size() < lost.size()) {
             operator.change(change);
         }
         return new Rebuilt(doubts, leftLost);
+    }
+
+    private CommandFailure notMade(int shard, Refounder refounder) {
+        List<String> silent = operator.fromRoster(roster -> refounder.silentNodes());
+        return new CommandFailure(
+                Exit.UNKNOWN,
+                "the new nodes of shard " + shard + " did not answer"
+                        + (silent.isEmpty() ? "" : " (" + String.join(", ", silent) + ")")
+                        + ", or another recovery has taken over; run this again");
     }
 
     private static String describeTied(CellState cell) {

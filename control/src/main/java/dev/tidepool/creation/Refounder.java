@@ -2,7 +2,6 @@ package dev.tidepool.creation;
 
 import dev.tidepool.cell.Keys;
 import dev.tidepool.cell.Location;
-import dev.tidepool.env.Scheduler;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
@@ -15,12 +14,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Makes a new cell for a catalog shard whose old one is lost. Its members tell the roster where it is. */
 public final class Refounder {
-    /**
-     * As long as a recovery waits for any node. A slow one cannot be left out of a second try: the first cell may be
-     * serving already, and the second would forget the names created there.
-     */
-    private static final long PATIENCE_NS = 10 * Scheduler.SECOND;
-
     private final Rpc rpc;
     private final Set<String> silent = new TreeSet<>();
     private final Placer placer;
@@ -29,11 +22,12 @@ public final class Refounder {
     public Refounder(Rpc rpc, RosterView roster, Installer<?> installer) {
         this.rpc = rpc;
         this.placer = new Placer(roster, rpc);
+        // A second try without a slow node would forget any name that the first cell has given out meanwhile.
         this.seeder = new Seeder(
                 rpc,
                 Priority.CLIENT,
                 installer,
-                PATIENCE_NS,
+                Seeder.LONG_PATIENCE_NS,
                 node -> silent.add(Objects.requireNonNull(roster.node(node)).name()));
     }
 

@@ -199,6 +199,19 @@ class ReplacementTest {
                 .isEqualTo(1);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {700, 1_500, 3_000})
+    void aRestoreWaitsForASlowNodeThatNoneCanReplace(int syncMs) {
+        var seven = new Pool(1, 7, 3, 1, 1);
+        seven.storage(seven.id(6)).disk().setSyncNs(() -> syncMs * MS);
+        var creator =
+                new Creator(seven.client, seven.at(seven.id(0)).node().roster().view());
+        var restored = new NewVolume("back", "s0", null, ERA, new Heritage(Keys.NONE, ERA, 0));
+        Creation creation = seven.await(done ->
+                creator.createAll(List.of(restored), Creator.Share.ALL, (at, made) -> done.accept(made), () -> {}));
+        assertThat(creation.status()).isEqualTo(Creation.Status.CREATED);
+    }
+
     @Test
     void aNameWhoseDeleterDiedHalfwayIsCreatedAgain() {
         pool.await((Consumer<Outcome> done) ->

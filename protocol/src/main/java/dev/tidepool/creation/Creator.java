@@ -37,6 +37,7 @@ public final class Creator {
     private final ShardMap shards;
     private final Workshop single;
     private final Workshop bulk;
+    private final Workshop patient;
 
     /** Hears how each volume ended, in no particular order. Counting the calls gives the progress. */
     public interface Listener {
@@ -73,6 +74,8 @@ public final class Creator {
         var forMany = new Seeder(rpc, Priority.BACKGROUND, placer::avoid);
         single = new Workshop(rpc, roster, catalog, incumbents, placer, forOne, Priority.CLIENT);
         bulk = new Workshop(rpc, roster, catalog, incumbents, placer, forMany, Priority.BACKGROUND);
+        var forLost = new Seeder(rpc, Priority.BACKGROUND, Installer.PLAIN, Seeder.LONG_PATIENCE_NS, placer::avoid);
+        patient = new Workshop(rpc, roster, catalog, incumbents, placer, forLost, Priority.BACKGROUND);
     }
 
     public void create(NewVolume volume, Consumer<Creation> done) {
@@ -116,8 +119,9 @@ public final class Creator {
     public void createAll(List<NewVolume> volumes, Share share, Listener listener, Runnable done) {
         int window =
                 Math.max(MIN_WINDOW, Math.min(roster.nodeIds().size() * WINDOW_PER_NODE / share.parts(), MAX_WINDOW));
+        boolean revives = !volumes.isEmpty() && !volumes.get(0).heritage().equals(Heritage.NONE);
         var run = new BulkRun(
-                bulk,
+                revives && bulk.placer().hasNoChoice() ? patient : bulk,
                 volumes,
                 Math.max(1, shards.count()),
                 share,

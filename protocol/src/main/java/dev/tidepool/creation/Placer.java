@@ -76,6 +76,14 @@ final class Placer {
         return !silent.contains(node) && !roster.outdated(node);
     }
 
+    /** Whether every cell must be on all of the active nodes. */
+    boolean hasNoChoice() {
+        return roster.nodeIds().stream()
+                        .filter(node -> roster.role(node) == NodeRole.ACTIVE)
+                        .count()
+                == Seat.PER_CELL;
+    }
+
     /** Whether so many nodes are full that no cell can be placed. */
     boolean isFull() {
         return anyFull(roster.nodeIds())

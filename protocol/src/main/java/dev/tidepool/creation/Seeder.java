@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The two steps that make a cell, batched for each node: getting seats, and syncing the state that names them. */
 final class Seeder {
+    /** For a node that a recovery cannot do without. */
+    static final long LONG_PATIENCE_NS = 10 * Scheduler.SECOND;
+
     /** Short, as a creation can turn to another node. */
     private static final long PATIENCE_NS = Scheduler.SECOND;
 

@@ -208,7 +208,7 @@ Each page says what is left.
 | [up-starts-removed-nodes](bugs/up-starts-removed-nodes.md) | Removed nodes that started first granted promotes |
 | [watch-misses-deletion](bugs/watch-misses-deletion.md) | A watch followed the next volume of its name |
 
-### Fixed (264)
+### Fixed (265)
 
 | page | bug |
 | --- | --- |
@@ -435,6 +435,7 @@ Each page says what is left.
 | [stale-shard-rows](bugs/stale-shard-rows.md) | A node that missed a shard's whole move kept its seat for good |
 | [stale-shortage-refuses-growth](bugs/stale-shortage-refuses-growth.md) | Callers said `full` for up to 10 s after the members had room |
 | [stalled-note-makes-copy](bugs/stalled-note-makes-copy.md) | A stall while a note was made left a false sign of a copy |
+| [stalling-minority-counts-as-widespread](bugs/stalling-minority-counts-as-widespread.md) | Two or three stalling nodes made a client hold back its ordinary work |
 | [stalling-node-overloads-client](bugs/stalling-node-overloads-client.md) | One stalling node made a client hold back and refuse its ordinary work |
 | [stand-in-counted-as-other-copy](bugs/stand-in-counted-as-other-copy.md) | After an interrupted `unbar`, a sole copy was counted as handed to its other copy |
 | [standing-vouch-shared-machines](bugs/standing-vouch-shared-machines.md) | The standing vouch did not apply to four members on two machines |

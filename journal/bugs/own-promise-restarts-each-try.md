@@ -8,7 +8,7 @@
 
 **Fix.** Once a rival is waited out, the party's later tries in that slot start above it, and above their own.
 
-**What is left.** A writer whose timeout is between two and three round trips. Once a try ends between its accept and the replies, the next finds that vote, spends a second round trip on promises for the new slot, and again ends just after its accept. Each write is applied, and each is answered as unknown. A longer timeout, a read or a keyed retry ends that. Promotes are not affected, since the next try finds its own grant.
+**What is left.** A writer whose timeout is between two and three round trips. A model that tested the clients showed it on real nodes with no rival: 15 of 15 puts at 400 ms and a timeout of 1 s. Once a try ends between its accept and the replies, the next finds that vote, spends a second round trip on promises for the new slot, and again ends just after its accept. Each write is applied, and each is answered as unknown. A longer timeout or a read ends that. By reading, promotes and keyed retries are not affected, since the next try finds its own result.
 
 We weighed two fixes and built neither. Withholding an accept whose replies cannot come in time rests on a guess at the round trip, and fails writes whose first phase only waited for a cut to end. Keeping the round open past the timeout keeps work alive that overload is meant to drop.
 

@@ -44,15 +44,27 @@ class SlowMemberTest {
 
     @Test
     void lookUpsThatMeetItDoNotHoldBackReads() {
+        assertReadsAreQuickBeside(List.of(slow), () -> {});
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void norDoThoseThatMeetAStallingMinority(int stalling) {
+        Request promote = Request.of(new Action.Promote("s1", 0), 10 * SECOND);
+        assertReadsAreQuickBeside(nodes.subList(0, stalling), () -> volumes.submit("v1", promote, outcome -> {}));
+    }
+
+    private void assertReadsAreQuickBeside(List<Integer> stalling, Runnable otherWork) {
         answer("v0", Transaction.READ);
         var readsNs = new LongSummaryStatistics();
         var lookUpsNs = new LongSummaryStatistics();
         for (int tick = 0; tick < 5_000; tick++) {
             if (tick % 1_000 == 0) {
-                pool.at(slow).host().pause();
+                stalling.forEach(node -> pool.at(node).host().pause());
             } else if (tick % 1_000 == 980) {
-                pool.at(slow).host().resume();
+                stalling.forEach(node -> pool.at(node).host().resume());
             }
+            otherWork.run();
             timeRead("v0", readsNs);
             timeRead("missing" + tick, lookUpsNs);
             pool.clock.runFor(5 * MS);

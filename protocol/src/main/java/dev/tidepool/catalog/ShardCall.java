@@ -92,7 +92,9 @@ final class ShardCall<Q extends Writable, R extends Writable> implements Rpc.Lis
                 break;
             }
         }
-        if (queuedNs > Congestion.AVOIDABLE_NS) {
+        if (rpc.congestion().isOnlyAStall(queuedNs)) {
+            queuedNs = 0;
+        } else if (queuedNs > Congestion.AVOIDABLE_NS) {
             List<Integer> others = contacts.toAsk(question.shardKey(), rpc.random());
             queuedNs = rpc.congestion().worthWaitingNs(queuedNs, others, others, 1, Priority.CLIENT);
         }

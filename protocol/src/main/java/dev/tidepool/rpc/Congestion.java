@@ -2,6 +2,7 @@ package dev.tidepool.rpc;
 
 import dev.tidepool.env.LongMap;
 import dev.tidepool.env.Scheduler;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
 import java.util.TreeMap;
@@ -28,10 +29,17 @@ public final class Congestion {
     /** Those that report no queue may be dead, so one this short is waited out. */
     public static final long AVOIDABLE_NS = 250 * Scheduler.MS;
 
+    /** A queue this long bears out another node's long one. Busy cores alone make shorter ones. */
+    private static final long SHARED_NS = AVOIDABLE_NS / 2;
+
     private static final double LEAST_WEIGHT = 0.25;
 
     private final Scheduler scheduler;
     private final LongMap<Report> reports = new LongMap<>();
+
+    /** The last few different nodes that told of a longer queue of clients' requests than {@link #SHARED_NS}. */
+    private final ArrayDeque<Integer> lastQueued = new ArrayDeque<>();
+
     private int lastNode;
     private int queuedInARow;
     private long anyQueueUntilNs;
@@ -53,6 +61,12 @@ public final class Congestion {
             longestQueueNs = Math.max(delayNs, longestRecentNs());
             anyQueueUntilNs = delayNs > 0 ? scheduler.nowNs() + MEMORY_NS + delayNs : anyQueueUntilNs;
             queuedInARow = report == null ? 0 : Math.min(queuedInARow + 1, WIDESPREAD);
+            if (delayNs > SHARED_NS) {
+                if (!lastQueued.remove(node) && lastQueued.size() == WIDESPREAD) {
+                    lastQueued.removeFirst();
+                }
+                lastQueued.add(node);
+            }
         }
         if (report != null) {
             // A queue that is served in bursts looks empty now and then, so good news is believed by halves.
@@ -140,7 +154,19 @@ public final class Congestion {
 
     /** In a large cluster a caller has heard from few of the nodes that it is about to ask. */
     private boolean isWidespread() {
-        return queuedInARow == WIDESPREAD && reports.size() >= WIDESPREAD && latestNs() > 0;
+        return queuedInARow == WIDESPREAD
+                && reports.size() >= WIDESPREAD
+                && latestNs() > 0
+                && !isOnlyAStall(latestNs());
+    }
+
+    /** A flood takes time to make a long queue, and by then more than a minority has told of one. */
+    public boolean isOnlyAStall(long queueNs) {
+        return queueNs > AVOIDABLE_NS
+                && lastQueued.stream()
+                                .filter(node -> delayNs(node, Priority.CLIENT) > SHARED_NS)
+                                .count()
+                        < WIDESPREAD;
     }
 
     /**

@@ -144,11 +144,12 @@ Each page says what was tried.
 | [slow-after-flood](bugs/slow-after-flood.md) | Some operations still wait for seconds after a flood |
 | [storm-repair-slows-clients](bugs/storm-repair-slows-clients.md) | The repair of two deaths in a storm slows clients too much |
 
-### Open, with no fix tried (3)
+### Open, with no fix tried (4)
 
 | page | bug |
 | --- | --- |
 | [operator-token-not-revocable](bugs/operator-token-not-revocable.md) | An operator's or monitor's token cannot be revoked |
+| [restarted-agent-gives-up-keyed-write](bugs/restarted-agent-gives-up-keyed-write.md) | A process that starts in a cut gives up on keyed writes early |
 | [stolen-credential-lives-on](bugs/stolen-credential-lives-on.md) | Expiry does not always end a stolen credential |
 | [unexplained-on-the-fleet](bugs/unexplained-on-the-fleet.md) | Three results on the fleet were never explained |
 
@@ -208,7 +209,7 @@ Each page says what is left.
 | [up-starts-removed-nodes](bugs/up-starts-removed-nodes.md) | Removed nodes that started first granted promotes |
 | [watch-misses-deletion](bugs/watch-misses-deletion.md) | A watch followed the next volume of its name |
 
-### Fixed (265)
+### Fixed (266)
 
 | page | bug |
 | --- | --- |
@@ -286,6 +287,7 @@ Each page says what is left.
 | [fast-promote-denied-after-delete](bugs/fast-promote-denied-after-delete.md) | A granted promote from a fast clock got a 404 after a deletion |
 | [flapping-holds-lone-death](bugs/flapping-holds-lone-death.md) | A lone death was held while another zone's uplink flapped |
 | [flapping-starves-repair](bugs/flapping-starves-repair.md) | Links that flapped in one zone stopped repair in another |
+| [forbidden-shows-stale-record](bugs/forbidden-shows-stale-record.md) | A `forbidden` answer showed an old record |
 | [forbidden-write-applied-by-retry](bugs/forbidden-write-applied-by-retry.md) | A keyed write that was forbidden was applied by a later try |
 | [forecast-counts-hung-disk](bugs/forecast-counts-hung-disk.md) | `what-if` and `rollout` counted a node whose disk hangs as a voter |
 | [forecast-counts-quarantined-replica](bugs/forecast-counts-quarantined-replica.md) | `what-if` and `rollout` counted a quarantined replica as a voter |

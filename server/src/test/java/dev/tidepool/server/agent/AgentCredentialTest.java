@@ -144,6 +144,11 @@ class AgentCredentialTest extends AgentRig {
                             "transact",
                             "{'volume':'foreign','server':'east','epoch':2,'writes':[{'key':'k','value':'v'}]}"))
                     .contains(" 403 ", "not_applied");
+            String huge = "{'volume':'foreign','server':'west','epoch':1,'key':'k','value':'%s'}";
+            assertThat(post("put", huge.formatted("x".repeat(40_000))))
+                    .contains(" 403 ")
+                    .as("no cell was asked, and the cached record may be old")
+                    .doesNotContain("primary");
         }
     }
 

@@ -1,6 +1,7 @@
 package dev.tidepool.server.gateway.api;
 
 import dev.tidepool.cell.Action;
+import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.clock.ClusterClock;
 import dev.tidepool.creation.Creation;
@@ -58,32 +59,45 @@ final class Desk {
 
     void submit(String volume, Request request, Consumer<Answer> done) {
         Request.Key key = request.key();
-        Consumer<Outcome> answer = outcome -> done.accept(answerFor(volume, outcome));
+        long deadlineNs = nowNs() + request.timeoutNs();
+        Consumer<Outcome> answer = outcome -> answer(volume, request.action(), outcome, deadlineNs, done);
         if (key == null) {
             backend.submit(volume, request, answer);
         } else if (request.action() instanceof Action.Promote) {
-            keyed.promote(volume, request, outcome -> done.accept(promoteAnswerFor(volume, request, outcome)));
+            keyed.promote(volume, request, answer);
         } else {
             unlessAhead(key, done, () -> keyed.write(volume, request, answer));
         }
     }
 
-    private Answer promoteAnswerFor(String volume, Request request, Outcome outcome) {
-        Route route =
-                outcome.reason() == Outcome.Reason.FORGOTTEN ? backend.volumes().route(volume) : null;
-        VolumeRecord record = route == null ? null : route.record();
-        return record != null && record.epoch() < request.action().lastEpoch()
-                ? Answer.epochToCome().showing(record)
-                : answerFor(volume, outcome);
+    /** A caller whose refusal is withheld is still shown who holds the volume. That takes a read, as the route may lag. */
+    private void answer(String volume, Action action, Outcome outcome, long deadlineNs, Consumer<Answer> done) {
+        Answer plain = Answer.of(outcome);
+        boolean forbidden = outcome instanceof Outcome.Unknown && outcome.reason() == Outcome.Reason.FORBIDDEN;
+        if (!forbidden && !mayBeEarlyPromote(volume, action, outcome)) {
+            done.accept(plain);
+            return;
+        }
+        backend.submit(volume, Request.of(Transaction.READ, Math.max(0, deadlineNs - nowNs())), read -> {
+            VolumeRecord record =
+                    read instanceof Outcome.Answered fresh ? fresh.result().record() : null;
+            if (record != null && forbidden) {
+                done.accept(plain.showing(record));
+            } else if (record != null && record.epoch() < action.lastEpoch()) {
+                done.accept(Answer.epochToCome().showing(record));
+            } else {
+                done.accept(plain);
+            }
+        });
     }
 
-    /** A server that may not write is still shown who holds the volume, as far as this party knows. */
-    private Answer answerFor(String volume, Outcome outcome) {
-        Route route =
-                outcome.reason() == Outcome.Reason.FORBIDDEN ? backend.volumes().route(volume) : null;
-        VolumeRecord record = route == null ? null : route.record();
-        Answer answer = Answer.of(outcome);
-        return record == null ? answer : answer.showing(record);
+    private boolean mayBeEarlyPromote(String volume, Action action, Outcome outcome) {
+        if (!(action instanceof Action.Promote) || outcome.reason() != Outcome.Reason.FORGOTTEN) {
+            return false;
+        }
+        Route route = backend.volumes().route(volume);
+        VolumeRecord cached = route == null ? null : route.record();
+        return cached != null && cached.epoch() < action.lastEpoch();
     }
 
     void watch(Order.Watch order, long timeoutNs, CompletionStage<?> hungUp, Consumer<Answer> done) {

@@ -143,7 +143,10 @@ class CredentialsTest {
             String token = yard.ok("token monitor watcher");
             assertThat(get("/v1/whoami", cluster, token)).contains("watcher");
             Run revoke = yard.run("credential revoke monitor watcher");
-            assumeTrue(revoke.exitCode() != Exit.BAD_INPUT, "known bug operator-token-not-revocable: " + revoke.err());
+            assumeTrue(
+                    !revoke.err().contains("but was 'monitor'"),
+                    "known bug operator-token-not-revocable: the command knows no such role");
+            revoke.exitsWith(Exit.OK);
             assertThatThrownBy(() -> get("/v1/whoami", cluster, token)).hasMessageContaining("401");
         }
     }

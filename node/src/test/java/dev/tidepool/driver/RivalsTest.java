@@ -113,6 +113,11 @@ class RivalsTest {
         assertThat(writesAfterADeadPromote(600)).last().isInstanceOf(Outcome.Answered.class);
     }
 
+    @Test
+    void oneWhoseTimeoutIsJustUnderThreeIsAnsweredAtLeastOnce() {
+        assertThat(writesAfterADeadPromote(750)).anyMatch(Outcome.Answered.class::isInstance);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {750, 900})
     void andOneWhoseTimeoutIsUnderThree(int roundTripMs) {

@@ -50,10 +50,12 @@ class UnclaimedCellsTest {
                 .filter(node -> !members.contains(node))
                 .limit(Seat.PER_CELL)
                 .toList();
-        install(held, rest, seats -> CellState.first(UNCLAIMED, seats, "w", new VolumeRecord(1, "s5", "s6")));
         held.network.cut(party -> party == -1, members::contains);
         Node node = held.at(rest.get(0)).node();
         var inspector = new Inspector(held.client, node.roster().view(), node.volumes());
+        RemovalCost before = held.await(done -> inspector.costOfRemoving(Set.copyOf(members), done));
+        assertThat(before.volumes()).isEqualTo(1);
+        install(held, rest, seats -> CellState.first(UNCLAIMED, seats, "w", new VolumeRecord(1, "s5", "s6")));
         RemovalCost cost = held.await(done -> inspector.costOfRemoving(Set.copyOf(members), done));
         KnownBug.expect(
                 "leftover-cells-hide-volumes",

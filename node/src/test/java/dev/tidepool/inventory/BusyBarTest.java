@@ -17,6 +17,7 @@ import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
+import dev.tidepool.testing.KnownBug;
 import dev.tidepool.testing.SimHost;
 import dev.tidepool.volumes.Volumes;
 import java.util.SplittableRandom;
@@ -48,6 +49,18 @@ class BusyBarTest {
             keepWriting(volumes);
         }
         assertBarsSucceed(true, 2 * MS);
+    }
+
+    /** The volume drops the receipts of each read before the closing that follows it arrives. */
+    @Test
+    void alsoIfItTakesThatManyInEachRoundTrip() {
+        for (int i = 0; i < 200; i++) {
+            keepWriting(volumes);
+        }
+        Inventory inventory = inventoryAt(20 * MS);
+        assertBarSucceeds(inventory);
+        killAMember();
+        KnownBug.expect("bar-unsettled-after-cold-upgrade", "kept changing", () -> assertBarSucceeds(inventory));
     }
 
     @Test
@@ -113,12 +126,9 @@ class BusyBarTest {
 
     private void assertBarsSucceed(boolean oneIsDead, long distanceNs) {
         if (oneIsDead) {
-            pool.change(new RosterChange().stopRepair(true));
-            pool.kill(pool.members(0).get(6));
+            killAMember();
         }
-        SimHost host = pool.network.start(-9);
-        pool.network.distance(-9, distanceNs);
-        Inventory inventory = inventoryOn(new Rpc(host, host, new SplittableRandom(1)));
+        Inventory inventory = inventoryAt(distanceNs);
         for (int i = 0; i < 5; i++) {
             pool.clock.runFor(50 * MS);
             int before = changes;
@@ -130,6 +140,17 @@ class BusyBarTest {
     private void assertBarSucceeds(Inventory inventory) {
         ServerChange barred = pool.await(done -> inventory.bar("s2", done));
         assertThat(barred.status()).as(barred.message()).isEqualTo(Status.OK);
+    }
+
+    private void killAMember() {
+        pool.change(new RosterChange().stopRepair(true));
+        pool.kill(pool.members(0).get(6));
+    }
+
+    private Inventory inventoryAt(long distanceNs) {
+        SimHost host = pool.network.start(-9);
+        pool.network.distance(-9, distanceNs);
+        return inventoryOn(new Rpc(host, host, new SplittableRandom(1)));
     }
 
     private Inventory inventoryOn(Rpc rpc) {

@@ -11,6 +11,7 @@ import dev.tidepool.driver.Outcome;
 import dev.tidepool.health.NodeState;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterChange;
+import dev.tidepool.testing.KnownBug;
 import dev.tidepool.testing.SimCore;
 import dev.tidepool.topology.NodeInfo;
 import java.util.HashSet;
@@ -128,11 +129,20 @@ class NeglectTest {
 
     @Test
     void norOneThatIsTakenForDeadForAWhile() {
-        Pool after = deathBeside((pool, spare) -> pool.at(spare).host().runOn(new SimCore(pool.clock, 5 * MS)));
+        Pool after = deathBesideASlowCore();
         after.within(30 * SECOND, () -> !after.whole());
         // While the spare counts as dead, only a majority in the largest rack makes a cell whole.
         after.within(300 * SECOND, () -> after.whole() && cellsWithAMajorityIn(2, after) == 0);
         assertNoRackMajority(after);
+    }
+
+    @Test
+    void notEvenUntilItIsBack() {
+        Pool after = deathBesideASlowCore();
+        KnownBug.expect(
+                "slow-spare-gives-a-rack-a-majority",
+                "cells with a majority",
+                () -> assertMendedWithNoRackMajority(after));
     }
 
     @Test
@@ -170,6 +180,10 @@ class NeglectTest {
                 .forEach(spare -> pool.storage(spare).disk().setSyncNs(() -> 20 * SECOND));
 
         isReplacedWithin(pool, dead, 9 * SECOND);
+    }
+
+    private static Pool deathBesideASlowCore() {
+        return deathBeside((pool, spare) -> pool.at(spare).host().runOn(new SimCore(pool.clock, 5 * MS)));
     }
 
     /** The first deaths leave racks of three, two and four nodes. */

@@ -320,6 +320,15 @@ class KeyedRequestsTest {
     }
 
     @Test
+    void itsFirstTryIsAnswered() {
+        Outcome first = promote(withKey(new Action.Promote("s3", 1)).withKey(newKey(30_000_000)));
+        KnownBug.expect(
+                "keyed-promote-retry-changes-answer",
+                "FORGOTTEN",
+                () -> assertThat(refusedWith(first)).isEqualTo(FIRST));
+    }
+
+    @Test
     void alsoIfTheMembersForgetItsReceiptBeforeAnyLaterKeys() {
         Request refused = withKey(new Action.Promote("s3", 1)).withKey(newKey(30_000_000));
         var tries = new ArrayList<>(List.of(promote(refused)));
@@ -344,9 +353,14 @@ class KeyedRequestsTest {
     private static List<VolumeRecord> recordsOf(List<Outcome> tries) {
         return tries.stream()
                 .filter(outcome -> !(outcome instanceof Outcome.Unknown))
-                .map(outcome -> result(outcome).record())
+                .map(KeyedRequestsTest::refusedWith)
                 .distinct()
                 .toList();
+    }
+
+    private static VolumeRecord refusedWith(Outcome outcome) {
+        assertThat(result(outcome).verdict()).isEqualTo(Verdict.REFUSED);
+        return result(outcome).record();
     }
 
     @Test
@@ -742,6 +756,16 @@ class KeyedRequestsTest {
         assertThat(pool.answer(0, Transaction.READ).state().receipts().sizeBytes())
                 .isLessThan(1_024);
         KnownBug.expect("small-faults", "FORBIDDEN", () -> result(outcome));
+    }
+
+    @Test
+    void oneThatIsForbiddenAfterManyRefusalsIsInDoubt() {
+        for (int i = 0; i < 2 * ProxyWrite.MAX_RECENT_REFUSALS; i++) {
+            write("v0", withNoEpoch("s3", 0, List.of()));
+        }
+        Outcome outcome = write("v0", withNoEpoch("s2", 0, List.of()));
+        assertThat(outcome).isInstanceOf(Outcome.Unknown.class);
+        assertThat(outcome.reason()).isEqualTo(Outcome.Reason.FORBIDDEN);
     }
 
     @Test

@@ -195,8 +195,9 @@ class AccessTest extends ServedCluster {
 
     /** Callers of 0.5.0 rely on the opposite, which the test above keeps. */
     @Test
-    void aTokenInTheClearIsRefusedByDefault() {
-        String summary = Http.to(first.url())
+    void aTokenInTheClearIsRefusedByDefault() throws IOException, GeneralSecurityException {
+        Authority.create(cluster.file, cluster.cluster.clusterId(), List.of("127.0.0.1"), null);
+        String summary = Http.to(serve(2, Gateway.Security.AUTO).url())
                 .token(operatorToken)
                 .post("promote", PROMOTE)
                 .summary();

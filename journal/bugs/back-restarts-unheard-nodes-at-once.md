@@ -14,3 +14,5 @@ Nodes beyond a cut that nobody on this side can cross still look dead. Going bac
 
 **Test.** `RolloutSilenceTest.aNodeThatOnlyTheOperatorCannotHearIsNotRestarted`.
 `LossCheckTest.runningNodesBeyondAWholeCutAreNotCalledDown` is the expected failure for what is left.
+
+**The expected failure was checked** by a model that wrote none of it. It shows that the check passes nodes beyond a whole cut, but runs no rollout. The check must pass dead nodes, which look the same, so a fix in the rollout would need another test.

@@ -23,3 +23,5 @@ On nine real nodes, 24 callers deleted and created 12 names, and the two command
 **Cost.** One more read for each race. Beside a silent member, a volume that takes over 64 writes between each read and its closing still makes the bar end as unknown, until that member is back or replaced.
 
 **Tests.** `BusyBarTest`. Four of its cases fail without the fix. The fifth fails if a name that was taken counts as settled with no read.
+
+`alsoIfItTakesThatManyInEachRoundTrip` is the expected failure for that cost, by a model that wrote none of the fix. A simulated bar from 20 ms away ends as unknown beside 200 writers and a dead member. It succeeds while that member runs, or with one writer.

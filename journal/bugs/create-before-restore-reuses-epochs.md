@@ -19,3 +19,5 @@ It does not name one whose epoch has already passed the backup's.
 
 **Checked** by a model that wrote none of it. No assertion was loosened for the exception, but it is too wide. On real processes `restore` exited with 0 though the early volume lacked the backup's key, or the plan named another primary, and epoch 2 was then granted again.
 [That is fixed](restore-passes-early-twin.md). `RecoveryTest.norIsOneThatHasPassedTheBackupsEpoch` is the expected failure for what is left.
+
+**The expected failure was checked** by a model that wrote none of it. It fails because `restore` exits with 0, and any other wrong answer fails the build.

@@ -114,3 +114,5 @@ Open votes have `NoSlackTest.alsoIfAClientsWriteMustBeFinishedFirst`, `aVoteThat
 
 The third model found that the first test's seed 3 passes without the fix, and that seed 10 takes 19.6 s with it. So `soTheCellGetsASeatSoonAfterItsLosses` counts from the wipes, on seven seeds. Three of them took 7 to 11 s before, and seed 10 needs B.
 No test would notice if `Reconfiguration` stopped telling the gate that a swap is urgent.
+
+**The last change to `NoSlackTest` was checked** by a model that wrote none of it. Its former expected failure asserts the same within the same time, and nothing was loosened.

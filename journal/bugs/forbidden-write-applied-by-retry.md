@@ -16,3 +16,5 @@ The manual of 0.5.0 promises those errors, and `unknown` would hide what the cal
 
 **Test.** `AccessTest.keyedWriteThatALaterTryCanApplyIsNotDenied`. It replaces an expected failure in `KeyedRequestsTest`, which ran below the API and so never saw the 403.
 `AgentCredentialTest.aKeyedWriteToAnothersVolumeIsInDoubtOnlyIfALaterTryCanApplyIt` had demanded the wrong 403. It now demands the 504 for the same request, and the 403 for one that names another server.
+
+**Checked** by a model that wrote none of it. The agent's test was wrong, and its replacement is as strict. The removed test took with it the check of the answer after 16 refusals, which `KeyedRequestsTest.oneThatIsForbiddenAfterManyRefusalsIsInDoubt` makes again.

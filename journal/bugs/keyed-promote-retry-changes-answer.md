@@ -24,3 +24,5 @@ An operator's promote of such a server is now `forgotten` if a try had another s
 - A volume refused no epoch from before its own first. A deposed server's first try was then `forgotten` (`noSuchVolumeHoldsForAServersRetryToo`), and any refusal two epochs back needed the catalog.
 
 **Test.** In `KeyedRequestsTest`, from `noSuchVolumeHoldsForAnOperatorsPromote` to `andAnOperatorsFromAFastClock`. `alsoIfTheMembersForgetItsReceiptBeforeAnyLaterKeys` and `aServers404HoldsThoughACreationWasUnderWay` are expected to fail.
+
+**Checked** by a model that wrote none of it. `andAnOperatorsFromAFastClock` had lost two checks. It demands again that every answer is a refusal. That the first try is answered no longer holds since the second fix, and is the expected failure `itsFirstTryIsAnswered`.

@@ -18,3 +18,5 @@
 
 **Test.** `UnclaimedCellsTest`.
 `UnclaimedCellsTest.notEvenBeforeTheUpgradeIsFinished` is the expected failure for what is left.
+
+**The expected failure was checked** by a model that wrote none of it. It now first shows that the volume is counted without the unclaimed cell, so that cell is what hides it.

@@ -9,3 +9,5 @@
 **What helps.** [Rotating the key](../../docs/runbooks.md#rotate-the-key) ends it, with every other token and credential under that key.
 
 **Test.** `CredentialsTest.aMonitorsTokenCanBeRevoked` is an expected failure.
+
+**The expected failure was checked** by a model that wrote none of it. It took any bad input for the bug, and now takes only the command's refusal of the role.

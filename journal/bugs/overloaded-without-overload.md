@@ -19,3 +19,5 @@ It now books by that pace only in a flood. And a backlog no longer explains the 
 
 **Test.** `HiddenMoveTest.failedDisksAreNotOverload`, the three tests after it, and `OverloadTest.aCutAfterABurstBringsNoLongHints`.
 `OverloadTest.norIsItCalledOverload` is the expected failure for what is left.
+
+**The expected failure was checked** by a model that wrote none of it. It fails with 165 hints beside a dead majority. The test whose run it shares keeps its seed and limits.

@@ -17,3 +17,5 @@ We weighed two fixes and built neither. Withholding an accept whose replies cann
 **Cost.** Eight bytes a route.
 
 **Tests.** `RivalsTest.soDoesAFarOneWhoseTimeoutIsUnderFourRoundTrips`, and the expected failure `andOneWhoseTimeoutIsUnderThree`.
+
+**Checked** by a model that wrote none of it. The test is stricter at 600 ms, and the expected failure fails for the reason above. But nothing had to pass at 750 ms any more, so `oneWhoseTimeoutIsJustUnderThreeIsAnsweredAtLeastOnce` asks for that again. At 900 ms none of the five tries is answered.

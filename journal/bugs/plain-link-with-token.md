@@ -12,3 +12,5 @@
 
 **Test.** `CommandsTest.everyTokenExpiresAndAServersOnlyWhenItWasToldTo`.
 `AccessTest.aTokenInTheClearIsRefusedByDefault` is the expected failure for what is left.
+
+**The expected failure was checked** by a model that wrote none of it. Its node had no authority, and so could serve nothing but plain HTTP. It now has one, and still takes the token.

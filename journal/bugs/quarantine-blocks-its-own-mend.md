@@ -14,3 +14,5 @@
 
 **Test.** The last two of `SlackProofTest`.
 `SlackProofTest.norDoesARowWhoseHeadThrows` is the expected failure for what is left.
+
+**The expected failure was checked** by a model that wrote none of it. It fails because of the unreadable heads: the test before it passes without them.

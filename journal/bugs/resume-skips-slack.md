@@ -12,3 +12,5 @@
 
 **Test.** `RolloutSilenceTest.aNodeThatOnlyTheOperatorCannotHearIsNotRestarted`.
 `LossCheckTest.runningNodesBeyondAWholeCutAreNotCalledDown` is the expected failure for what is left.
+
+**The expected failure was checked** by a model that wrote none of it. It shows only the shared check, and runs no `--resume`.

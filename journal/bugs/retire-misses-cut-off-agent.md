@@ -16,3 +16,5 @@
 
 **Checked** by a model that wrote none of it. The test fails without the longer wait.
 `KeyObstaclesTest.soDoesOneThatHasBeenCutOffForFiveMinutes` is the expected failure for what is left.
+
+**The expected failure was checked** by a model that wrote none of it. It fails because the server is no obstacle after 300 s of quiet, as it is after 72.

@@ -51,3 +51,5 @@ This fix was not measured on real processes.
 An entry's generation may lag for another scrub. A node's scrub pauses while 256 of its cells wait for mending beside a swamped member.
 
 **Test.** `StarvationTest.aNeededNodeThatIsSwampedRecovers` and `andOnOtherSeeds`, whose last check is an expected failure that some seeds pass. Seeds 1, 2 and 6 fail without the third fix.
+
+**Checked** by a model that wrote none of it. The limits, load and seeds are as before. The check for 1 s now runs on all eight seeds, after the checks that must pass.

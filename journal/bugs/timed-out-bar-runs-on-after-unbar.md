@@ -19,3 +19,5 @@ On seven real nodes we stopped a `bar` amid 900 sole copies, ran `unbar`, and le
 **Cost.** One more fetch from up to 64 nodes for each 1,000 volumes. A bar that was undone ends later.
 
 **Tests.** In `MissedBarTest`: `norDoesABarThatTimedOutAndRunsOnOrTakeTheServersNewCopy`, `norDoesItLeaveASoleCopyWithTheStandIn` and `norDoesItGiveACopyBackAfterALaterBar`. `norIfItThenDies` is an expected failure.
+
+**Checked** by a model that wrote none of it. `norDoesItLeaveASoleCopyWithTheStandIn` keeps its 30 steps and their timing, and now asserts after each. `norIfItThenDies` fails because the stand-in keeps the copy.

@@ -21,6 +21,9 @@ public final class RepairQueue {
     /** If this node's beliefs lag, or a node does not answer, the same try would otherwise repeat at full speed. */
     private static final long RETRY_NS = 300 * Scheduler.MS;
 
+    /** Past this, retries take turns with first tries: among many cells that keep failing, some retry is always due. */
+    private static final int RETRIES_IN_A_ROW = 256;
+
     private final Scheduler scheduler;
     private final RepairSettings settings;
 
@@ -35,6 +38,9 @@ public final class RepairQueue {
         final Map<Long, Long> firstTries = new LinkedHashMap<>();
         final Map<Long, Long> retries = new LinkedHashMap<>();
         boolean overflowed;
+
+        /** The cells taken since the last time that no retry was due. */
+        long takenAmidRetries;
 
         int size() {
             return firstTries.size() + retries.size();
@@ -62,7 +68,7 @@ public final class RepairQueue {
         enter(line, line.firstTries, cell, task.delayNs(settings));
     }
 
-    /** The cell is due in a moment, and then goes before the task's first tries. */
+    /** The cell is due in a moment, and then goes before most of the task's first tries. */
     public void retry(RepairTask task, long cell) {
         Line line = lines.computeIfAbsent(task, unused -> new Line());
         enter(line, line.retries, cell, RETRY_NS);
@@ -130,7 +136,11 @@ public final class RepairQueue {
     /** A cell must be due. */
     long take(RepairTask task) {
         Line line = Objects.requireNonNull(lines.get(task));
-        long cell = (hasRetryDue(task) ? line.retries : line.firstTries)
+        line.takenAmidRetries = hasRetryDue(task) ? line.takenAmidRetries + 1 : 0;
+        boolean givesWay = line.takenAmidRetries > RETRIES_IN_A_ROW
+                && line.takenAmidRetries % 2 == 1
+                && dueInNs(line.firstTries) <= 0;
+        long cell = (hasRetryDue(task) && !givesWay ? line.retries : line.firstTries)
                 .keySet()
                 .iterator()
                 .next();

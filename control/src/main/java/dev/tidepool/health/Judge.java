@@ -307,7 +307,7 @@ final class Judge {
     private record Rack(Outage outage, int size, Outage zoneOutage, int zoneSize) {
         /** A third of a zone is an outage only for its failed racks: a lone death elsewhere is still repaired. */
         boolean inOutage() {
-            return outage.widelyCovers(size, 2) || zoneOutage.widelyCovers(zoneSize, outage.covers(size, 2) ? 3 : 2);
+            return outage.widelyCovers(size, 2) || zoneOutage.widelyCovers(zoneSize, outage.takesRack(size) ? 3 : 2);
         }
     }
 

@@ -35,4 +35,9 @@ final class Outage {
     boolean widelyCovers(int members, int parts) {
         return failed >= LEAST_NODES && severalMachines && covers(members, parts);
     }
+
+    /** Whether half a rack or more has failed. One node of two is only a lone death. */
+    boolean takesRack(int members) {
+        return covers(members, failed > 1 ? 2 : 1);
+    }
 }

@@ -142,6 +142,38 @@ class HealthTest {
         assertThat(cluster.everDown).containsExactly(victim.id());
     }
 
+    /** The held rack is a third of the zone, and the lone node half of what is left of its own rack. */
+    @Test
+    void aLoneDeathInARackOfTwoIsRepairedWhileAnotherRackIsHeld() {
+        var small = new SimCluster(seed, 12, 4, 1).founded(0, 0);
+        List<Member> shrunk = small.running(node -> node.site().rack().equals("r2"));
+        small.kill(shrunk.get(0));
+        small.clock.runFor(10 * SECOND);
+        small.running(node -> node.site().rack().equals("r3")).forEach(small::kill);
+        small.clock.runFor(20 * SECOND);
+
+        Member victim = shrunk.get(1);
+        small.kill(victim);
+        small.clock.runFor(DETECTION_NS);
+
+        assertThat(small.running())
+                .extracting(node -> node.health().state(victim.id()))
+                .containsOnly(DOWN);
+        assertThat(small.everDown).containsOnly(shrunk.get(0).id(), victim.id());
+    }
+
+    @Test
+    void aThirdOfAZoneInRacksOfTwoIsHeld() {
+        var small = new SimCluster(seed, 12, 6, 1).founded(0, 0);
+        List<Member> racks =
+                small.running(node -> List.of("r4", "r5").contains(node.site().rack()));
+        racks.forEach(small::kill);
+        small.clock.runFor(2 * HealthSettings.DEFAULT.graceNs());
+        for (Member dead : racks) {
+            assertThat(small.running()).allMatch(node -> node.health().state(dead.id()) == HELD);
+        }
+    }
+
     @Test
     void aZoneThatIsLostBitByBitIsHeld() {
         List<Member> zone = cluster.running(node -> node.site().zone().equals("z1"));

@@ -144,11 +144,12 @@ Each page says what was tried.
 | [slow-after-flood](bugs/slow-after-flood.md) | Some operations still wait for seconds after a flood |
 | [storm-repair-slows-clients](bugs/storm-repair-slows-clients.md) | The repair of two deaths in a storm slows clients too much |
 
-### Open, with no fix tried (4)
+### Open, with no fix tried (5)
 
 | page | bug |
 | --- | --- |
 | [operator-token-not-revocable](bugs/operator-token-not-revocable.md) | An operator's or monitor's token cannot be revoked |
+| [restart-revives-abandoned-cells](bugs/restart-revives-abandoned-cells.md) | A restart makes abandoned cells count again |
 | [restarted-agent-gives-up-keyed-write](bugs/restarted-agent-gives-up-keyed-write.md) | A process that starts in a cut gives up on keyed writes early |
 | [stolen-credential-lives-on](bugs/stolen-credential-lives-on.md) | Expiry does not always end a stolen credential |
 | [unexplained-on-the-fleet](bugs/unexplained-on-the-fleet.md) | Three results on the fleet were never explained |
@@ -209,7 +210,7 @@ Each page says what is left.
 | [up-starts-removed-nodes](bugs/up-starts-removed-nodes.md) | Removed nodes that started first granted promotes |
 | [watch-misses-deletion](bugs/watch-misses-deletion.md) | A watch followed the next volume of its name |
 
-### Fixed (266)
+### Fixed (268)
 
 | page | bug |
 | --- | --- |
@@ -321,6 +322,7 @@ Each page says what is left.
 | [load-hides-moved-cell](bugs/load-hides-moved-cell.md) | Load on other nodes hid a moved cell |
 | [locations-not-rewritten](bugs/locations-not-rewritten.md) | A deleted locations file was not written again |
 | [locations-not-saved](bugs/locations-not-saved.md) | The locations were not saved at close, after a failed save, or after a move |
+| [lone-death-held-beside-silent-rack](bugs/lone-death-held-beside-silent-rack.md) | One death in a rack of two was held as an outage while another rack was silent |
 | [long-name-gets-no-credential](bugs/long-name-gets-no-credential.md) | A long name that is not ASCII got no credential |
 | [loser-hangs-with-four-members](bugs/loser-hangs-with-four-members.md) | The loser's keyed promote got no answer from four members, one of them restarted |
 | [lost-mark-grants-refused-promote](bugs/lost-mark-grants-refused-promote.md) | A promote that was refused as early was granted once its mark was gone |
@@ -462,6 +464,7 @@ Each page says what is left.
 | [upgrade-rollout-blocks-itself](bugs/upgrade-rollout-blocks-itself.md) | An upgrade's own restarts blocked its rollout, and the way back |
 | [upgrade-turns-no-such-server-into-barred](bugs/upgrade-turns-no-such-server-into-barred.md) | During an upgrade, a keyed `no_such_server` was retried as `barred` |
 | [veto-hits-wrong-promote](bugs/veto-hits-wrong-promote.md) | A sound promote was refused for another caller's veto |
+| [waiting-cells-starve-repair](bugs/waiting-cells-starve-repair.md) | Cells that waited for a slow spare starved the repair of others |
 | [waiting-zone-counts-as-healthy](bugs/waiting-zone-counts-as-healthy.md) | The metrics counted the cells of a zone that cast no vote as healthy |
 | [watch-listener-deadlocks-in-a-wave](bugs/watch-listener-deadlocks-in-a-wave.md) | A listener that waited for a read hung every future in the JVM |
 | [way-back-takes-new-folder-for-copy](bugs/way-back-takes-new-folder-for-copy.md) | Release 0.4.0 took a folder that a later one had made for a copy |

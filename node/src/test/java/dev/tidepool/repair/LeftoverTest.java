@@ -14,6 +14,7 @@ import dev.tidepool.creation.Creation;
 import dev.tidepool.creation.Creator;
 import dev.tidepool.creation.NewVolume;
 import dev.tidepool.rpc.Priority;
+import dev.tidepool.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -56,6 +57,30 @@ class LeftoverTest {
 
     @Test
     void theCellsThatLoseARaceForANameAreNotCounted() {
+        raceForAName();
+        assertThat(pool.census().cellsWith(7)).isEqualTo(pool.cells() + 1);
+    }
+
+    @Test
+    void norAreTheyAfterARestart() {
+        raceForAName();
+        for (int node : List.copyOf(pool.running.keySet())) {
+            pool.kill(node);
+            pool.start(node);
+            pool.at(node).node().indexNames();
+            pool.clock.runFor(SECOND / 2);
+        }
+        pool.clock.runFor(40 * SECOND);
+
+        long counted = pool.census().cellsWith(7);
+        assertThat(counted).isGreaterThan(pool.cells());
+        KnownBug.expect(
+                "restart-revives-abandoned-cells",
+                "cells counted",
+                () -> assertThat(counted).as("cells counted").isEqualTo(pool.cells() + 1));
+    }
+
+    private void raceForAName() {
         var ended = new ArrayList<Creation.Status>();
         for (int i = 0; i < 20; i++) {
             new Creator(pool.client, pool.at(pool.id(0)).node().roster().view())
@@ -63,7 +88,6 @@ class LeftoverTest {
         }
         pool.clock.runFor(2 * SECOND);
         assertThat(ended).hasSize(20).containsOnlyOnce(Creation.Status.CREATED);
-        assertThat(pool.census().cellsWith(7)).isEqualTo(pool.cells() + 1);
     }
 
     @Test

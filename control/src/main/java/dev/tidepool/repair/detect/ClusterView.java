@@ -33,6 +33,10 @@ public final class ClusterView {
         boolean usable() {
             return state == NodeState.UP && !draining;
         }
+
+        Presence presenceIfUp(Seat seat) {
+            return Presence.of(seat, incarnation, standings.byIncarnation());
+        }
     }
 
     public enum SeatHealth {
@@ -114,8 +118,12 @@ public final class ClusterView {
     }
 
     static SeatHealth conditionOf(Seat seat, @Nullable Belief belief) {
-        if (belief == null || belief.state() == NodeState.HELD) {
+        if (belief == null) {
             return SeatHealth.HELD;
+        }
+        if (belief.state() == NodeState.HELD) {
+            // A hold awaits the node's return, which would not bring a lost seat back.
+            return belief.presenceIfUp(seat) == Presence.LOST ? SeatHealth.DOWN : SeatHealth.HELD;
         }
         if (belief.state() == NodeState.DOWN) {
             return SeatHealth.DOWN;
@@ -128,9 +136,7 @@ public final class ClusterView {
 
     /** What the seat is worth to its cell, where {@link #of} says what repair can do about it. */
     static Presence presenceOf(Seat seat, @Nullable Belief belief) {
-        return belief == null || belief.state() != NodeState.UP
-                ? Presence.ABSENT
-                : Presence.of(seat, belief.incarnation(), belief.standings().byIncarnation());
+        return belief == null || belief.state() != NodeState.UP ? Presence.ABSENT : belief.presenceIfUp(seat);
     }
 
     public boolean isUsable(int node) {

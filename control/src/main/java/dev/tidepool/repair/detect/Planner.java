@@ -26,7 +26,8 @@ public final class Planner {
     }
 
     /**
-     * Replaces dead seats and renews stale ones. A draining seat goes too, if the cell has slack and is then whole.
+     * Replaces dead seats and renews stale ones. A sound seat is drained only once the cell is whole, since that
+     * swap needs every node that it asks.
      *
      * @param welcomeBack a wiped member that is not is replaced like a dead one
      */
@@ -39,9 +40,9 @@ public final class Planner {
         // The dead come first, so they get the replacements if there are too few.
         List<Integer> mustGo = needs.nodes(SeatHealth.DOWN);
         needs.wiped().stream().filter(node -> !welcomeBack.test(node)).forEach(mustGo::add);
-        int dead = mustGo.size();
+        boolean whole = need == RepairTask.DRAIN;
         if (needs.nodes(SeatHealth.HELD).isEmpty() && !need.endangered()) {
-            needs.answering().stream()
+            needs.nodes(whole ? SeatHealth.DRAINING : SeatHealth.STALE).stream()
                     .filter(node -> !view.isUsable(node) && !mustGo.contains(node))
                     .forEach(mustGo::add);
         }
@@ -55,7 +56,7 @@ public final class Planner {
                                 state.membership().nodes(),
                                 mustGo,
                                 welcome);
-        return Plan.of(state, nodes, needs.nodes(SeatHealth.STALE), mustGo.size() == dead);
+        return Plan.of(state, nodes, needs.nodes(SeatHealth.STALE), !whole);
     }
 
     /** Takes a cell that needs no mending to where a new one would be placed. */

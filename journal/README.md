@@ -210,7 +210,7 @@ Each page says what is left.
 | [up-starts-removed-nodes](bugs/up-starts-removed-nodes.md) | Removed nodes that started first granted promotes |
 | [watch-misses-deletion](bugs/watch-misses-deletion.md) | A watch followed the next volume of its name |
 
-### Fixed (268)
+### Fixed (269)
 
 | page | bug |
 | --- | --- |
@@ -378,6 +378,7 @@ Each page says what is left.
 | [remove-takes-full-node](bugs/remove-takes-full-node.md) | `remove` took a node that held all its seats |
 | [removed-node-lets-barred-server-in](bugs/removed-node-lets-barred-server-in.md) | A removed node that still ran let a barred server in |
 | [removed-server-token](bugs/removed-server-token.md) | A revoked token worked at a node that had missed the revocation |
+| [repair-misses-brief-quorums](bugs/repair-misses-brief-quorums.md) | A drain or a hold kept a lost seat from being mended |
 | [repair-waits-out-storm](bugs/repair-waits-out-storm.md) | A dead node's seats took 13 s in a storm |
 | [repeated-bars-outrun-clock](bugs/repeated-bars-outrun-clock.md) | Repeated bars ran ahead of the clock |
 | [repeated-header-adds-server](bugs/repeated-header-adds-server.md) | A repeated header row was added as a server |

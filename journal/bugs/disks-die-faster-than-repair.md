@@ -116,3 +116,19 @@ The third model found that the first test's seed 3 passes without the fix, and t
 No test would notice if `Reconfiguration` stopped telling the gate that a swap is urgent.
 
 **The last change to `NoSlackTest` was checked** by a model that wrote none of it. Its former expected failure asserts the same within the same time, and nothing was loosened.
+
+## A cell lost to four wipes in 208 s
+
+A recorded run at `a9e0c9ea`, with 15 nodes on five cores and three faults at a time without a pause, lost a volume's cell and a catalog shard. The shard was not traced. The logs name no cells, so this is from the faults, the requests and `explain`.
+
+| seconds | the volume's cell | repair's chance |
+| --- | --- | --- |
+| 152 to 184 | One member was wiped. The other six had rebooted, two with suspect disks, so it needed all seven | None |
+| 184 to 219 | It had a quorum for a few seconds at a time, between kills, pauses and a cut, and from 200 s amid loss | A swap replaced one member, and another got a new seat. The lost seat stayed: its node was dead from 190 to 197 s, and draining from 202 s, as was another member |
+| 219 to 270 | A second was wiped. Four of the other five had rebooted, so it needed all five, and one was always dead, paused or suspect | None |
+| 270 to 276 | All five ran, two of them just back from a pause. A write took 1.6 s | **6 s, and missed** |
+| 276 to 293 | One of the five was always paused or dead | None |
+| from 293 | A third was wiped, so it waited for a vouch, which nobody gave. The fourth was wiped at 360 s | None |
+
+So repair had a chance, if a brief one. The faults from 112 to 302 s were replayed on nodes patched to log each swap, with guessed rates of loss. Contended swaps there took 2 to 6 s, and often failed at the gate or in the driver. Two [needless waits](repair-misses-brief-quorums.md) were fixed.
+The last cell got the first wipe's seat back at 276 s, and at 258 s with those fixes and the gate's line. One pair proves little. Some cells of names that were created and deleted all the time stayed short in both. They were taken for abandoned creations, which was not checked.

@@ -144,13 +144,12 @@ Each page says what was tried.
 | [slow-after-flood](bugs/slow-after-flood.md) | Some operations still wait for seconds after a flood |
 | [storm-repair-slows-clients](bugs/storm-repair-slows-clients.md) | The repair of two deaths in a storm slows clients too much |
 
-### Open, with no fix tried (5)
+### Open, with no fix tried (4)
 
 | page | bug |
 | --- | --- |
 | [operator-token-not-revocable](bugs/operator-token-not-revocable.md) | An operator's or monitor's token cannot be revoked |
 | [restart-revives-abandoned-cells](bugs/restart-revives-abandoned-cells.md) | A restart makes abandoned cells count again |
-| [restarted-agent-gives-up-keyed-write](bugs/restarted-agent-gives-up-keyed-write.md) | A process that starts in a cut gives up on keyed writes early |
 | [stolen-credential-lives-on](bugs/stolen-credential-lives-on.md) | Expiry does not always end a stolen credential |
 | [unexplained-on-the-fleet](bugs/unexplained-on-the-fleet.md) | Three results on the fleet were never explained |
 
@@ -210,7 +209,7 @@ Each page says what is left.
 | [up-starts-removed-nodes](bugs/up-starts-removed-nodes.md) | Removed nodes that started first granted promotes |
 | [watch-misses-deletion](bugs/watch-misses-deletion.md) | A watch followed the next volume of its name |
 
-### Fixed (269)
+### Fixed (270)
 
 | page | bug |
 | --- | --- |
@@ -386,6 +385,7 @@ Each page says what is left.
 | [reply-source-pins-dead-address](bugs/reply-source-pins-dead-address.md) | A reply's source pinned a node to an address that was cut |
 | [restart-believes-clock-jump](bugs/restart-believes-clock-jump.md) | A restarted node believed a jump of the clocks at once |
 | [restart-forgets-reboot](bugs/restart-forgets-reboot.md) | A witness that restarted denied that it had rebooted |
+| [restarted-agent-gives-up-keyed-write](bugs/restarted-agent-gives-up-keyed-write.md) | A process that starts in a cut gives up on keyed writes early |
 | [restarted-node-forgets-its-cells](bugs/restarted-node-forgets-its-cells.md) | A node that restarted behind a cut could not find its own cells |
 | [restore-adds-server-removed-during-backup](bugs/restore-adds-server-removed-during-backup.md) | `restore` added a server that was removed during the backup |
 | [restore-brings-back-removed-server](bugs/restore-brings-back-removed-server.md) | `restore` brought a removed server back |

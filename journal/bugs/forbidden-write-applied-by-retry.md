@@ -18,3 +18,4 @@ The manual of 0.5.0 promises those errors, and `unknown` would hide what the cal
 `AgentCredentialTest.aKeyedWriteToAnothersVolumeIsInDoubtOnlyIfALaterTryCanApplyIt` had demanded the wrong 403. It now demands the 504 for the same request, and the 403 for one that names another server.
 
 **Checked** by a model that wrote none of it. The agent's test was wrong, and its replacement is as strict. The removed test took with it the check of the answer after 16 refusals, which `KeyedRequestsTest.oneThatIsForbiddenAfterManyRefusalsIsInDoubt` makes again.
+The soak's judge had also stopped checking that only a server with no copy is forbidden, as it looked only at `not_applied`. It now checks `unknown` too, and a soak of three minutes passed with 60 such answers.

@@ -148,6 +148,9 @@ class Judge:
                 volumes[call["volume"]].append(
                     Operation(call, start, end, reply if known else None, entry["interface"], self._during_bar(entry))
                 )
+                if not known and reply.get("reason") == "forbidden":
+                    # A later try may apply it, but this one must have found its server without a copy.
+                    volumes[call["volume"]].append(Operation(call, start, end, reply, entry["interface"]))
         for page in self.of["list"]:
             listed = {entry["volume"]: entry for entry in page["entries"]}
             for volume in page["among"]:

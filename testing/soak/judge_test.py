@@ -63,6 +63,11 @@ def doubted_promote(server: str) -> list[Entry]:
 
 
 RIGHT = {
+    "a forbidden promote in doubt that is applied later": [
+        call(2, "promote", "unknown", server="s3", epoch=2, reason="forbidden"),
+        call(3, "attach", "ok", (2, "s1", "s3"), server="s1", epoch=1, secondary="s3"),
+        call(4, "read", "ok", (3, "s3", None)),
+    ],
     "a barred server's promote in doubt": [*BAR_OF_SECONDARY, *doubted_promote("s5")],
     "a vetoed promote": [*BAR_OF_SECONDARY, call(3, "promote", "refused", MIRRORED, server="s5", epoch=2)],
     "a later record for an agent with no copy": [retried_at_agent("s3", PAIR, ALONE)],
@@ -86,6 +91,7 @@ WRONG = {
     "a refusal without cause": [call(2, "promote", "refused", PAIR, server="s2", epoch=1)],
     "an epoch that nobody asked for": [call(2, "read", "ok", ALONE)],
     "a copy that is forbidden": [call(2, "promote", "not_applied", server="s2", epoch=1, reason="forbidden")],
+    "a copy that is forbidden, in doubt": [call(2, "promote", "unknown", server="s2", epoch=1, reason="forbidden")],
     "a volume that vanishes": [call(2, "read", "not_applied", reason="no_such_volume")],
     "a deleted volume that answers": [DELETE, get(3, "x")],
     "a name used again in an old epoch": [DELETE, call(3, "create", "ok", PAIR, primary="s1", secondary="s2")],

@@ -1,11 +1,13 @@
-# A process that starts in a cut gives up on keyed writes early
+# A process that started in a cut gave up on keyed writes early
 
-**Found by** a model that checked a record of requests under faults. It is open, and no fix has been tried.
+**Found by** a model that checked a record of requests under faults.
 
-**How it shows.** An agent restarts in a cut, and gets a keyed attach with 10 s to run. It answers `unknown` with a retry hint after 0.5 s, though the cut ends 2 s later. A promote does not take this path.
+**How it showed.** An agent restarted in a cut, and got a keyed attach with 10 s to run. It answered `unknown` with a retry hint after 0.5 s, though the cut ended 2 s later. A promote does not take this path.
 
-**Cause.** `Desk.unlessAhead` asks for the cluster's time only once.
+**Cause.** `Desk.unlessAhead` asked for the cluster's time only once.
 
-**To try.** Ask until the request's deadline, and give the write the time that is left.
+**Fix.** It asks again while the timeout leaves room for that, which is about 1 s. The write gets the time that is left.
 
-**Test.** None yet.
+**Cost.** Such a write holds its place in the agent for as long as others do in a cut.
+
+**Test.** `AgentCredentialTest.aKeyedWriteUsesItsTimeoutThoughTheAgentBeganInACut`.

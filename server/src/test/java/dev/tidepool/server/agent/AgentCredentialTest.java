@@ -109,6 +109,19 @@ class AgentCredentialTest extends AgentRig {
     }
 
     @Test
+    void aKeyedWriteUsesItsTimeoutThoughTheAgentBeganInACut() throws Exception {
+        give(issue(Role.SERVER, "west", YEAR));
+        for (int node = 0; node < 4; node++) {
+            cluster.stop(cluster.nodes.get(node));
+        }
+        try (var agent = startWithCredential()) {
+            long startNs = System.nanoTime();
+            assertThat(put("v")).contains("unknown", "no_majority");
+            assertThat(Duration.ofNanos(System.nanoTime() - startNs)).isGreaterThan(Duration.ofSeconds(8));
+        }
+    }
+
+    @Test
     void aBarredOrRemovedServerIsNotReady() throws Exception {
         give(issue(Role.SERVER, "west", YEAR));
         try (var agent = startWithCredential()) {

@@ -23,6 +23,12 @@ import org.jspecify.annotations.Nullable;
 final class Desk {
     private static final Outcome NO_MAJORITY = new Outcome.Unknown(Outcome.Reason.NO_MAJORITY, Effort.NONE);
 
+    /** A poll with no node to ask ends at once. */
+    private static final long RECHECK_PAUSE_NS = ClusterClock.PATIENCE_NS / 10;
+
+    /** A recheck may wait for a poll that is under way, and then for its own. */
+    private static final long LONGEST_RECHECK_NS = RECHECK_PAUSE_NS + 2 * ClusterClock.PATIENCE_NS;
+
     private final Backend backend;
     private final ClusterClock clock;
     private final KeyedRequests keyed;
@@ -54,7 +60,7 @@ final class Desk {
             return;
         }
         long deadlineNs = nowNs() + timeoutNs;
-        unlessAhead(key, done, () -> keyed.create(volume, key, Math.max(0, deadlineNs - nowNs()), answer));
+        unlessAhead(key, deadlineNs, done, () -> keyed.create(volume, key, Math.max(0, deadlineNs - nowNs()), answer));
     }
 
     void submit(String volume, Request request, Consumer<Answer> done) {
@@ -66,7 +72,11 @@ final class Desk {
         } else if (request.action() instanceof Action.Promote) {
             keyed.promote(volume, request, answer);
         } else {
-            unlessAhead(key, done, () -> keyed.write(volume, request, answer));
+            unlessAhead(
+                    key,
+                    deadlineNs,
+                    done,
+                    () -> keyed.write(volume, request.within(Math.max(0, deadlineNs - nowNs())), answer));
         }
     }
 
@@ -113,7 +123,7 @@ final class Desk {
     }
 
     /** A key is judged by the cluster's time, as this machine's clock may be just as wrong as its caller's. */
-    private void unlessAhead(Request.@Nullable Key key, Consumer<Answer> refuse, Runnable go) {
+    private void unlessAhead(Request.@Nullable Key key, long deadlineNs, Consumer<Answer> refuse, Runnable go) {
         if (key == null || keyed.isDue(key)) {
             go.run();
             return;
@@ -127,10 +137,13 @@ final class Desk {
                 refuse.accept(Answer.keyAhead(key.stamp() - clock.nowUs()));
             } else {
                 Denial refusal = backend.rpc().refusals().since(pollStartNs);
-                refuse.accept(
-                        refusal == null
-                                ? Answer.of(NO_MAJORITY)
-                                : Answer.noMajority().explainedBy(refusal));
+                if (refusal != null) {
+                    refuse.accept(Answer.noMajority().explainedBy(refusal));
+                } else if (deadlineNs - nowNs() > LONGEST_RECHECK_NS) {
+                    backend.rpc().scheduler().after(RECHECK_PAUSE_NS, () -> unlessAhead(key, deadlineNs, refuse, go));
+                } else {
+                    refuse.accept(Answer.of(NO_MAJORITY));
+                }
             }
         });
     }

@@ -358,6 +358,32 @@ class MissedBarTest {
     }
 
     @Test
+    void norIfItBeganInAnOutage() {
+        makeSoleCopy();
+        pool.change(new RosterChange().stopRepair(true));
+        SimHost host = pool.network.start(-9);
+        Inventory caller = callerOn(host);
+        List<Integer> silent = pool.running.keySet().stream()
+                .filter(node -> !pool.members(0).contains(node))
+                .limit(4)
+                .toList();
+        for (int seconds = 1; seconds < 15; seconds++) {
+            pool.network.cut(party -> party == -9, silent::contains);
+            pool.network.cutMethod(Consensus.ACCEPT.code());
+            caller.make(Change.BAR, "s3", Requester.PRESENT, 60 * SECOND, ended -> {});
+            RosterView roster = pool.at(pool.members(0).get(0)).node().roster().view();
+            pool.within(30 * SECOND, () -> roster.shutOut("s3"));
+            pool.clock.runFor(seconds * SECOND);
+            host.pause();
+            pool.network.heal();
+            assertThat(change(inventory::unbar)).isEqualTo(Status.OK);
+            host.resume();
+            pool.clock.runFor(60 * SECOND);
+            assertThat(record().primary()).as("after %d s", seconds).isEqualTo("s3");
+        }
+    }
+
+    @Test
     void norIfItThenDies() {
         makeSoleCopy();
         SimHost host = pool.network.start(-9);

@@ -160,7 +160,30 @@ class NeglectTest {
         pool.start(last);
         pool.clock.runFor(300 * SECOND);
         assertThat(pool.whole()).isTrue();
+        assertThat(cellsWithAMajorityIn(2, pool)).as("in the rack with no copy").isZero();
+
+        // A majority in the rack of the only copy costs nothing until there is another.
+        for (int volume = 0; volume < 3_000; volume += 3) {
+            pool.answer(volume, new Action.Attach("s1", 2, "s0"));
+        }
+        pool.clock.runFor(300 * SECOND);
         assertNoRackMajority(pool);
+    }
+
+    /** Both copies were in one rack, which has just the four nodes. */
+    @Test
+    void aMajorityBesideTheOnlyCopyStays() {
+        var pool = new Pool(1, 12, 3, 1, 300, 4, volume -> 0);
+        pool.change(new RosterChange().stopRepair(true));
+        for (int volume = 1; volume < 300; volume += 3) {
+            pool.answer(volume, new Action.Promote("s1", 1));
+        }
+        pool.change(new RosterChange().stopRepair(false));
+        pool.addNode();
+        pool.clock.runFor(120 * SECOND);
+        for (int volume = 1; volume < 300; volume += 3) {
+            assertThat(pool.members(volume)).containsAll(pool.idsIn(1));
+        }
     }
 
     /** One rack is held, and only the slow spares of a second would keep the third from a majority. */

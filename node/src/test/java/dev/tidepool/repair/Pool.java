@@ -146,6 +146,9 @@ public final class Pool {
         var servers = new LinkedHashMap<String, Site>();
         for (int rack = 0; rack < racks; rack++) {
             servers.put("s" + rack, site(rack));
+            if (racksApart.applyAsInt(rack) == 0) {
+                servers.put("t" + rack, site(rack));
+            }
         }
         while (infos.size() < nodes) {
             describeNext();
@@ -162,7 +165,8 @@ public final class Pool {
         clock.runFor(5 * SECOND);
         var wanted = new ArrayList<NewVolume>();
         for (int i = 0; i < volumes; i++) {
-            wanted.add(new NewVolume("v" + i, "s" + i % racks, "s" + (i + racksApart.applyAsInt(i)) % racks));
+            int apart = racksApart.applyAsInt(i);
+            wanted.add(new NewVolume("v" + i, "s" + i % racks, (apart == 0 ? "t" : "s") + (i + apart) % racks));
         }
         var made = new TreeMap<Integer, Route>();
         await(done -> new Creator(client, founder.roster())

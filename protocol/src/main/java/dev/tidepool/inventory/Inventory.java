@@ -305,7 +305,7 @@ public final class Inventory {
         if (maySucceed) {
             editor.reader().fetchFresh(TIMEOUT_NS, judge);
         } else {
-            judge.accept(false);
+            editor.reader().fetchConfirmed(() -> judge.accept(false));
         }
     }
 

@@ -117,15 +117,21 @@ public final class Placement {
         return shapeOf(homes, these).danger() > shapeOf(homes, those).danger();
     }
 
+    /** For a cell with one copy. Its present members say where the other was, as they may have been placed for it. */
+    public boolean lessensAMajority(@Nullable Site copy, List<Integer> members, List<Integer> next) {
+        Homes homes = homesOf(copy, null, members);
+        return shapeOf(homes, next).majorities() < shapeOf(homes, members).majorities();
+    }
+
     /** The members of a cell with one copy that share a rack, zone or machine with too many others. */
     public List<Integer> inAMajority(@Nullable Site copy, List<Integer> members) {
         Homes homes = homesOf(copy, null, members);
-        long danger = shapeOf(homes, members).danger();
+        long danger = shapeOf(homes, members).majorities();
         var crowded = new ArrayList<Integer>();
         for (int at = 0; danger > 0 && at < members.size(); at++) {
             var others = new ArrayList<>(members);
             Integer member = others.remove(at);
-            if (shapeOf(homes, others).danger() < danger) {
+            if (shapeOf(homes, others).majorities() < danger) {
                 crowded.add(member);
             }
         }

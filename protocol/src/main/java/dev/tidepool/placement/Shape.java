@@ -63,7 +63,12 @@ final class Shape {
         return cost;
     }
 
-    /** By the rules on majorities alone. */
+    /** By the rules against a majority in one place alone. */
+    long majorities() {
+        return cost / MAJORITY_ON_A_MACHINE;
+    }
+
+    /** By those, and the one that keeps a majority in the copies' zones. */
     long danger() {
         return cost / OUTSIDE_THE_COPIES_ZONES;
     }

@@ -101,7 +101,9 @@ public final class Planner {
         List<Integer> members = state.membership().nodes();
         for (int member : view.placement().inAMajority(primary(state), members)) {
             Plan plan = without(member, state, view, welcome);
-            if (plan != null && isRiskier(state, view, members, plan.nodes())) {
+            if (plan != null
+                    && view.placement().lessensAMajority(primary(state), members, plan.nodes())
+                    && isRiskier(state, view, members, plan.nodes())) {
                 return plan;
             }
         }

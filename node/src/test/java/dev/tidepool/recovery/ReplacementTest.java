@@ -34,6 +34,7 @@ import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.store.Table;
+import dev.tidepool.testing.KnownBug;
 import dev.tidepool.testing.SimHost;
 import dev.tidepool.volumes.Volumes;
 import dev.tidepool.wire.Bytes;
@@ -202,14 +203,38 @@ class ReplacementTest {
     @ParameterizedTest
     @ValueSource(ints = {700, 1_500, 3_000})
     void aRestoreWaitsForASlowNodeThatNoneCanReplace(int syncMs) {
-        var seven = new Pool(1, 7, 3, 1, 1);
-        seven.storage(seven.id(6)).disk().setSyncNs(() -> syncMs * MS);
+        assertThat(besideASlowDisk(new Pool(1, 7, 3, 1, 1), syncMs, new Heritage(Keys.NONE, ERA, 0)))
+                .isEqualTo(Creation.Status.CREATED);
+    }
+
+    @Test
+    void soItDoesIfTheOnlySpareIsDead() {
+        var eight = new Pool(1, 8, 3, 1, 1);
+        eight.kill(eight.id(7));
+        Creation.Status status = besideASlowDisk(eight, 1_500, new Heritage(Keys.NONE, ERA, 0));
+        KnownBug.expect(
+                "restore-fails-beside-slow-and-dead-node",
+                "FAILED",
+                () -> assertThat(status).isEqualTo(Creation.Status.CREATED));
+    }
+
+    @Test
+    void andSoDoesAPlainCreation() {
+        Creation.Status status = besideASlowDisk(new Pool(1, 7, 3, 1, 1), 1_500, Heritage.NONE);
+        KnownBug.expect(
+                "restore-fails-beside-slow-and-dead-node",
+                "FAILED",
+                () -> assertThat(status).isEqualTo(Creation.Status.CREATED));
+    }
+
+    private static Creation.Status besideASlowDisk(Pool small, int syncMs, Heritage heritage) {
+        small.storage(small.id(6)).disk().setSyncNs(() -> syncMs * MS);
         var creator =
-                new Creator(seven.client, seven.at(seven.id(0)).node().roster().view());
-        var restored = new NewVolume("back", "s0", null, ERA, new Heritage(Keys.NONE, ERA, 0));
-        Creation creation = seven.await(done ->
-                creator.createAll(List.of(restored), Creator.Share.ALL, (at, made) -> done.accept(made), () -> {}));
-        assertThat(creation.status()).isEqualTo(Creation.Status.CREATED);
+                new Creator(small.client, small.at(small.id(0)).node().roster().view());
+        var volume = new NewVolume("back", "s0", null, ERA, heritage);
+        Creation creation = small.await(done ->
+                creator.createAll(List.of(volume), Creator.Share.ALL, (at, made) -> done.accept(made), () -> {}));
+        return creation.status();
     }
 
     @Test

@@ -144,12 +144,13 @@ Each page says what was tried.
 | [slow-after-flood](bugs/slow-after-flood.md) | Some operations still wait for seconds after a flood |
 | [storm-repair-slows-clients](bugs/storm-repair-slows-clients.md) | The repair of two deaths in a storm slows clients too much |
 
-### Open, with no fix tried (4)
+### Open, with no fix tried (5)
 
 | page | bug |
 | --- | --- |
 | [operator-token-not-revocable](bugs/operator-token-not-revocable.md) | An operator's or monitor's token cannot be revoked |
 | [restart-revives-abandoned-cells](bugs/restart-revives-abandoned-cells.md) | A restart makes abandoned cells count again |
+| [restore-fails-beside-slow-and-dead-node](bugs/restore-fails-beside-slow-and-dead-node.md) | `restore` fails beside a slow node if the spare nodes are dead |
 | [stolen-credential-lives-on](bugs/stolen-credential-lives-on.md) | Expiry does not always end a stolen credential |
 | [unexplained-on-the-fleet](bugs/unexplained-on-the-fleet.md) | Three results on the fleet were never explained |
 
@@ -209,7 +210,7 @@ Each page says what is left.
 | [up-starts-removed-nodes](bugs/up-starts-removed-nodes.md) | Removed nodes that started first granted promotes |
 | [watch-misses-deletion](bugs/watch-misses-deletion.md) | A watch followed the next volume of its name |
 
-### Fixed (270)
+### Fixed (272)
 
 | page | bug |
 | --- | --- |
@@ -235,6 +236,7 @@ Each page says what is left.
 | [backup-from-stale-roster](bugs/backup-from-stale-roster.md) | A backup took its servers from one stale node |
 | [backup-lacks-new-server](bugs/backup-lacks-new-server.md) | A backup lacked a server that its volumes named |
 | [bad-sector-stops-node](bugs/bad-sector-stops-node.md) | One bad sector kept a node from starting |
+| [bar-begun-in-outage-keeps-sole-copies](bugs/bar-begun-in-outage-keeps-sole-copies.md) | A bar that began in an outage did not notice its unbar |
 | [bar-exits-0-with-sole-copies](bugs/bar-exits-0-with-sole-copies.md) | `bar` exited with 0 when it could not list the sole copies |
 | [bar-leaves-no-room-for-old-disk](bugs/bar-leaves-no-room-for-old-disk.md) | Three silent nodes and one old disk let a barred server in |
 | [bar-lists-only-some-sole-copies](bugs/bar-lists-only-some-sole-copies.md) | `bar` listed only the first 1,000 sole copies |
@@ -355,6 +357,7 @@ Each page says what is left.
 | [paused-gateway-applies-twice](bugs/paused-gateway-applies-twice.md) | A paused node applied a keyed write twice |
 | [promote-overtakes-own-write](bugs/promote-overtakes-own-write.md) | A promote overtook the write that its thread had just made |
 | [promote-stuck-on-unprovable-vote](bugs/promote-stuck-on-unprovable-vote.md) | A promote stuck in its second phase |
+| [promoted-cell-leaves-its-rack](bugs/promoted-cell-leaves-its-rack.md) | A well-placed cell that awaited an attach gave up its own rack's majority |
 | [python-sample-confirms-short-write](bugs/python-sample-confirms-short-write.md) | The Python sample confirmed a block that a full disk took only half of |
 | [python-sample-hint-delays-promote](bugs/python-sample-hint-delays-promote.md) | In the Python sample, a hint for other work held up a promote |
 | [reboot-loop-voids-good-disks](bugs/reboot-loop-voids-good-disks.md) | Members that rebooted 64 times voided their own seats |
@@ -385,7 +388,7 @@ Each page says what is left.
 | [reply-source-pins-dead-address](bugs/reply-source-pins-dead-address.md) | A reply's source pinned a node to an address that was cut |
 | [restart-believes-clock-jump](bugs/restart-believes-clock-jump.md) | A restarted node believed a jump of the clocks at once |
 | [restart-forgets-reboot](bugs/restart-forgets-reboot.md) | A witness that restarted denied that it had rebooted |
-| [restarted-agent-gives-up-keyed-write](bugs/restarted-agent-gives-up-keyed-write.md) | A process that starts in a cut gives up on keyed writes early |
+| [restarted-agent-gives-up-keyed-write](bugs/restarted-agent-gives-up-keyed-write.md) | A process that started in a cut gave up on keyed writes early |
 | [restarted-node-forgets-its-cells](bugs/restarted-node-forgets-its-cells.md) | A node that restarted behind a cut could not find its own cells |
 | [restore-adds-server-removed-during-backup](bugs/restore-adds-server-removed-during-backup.md) | `restore` added a server that was removed during the backup |
 | [restore-brings-back-removed-server](bugs/restore-brings-back-removed-server.md) | `restore` brought a removed server back |

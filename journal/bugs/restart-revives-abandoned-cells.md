@@ -14,3 +14,5 @@
 - Mending such cells last, which would neglect a real volume after the same mistake.
 
 **Test.** `LeftoverTest.norAreTheyAfterARestart` is the expected failure.
+
+**The expected failure was checked** by a model that wrote none of it. It counts 25 cells for 6 after the restarts, and the test without them keeps its checks and passes.

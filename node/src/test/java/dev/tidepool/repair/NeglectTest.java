@@ -113,7 +113,7 @@ class NeglectTest {
 
     @Test
     void butASlowRackThatWasWipedGivesNoOtherAMajority() {
-        Pool pool = threeRacksAfterAFailover();
+        Pool pool = threeRacksAfterAFailover(1);
         for (int wiped : pool.idsIn(0)) {
             pool.startEmpty(wiped);
             pool.at(wiped).host().runOn(new SimCore(pool.clock, 5 * MS));
@@ -124,21 +124,22 @@ class NeglectTest {
     @Test
     void norDoesASlowSpare() {
         assertMendedWithNoRackMajority(
-                deathBeside((pool, spare) -> pool.storage(spare).disk().setSyncNs(() -> 200 * MS)));
+                deathBeside(1, (pool, spare) -> pool.storage(spare).disk().setSyncNs(() -> 200 * MS)));
     }
 
     @Test
     void norOneThatIsTakenForDeadForAWhile() {
-        Pool after = deathBesideASlowCore();
+        Pool after = deathBesideASlowCore(1);
         after.within(30 * SECOND, () -> !after.whole());
         // While the spare counts as dead, only a majority in the largest rack makes a cell whole.
         after.within(300 * SECOND, () -> after.whole() && cellsWithAMajorityIn(2, after) == 0);
         assertNoRackMajority(after);
     }
 
-    @Test
-    void notEvenUntilItIsBack() {
-        Pool after = deathBesideASlowCore();
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void notEvenUntilItIsBack(int seed) {
+        Pool after = deathBesideASlowCore(seed);
         KnownBug.expect(
                 "slow-spare-gives-a-rack-a-majority",
                 "cells with a majority",
@@ -147,7 +148,7 @@ class NeglectTest {
 
     @Test
     void aMajorityEndsOnceARacksLastNodeIsQuickAgain() {
-        Pool pool = threeRacksAfterAFailover();
+        Pool pool = threeRacksAfterAFailover(1);
         List<Integer> rack = pool.idsIn(0);
         rack.subList(0, 2).forEach(pool::kill);
         pool.clock.runFor(Pool.HOLD_NS + 30 * SECOND);
@@ -205,13 +206,13 @@ class NeglectTest {
         isReplacedWithin(pool, dead, 9 * SECOND);
     }
 
-    private static Pool deathBesideASlowCore() {
-        return deathBeside((pool, spare) -> pool.at(spare).host().runOn(new SimCore(pool.clock, 5 * MS)));
+    private static Pool deathBesideASlowCore(int seed) {
+        return deathBeside(seed, (pool, spare) -> pool.at(spare).host().runOn(new SimCore(pool.clock, 5 * MS)));
     }
 
     /** The first deaths leave racks of three, two and four nodes. */
-    private static Pool deathBeside(BiConsumer<Pool, Integer> slowSpare) {
-        Pool pool = threeRacksAfterAFailover();
+    private static Pool deathBeside(int seed, BiConsumer<Pool, Integer> slowSpare) {
+        Pool pool = threeRacksAfterAFailover(seed);
         List<Integer> rack = pool.idsIn(0);
         for (int dead : List.of(rack.get(0), pool.idsIn(1).get(0), pool.idsIn(1).get(1))) {
             pool.kill(dead);
@@ -223,8 +224,8 @@ class NeglectTest {
     }
 
     /** Every third volume awaits an attach. */
-    private static Pool threeRacksAfterAFailover() {
-        var pool = new Pool(1, 12, 3, 1, 3_000);
+    private static Pool threeRacksAfterAFailover(int seed) {
+        var pool = new Pool(seed, 12, 3, 1, 3_000);
         for (int volume = 0; volume < 3_000; volume += 3) {
             pool.answer(volume, new Action.Promote("s1", 1));
         }

@@ -13,3 +13,5 @@
 **What the earlier fix cost.** With seven nodes of which one is dead, a restore of 6,000 volumes fails after about 165 s, and before after 30 to 41. By reading, that grows with the backup. Its progress counts the volumes tried as restored.
 
 **Tests.** `ReplacementTest.soItDoesIfTheOnlySpareIsDead` and `andSoDoesAPlainCreation` are expected failures.
+
+**Checked** by a model that wrote none of it. `aRestoreWaitsForASlowNodeThatNoneCanReplace` keeps its seed, delays and assertion.

@@ -148,6 +148,24 @@ class NeglectTest {
 
     @Test
     void aMajorityEndsOnceARacksLastNodeIsQuickAgain() {
+        Pool pool = afterARacksLastNodeWasSlow();
+        assertThat(cellsWithAMajorityIn(2, pool)).as("in the rack with no copy").isZero();
+
+        // A majority in the rack of the only copy costs nothing until there is another.
+        for (int volume = 0; volume < 3_000; volume += 3) {
+            pool.answer(volume, new Action.Attach("s1", 2, "s0"));
+        }
+        pool.clock.runFor(300 * SECOND);
+        assertNoRackMajority(pool);
+    }
+
+    @Test
+    void alsoInTheRackOfTheOnlyCopy() {
+        Pool pool = afterARacksLastNodeWasSlow();
+        KnownBug.expect("slow-spare-gives-a-rack-a-majority", "majority in rack 1", () -> assertNoRackMajority(pool));
+    }
+
+    private static Pool afterARacksLastNodeWasSlow() {
         Pool pool = threeRacksAfterAFailover(1);
         List<Integer> rack = pool.idsIn(0);
         rack.subList(0, 2).forEach(pool::kill);
@@ -161,14 +179,7 @@ class NeglectTest {
         pool.start(last);
         pool.clock.runFor(300 * SECOND);
         assertThat(pool.whole()).isTrue();
-        assertThat(cellsWithAMajorityIn(2, pool)).as("in the rack with no copy").isZero();
-
-        // A majority in the rack of the only copy costs nothing until there is another.
-        for (int volume = 0; volume < 3_000; volume += 3) {
-            pool.answer(volume, new Action.Attach("s1", 2, "s0"));
-        }
-        pool.clock.runFor(300 * SECOND);
-        assertNoRackMajority(pool);
+        return pool;
     }
 
     /** Both copies were in one rack, which has just the four nodes. */

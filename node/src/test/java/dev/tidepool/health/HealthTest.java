@@ -11,6 +11,7 @@ import dev.tidepool.env.Scheduler;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.SimCluster;
 import dev.tidepool.roster.SimCluster.Member;
+import dev.tidepool.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -146,11 +147,7 @@ class HealthTest {
     @Test
     void aLoneDeathInARackOfTwoIsRepairedWhileAnotherRackIsHeld() {
         var small = new SimCluster(seed, 12, 4, 1).founded(0, 0);
-        List<Member> shrunk = small.running(node -> node.site().rack().equals("r2"));
-        small.kill(shrunk.get(0));
-        small.clock.runFor(10 * SECOND);
-        small.running(node -> node.site().rack().equals("r3")).forEach(small::kill);
-        small.clock.runFor(20 * SECOND);
+        List<Member> shrunk = shrinkOneRackAndSilenceAnother(small);
 
         Member victim = shrunk.get(1);
         small.kill(victim);
@@ -172,6 +169,34 @@ class HealthTest {
         for (Member dead : racks) {
             assertThat(small.running()).allMatch(node -> node.health().state(dead.id()) == HELD);
         }
+    }
+
+    /** The pause between the kills stands for two diagnoses that arrive apart. */
+    @Test
+    void soIsARackOfTwoBesideAHeldRack() {
+        var small = new SimCluster(seed, 12, 4, 1).founded(0, 0);
+        List<Member> shrunk = shrinkOneRackAndSilenceAnother(small);
+
+        small.kill(shrunk.get(1));
+        small.clock.runFor(SECOND / 5);
+        small.kill(shrunk.get(2));
+        small.clock.runFor(DETECTION_NS);
+
+        KnownBug.expect(
+                "second-rack-of-two-starts-repair",
+                "nodes given up",
+                () -> assertThat(small.everDown)
+                        .as("nodes given up")
+                        .containsOnly(shrunk.get(0).id()));
+    }
+
+    private static List<Member> shrinkOneRackAndSilenceAnother(SimCluster small) {
+        List<Member> shrunk = small.running(node -> node.site().rack().equals("r2"));
+        small.kill(shrunk.get(0));
+        small.clock.runFor(10 * SECOND);
+        small.running(node -> node.site().rack().equals("r3")).forEach(small::kill);
+        small.clock.runFor(20 * SECOND);
+        return shrunk;
     }
 
     @Test

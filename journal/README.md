@@ -144,17 +144,18 @@ Each page says what was tried.
 | [slow-after-flood](bugs/slow-after-flood.md) | Some operations still wait for seconds after a flood |
 | [storm-repair-slows-clients](bugs/storm-repair-slows-clients.md) | The repair of two deaths in a storm slows clients too much |
 
-### Open, with no fix tried (5)
+### Open, with no fix tried (6)
 
 | page | bug |
 | --- | --- |
 | [operator-token-not-revocable](bugs/operator-token-not-revocable.md) | An operator's or monitor's token cannot be revoked |
 | [restart-revives-abandoned-cells](bugs/restart-revives-abandoned-cells.md) | A restart makes abandoned cells count again |
 | [restore-fails-beside-slow-and-dead-node](bugs/restore-fails-beside-slow-and-dead-node.md) | `restore` fails beside a slow node if the spare nodes are dead |
+| [second-rack-of-two-starts-repair](bugs/second-rack-of-two-starts-repair.md) | A rack of two that goes off beside a held rack starts some repair |
 | [stolen-credential-lives-on](bugs/stolen-credential-lives-on.md) | Expiry does not always end a stolen credential |
 | [unexplained-on-the-fleet](bugs/unexplained-on-the-fleet.md) | Three results on the fleet were never explained |
 
-### Fixed in part (49)
+### Fixed in part (51)
 
 Each page says what is left.
 
@@ -165,6 +166,7 @@ Each page says what is left.
 | [agent-refusal-not-kept](bugs/agent-refusal-not-kept.md) | The retry of a server with no copy gets a later record |
 | [attach-passes-in-doubt](bugs/attach-passes-in-doubt.md) | An attach of an unknown server passed when too few nodes could deny it |
 | [back-restarts-unheard-nodes-at-once](bugs/back-restarts-unheard-nodes-at-once.md) | `rollout --back` restarted at once all nodes that it could not hear |
+| [bar-unsettled-after-cold-upgrade](bugs/bar-unsettled-after-cold-upgrade.md) | A bar ended as unknown beside volumes that were busy or being deleted |
 | [cell-counts-lag](bugs/cell-counts-lag.md) | The metrics' counts of cells can be late or wrong |
 | [create-before-restore-reuses-epochs](bugs/create-before-restore-reuses-epochs.md) | A name that was created before the restore kept its old epochs |
 | [cut-node-keeps-mended-cells-short](bugs/cut-node-keeps-mended-cells-short.md) | Beside a partly cut-off node, `status` went on calling mended cells short |
@@ -202,6 +204,7 @@ Each page says what is left.
 | [slow-machine-stalls-renewal](bugs/slow-machine-stalls-renewal.md) | A zone's renewal did not end beside one slow machine |
 | [slow-node-stays-swamped](bugs/slow-node-stays-swamped.md) | A slow node that quorums need stayed swamped |
 | [slow-rename-makes-a-copy](bugs/slow-rename-makes-a-copy.md) | A slow rename before a kill makes a true folder count as a copy |
+| [slow-spare-gives-a-rack-a-majority](bugs/slow-spare-gives-a-rack-a-majority.md) | A death beside a slow spare gave a rack a majority |
 | [small-faults](bugs/small-faults.md) | Six small mismatches between the API and its manual |
 | [suspect-node-takes-seats-unrenewed](bugs/suspect-node-takes-seats-unrenewed.md) | Repair moved good seats to a suspect node, and nothing renewed them |
 | [timed-out-bar-runs-on-after-unbar](bugs/timed-out-bar-runs-on-after-unbar.md) | A bar that had timed out ran on after an `unbar` |
@@ -210,7 +213,7 @@ Each page says what is left.
 | [up-starts-removed-nodes](bugs/up-starts-removed-nodes.md) | Removed nodes that started first granted promotes |
 | [watch-misses-deletion](bugs/watch-misses-deletion.md) | A watch followed the next volume of its name |
 
-### Fixed (272)
+### Fixed (270)
 
 | page | bug |
 | --- | --- |
@@ -243,7 +246,6 @@ Each page says what is left.
 | [bar-outlasts-unbar](bugs/bar-outlasts-unbar.md) | A `bar` and an `unbar` that overlapped both reported success |
 | [bar-relay-keeps-long-names](bugs/bar-relay-keeps-long-names.md) | A server can fill a node's memory with names |
 | [bar-undone-by-older-unbar](bugs/bar-undone-by-older-unbar.md) | An earlier `unbar` undid a bar that had reached every node |
-| [bar-unsettled-after-cold-upgrade](bugs/bar-unsettled-after-cold-upgrade.md) | A bar ended as unknown beside volumes that were busy or being deleted |
 | [barred-server-called-unknown](bugs/barred-server-called-unknown.md) | A barred server was refused as unknown |
 | [bulk-create-exits-3](bugs/bulk-create-exits-3.md) | `create --csv` exited 3 after it had created volumes |
 | [busy-writers-starve-far-attach](bugs/busy-writers-starve-far-attach.md) | Busy writers starved an attach from 800 ms away |
@@ -435,7 +437,6 @@ Each page says what is left.
 | [slow-links-defer-attaches](bugs/slow-links-defer-attaches.md) | Over slow links, rebooted members never voted for an attach |
 | [slow-member-delays-resends](bugs/slow-member-delays-resends.md) | One slow member delayed the resends to the healthy ones |
 | [slow-names-hold-up-good-ones](bugs/slow-names-hold-up-good-ones.md) | Slow host names held up the good ones after a restart |
-| [slow-spare-gives-a-rack-a-majority](bugs/slow-spare-gives-a-rack-a-majority.md) | A death beside a slow spare gave a rack a majority |
 | [stale-drain-undoes-removal](bugs/stale-drain-undoes-removal.md) | `drain` or `undrain` brought a removed node back |
 | [stale-mark-voids-good-disks](bugs/stale-mark-voids-good-disks.md) | A stale mark voided a good log |
 | [stale-name-promote-needs-shard-quorum](bugs/stale-name-promote-needs-shard-quorum.md) | One who knew a deleted volume needed the shard's quorum to find the next |

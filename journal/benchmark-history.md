@@ -419,5 +419,6 @@ In `stale`, the promotes' p99 was 151 and 121 ms. In `zone`, the returning zone'
 | --- | --- | --- | --- |
 | `2f1fbceb` | 14, 25, 14; 62, 63, 74 | 235, 298, 215; 510, 596, 464 | 26, 40, 30; 220, 233, 187 |
 | `338cfafb` | 18, 19, 19; 128, 101, 107 | 270, 270, 257; 702, 515, 683 | 32, 33, 33; 357, 260, 272 |
+| `6767d5e4` | 16, 16, 16; 102, 122, 108 | 219, 206, 207; 705, 468, 654 | 26, 27, 23; 273, 223, 294 |
 
-A whole run took 1.38 times the CPU of 0.5.0, at `338cfafb` and at `1d562b0d`, and 1.49 times at `6767d5e4`. At `1d562b0d` the promotes' p99 was 715, 715 and 673 ms, against 252, 261 and 285.
+A whole run took 1.38 times the CPU of 0.5.0, at `338cfafb` and at `1d562b0d`, 1.49 times at `6767d5e4`, and 1.39 at `ef68439d`. At `1d562b0d` the promotes' p99 was 715, 715 and 673 ms, against 252, 261 and 285.

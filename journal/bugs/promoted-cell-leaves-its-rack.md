@@ -9,8 +9,10 @@
 **Fix.** The move must also lessen a majority by what the present members suggest, and only the three rules on majorities count. The script then had 40 of 40.
 
 **A changed test.** `NeglectTest.aMajorityEndsOnceARacksLastNodeIsQuickAgain` then failed, with 452 majorities in the rack of the only copy. It had passed only through this bug, since such a cell looks like one whose copies shared that rack.
-The rack's death takes the only copy too, so that majority costs nothing. The test now asks for none in the rack with no copy, and after the attach for none at all.
+We argued that this majority costs nothing, as the rack's death takes the only copy too. That was wrong, as the cost shows. The test now asks for none in the rack with no copy, and after the attach for none at all.
 
-**Cost.** None.
+**Cost.** A majority that repair put beside the only copy stays until about 10 s after the attach. A model that tested this fix paused a rack's only node for 20 s, attached a minute later, and killed the primary's rack 3 s after that.
+Of 40 promotes, 15 and 17 hung. None did just before this fix, and 24 before both fixes. In a variant without a put, 0 to 22 hung, and none before both fixes, when the majorities stayed in the rack with no copy.
+It judged the changed test weaker, and advised keeping the fix, since this bug needs no earlier fault. The test's old form is the expected failure `alsoInTheRackOfTheOnlyCopy`.
 
 **Test.** `NeglectTest.aMajorityBesideTheOnlyCopyStays`.

@@ -151,7 +151,7 @@ class NeglectTest {
         Pool pool = afterARacksLastNodeWasSlow();
         assertThat(cellsWithAMajorityIn(2, pool)).as("in the rack with no copy").isZero();
 
-        // A majority in the rack of the only copy costs nothing until there is another.
+        // A majority in the rack of the only copy stays until there is another.
         for (int volume = 0; volume < 3_000; volume += 3) {
             pool.answer(volume, new Action.Attach("s1", 2, "s0"));
         }

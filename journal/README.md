@@ -144,10 +144,11 @@ Each page says what was tried.
 | [slow-after-flood](bugs/slow-after-flood.md) | Some operations still wait for seconds after a flood |
 | [storm-repair-slows-clients](bugs/storm-repair-slows-clients.md) | The repair of two deaths in a storm slows clients too much |
 
-### Open, with no fix tried (6)
+### Open, with no fix tried (7)
 
 | page | bug |
 | --- | --- |
+| [forbidden-for-a-slow-member](bugs/forbidden-for-a-slow-member.md) | A write with no epoch is not refused while the members cannot reach each other |
 | [operator-token-not-revocable](bugs/operator-token-not-revocable.md) | An operator's or monitor's token cannot be revoked |
 | [restart-revives-abandoned-cells](bugs/restart-revives-abandoned-cells.md) | A restart makes abandoned cells count again |
 | [restore-fails-beside-slow-and-dead-node](bugs/restore-fails-beside-slow-and-dead-node.md) | `restore` fails beside a slow node if the spare nodes are dead |

@@ -775,3 +775,33 @@ Another model that wrote none of the code recorded 383,195 tries through Java, t
 
 At the same commit we ran 30 minutes of `chaos` with seed 31, 15 nodes and 4,000 volumes on seven cores. All 4,064 cells ended whole, and `verify` passed 233,297 operations. Every promote was answered. 15 attaches ended as unknown, which we did not trace.
 Repair and `restore` have changed since, so neither is a check of the release.
+
+# The last check for 0.6.0
+
+`ef68439d` has the last change of behaviour, and all of this ran on its product code. The runs shared one machine, at a load of 60 to 85. **No lost write, stale read or second primary was found, but the record's check did not pass.**
+
+A model that wrote none of the code recorded 438,687 tries through Java, the agent, HTTPS and gRPC in 30 minutes, with seed 1799402551 and 710 faults. Its checkers made no excuse for known bugs, and caught 168 of 168 planted faults.
+All 235 volumes' histories were linearizable. No cell ended without a quorum, and each volume read the same after a full restart.
+
+| What broke a promise | Count | What is known |
+| --- | --- | --- |
+| A key got 404, and then a refusal | 1 | A known issue: its name was being created again |
+| `unknown` and `forbidden`, for no documented cause | 22 | [One cause](bugs/forbidden-for-a-slow-member.md) was reproduced |
+| A promote of a lasting volume ended as `forgotten` | 42 | The 15 with no key were of the server that gets barred. Not traced |
+| A keyed write was `forgotten` at its first try | 3 | Amid faults of a zone. Not traced |
+| A hand-over after a `bar` or `unbar` had timed out | 11 | Fits a [known issue](bugs/timed-out-bar-runs-on-after-unbar.md) |
+| A promote was unanswered with a quorum in reach throughout | 105 of 24,090 | 91 met loss, delay or a burst, and 7 allowed only 1 s. Four probably lacked a quorum, and one was for a deleted name. Two tries of one key are unexplained |
+| Another call was unanswered with a quorum in reach | 39 | Not traced |
+| A reply came over 1 s after its timeout | 26 | Taken for start-up. 2,676 more came in bursts, where the harness lags too |
+
+- 5,405 promotes were unanswered in all, and 30 of the others had a quorum for part of their time.
+- Only 1 of 12 drains finished within 150 s. That was not traced. With no faults or load, two of them then took 7 and 17 s.
+- `status` ended with 2,214 cells for 229 volumes, which fits [abandoned cells](bugs/restart-revives-abandoned-cells.md). In mid-run it advised `recover`, though no volume was lost.
+
+We ran the rest ourselves.
+
+- **`chaos` for 30 minutes**, with seed 41, 15 nodes and 4,000 volumes on seven cores. All 4,064 cells ended whole, `verify` passed 233,499 operations, and every promote was answered. 16 attaches ended as unknown, each overtaken by its own server's promote.
+- **The upgrade from 0.5.0** passed, rolling and cold.
+- **The scripts for the bugs of 0.5.0**: 109 of 113 passed. [Two old disks](bugs/two-old-disks.md) still fails, and that of a recovery's take-over no longer reaches its window. Two others missed their set-up, and never showed their bug in three more runs each.
+  One of them, for a list during a move, missed it in 2 of 4 runs, and in 4 of 7 at `a9e0c9ea`.
+- **The README's two commands** passed from a fresh clone on two cores. The tests took 52 minutes on the busy machine.

@@ -759,6 +759,13 @@ class KeyedRequestsTest {
     }
 
     @Test
+    void soIsOneThatNoMemberRunsInTime() {
+        pool.network.cutMethod(ProxyWrite.METHOD.code());
+        Outcome outcome = write("v0", withNoEpoch("s3", 0, List.of()));
+        KnownBug.expect("forbidden-for-a-slow-member", "FORBIDDEN", () -> result(outcome));
+    }
+
+    @Test
     void oneThatIsForbiddenAfterManyRefusalsIsInDoubt() {
         for (int i = 0; i < 2 * ProxyWrite.MAX_RECENT_REFUSALS; i++) {
             write("v0", withNoEpoch("s3", 0, List.of()));

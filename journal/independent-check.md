@@ -805,3 +805,4 @@ We ran the rest ourselves.
 - **The scripts for the bugs of 0.5.0**: 109 of 113 passed. [Two old disks](bugs/two-old-disks.md) still fails, and that of a recovery's take-over no longer reaches its window. Two others missed their set-up, and never showed their bug in three more runs each.
   One of them, for a list during a move, missed it in 2 of 4 runs, and in 4 of 7 at `a9e0c9ea`.
 - **The README's two commands** passed from a fresh clone on two cores. The tests took 52 minutes on the busy machine.
+  On Java 25 with two cores the demo passed, and one test of `ReplayTest` failed. It ran its replay on the common pool, whose only thread must also report a node's exit. With a thread of its own it passes.

@@ -206,13 +206,16 @@ class ReplayTest {
     void aNodeThatExitsByItselfIsReportedWithItsLog() throws Exception {
         Path workload = write(7, "0,read,v,east,,,,\n5000,read,v,east,,,,\n");
         var err = new StringWriter();
-        var exitCode = CompletableFuture.supplyAsync(() -> Tidepool.run(
-                new PrintWriter(new StringWriter()),
-                new PrintWriter(err),
-                "replay",
-                workload.toString(),
-                "--history=" + folder.resolve("h.csv"),
-                "--scratch=" + folder.resolve("scratch")));
+        // The common pool reports exits, and on two cores Java 25 would give this its only thread.
+        var exitCode = CompletableFuture.supplyAsync(
+                () -> Tidepool.run(
+                        new PrintWriter(new StringWriter()),
+                        new PrintWriter(err),
+                        "replay",
+                        workload.toString(),
+                        "--history=" + folder.resolve("h.csv"),
+                        "--scratch=" + folder.resolve("scratch")),
+                task -> new Thread(task).start());
         while (!err.toString().contains("playing") && !exitCode.isDone()) {
             Thread.sleep(10);
         }

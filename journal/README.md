@@ -115,7 +115,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 
 ## Bugs since 0.5.0
 
-Models found them all. Each page says which part was under test. The [README](../README.md#known-issues) describes the open ones for users.
+Models found them all. Each page says which part was under test. The [README](../docs/known-issues.md) describes the open ones for users.
 
 ### Argued to be impossible to fix (7)
 

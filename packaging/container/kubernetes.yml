@@ -21,7 +21,7 @@ spec:
       initContainers:
         # fsGroup does not apply to a host's folders. This fails if the node's folder is missing, as on a disk that is not mounted.
         - name: own-folders
-          image: tidepool:0.6.0
+          image: tidepool:0.7.0
           command: [chown, "7400:7400", "/var/lib/tidepool/$(MACHINE)", /var/lib/tidepool, /marks]
           env:
             - name: MACHINE
@@ -32,7 +32,7 @@ spec:
             - {name: marks, mountPath: /marks}
       containers:
         - name: node
-          image: tidepool:0.6.0
+          image: tidepool:0.7.0
           args:
             - node
             - --name=$(MACHINE)

@@ -20,11 +20,14 @@ public final class Protocol {
     /** Release 0.6.0. */
     public static final int V4 = 4;
 
+    /** Release 0.7.0. */
+    public static final int V5 = 5;
+
     /** The lowest level at which this program runs a cluster. */
     public static final int OLDEST = V2;
 
     /** The highest level that this program has. */
-    public static final int LATEST = V4;
+    public static final int LATEST = V5;
 
     static final String SETTING = "protocol.level";
 

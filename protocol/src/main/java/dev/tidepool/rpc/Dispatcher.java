@@ -158,9 +158,9 @@ public final class Dispatcher {
         heardSinceTurn++;
         var in = new WireReader(message);
         try {
-            Service<?, ?> service = services[in.int8()];
-            Priority priority = in.oneOf(Priority.ALL);
-            long exchange = in.int64();
+            Envelope.Head head = Envelope.Head.read(in);
+            Service<?, ?> service = services[head.method()];
+            Priority priority = head.priority();
             Denial denial = objectionTo(caller.claims(), service, priority);
             RequestCount.Counter counter = (service == null ? unknownMethods : service.counters()).of(priority);
             counter.received++;
@@ -168,11 +168,11 @@ public final class Dispatcher {
                 waves.heardFailover();
             }
             if (denial != null) {
-                new Responder<Nothing>(this, caller, priority, exchange, counter).deny(denial);
+                new Responder<Nothing>(this, caller, head, counter).deny(denial);
             } else if (service == null) {
-                new Responder<Nothing>(this, caller, priority, exchange, counter).notUnderstood();
+                new Responder<Nothing>(this, caller, head, counter).notUnderstood();
             } else {
-                admit(service, new Responder<>(this, caller, priority, exchange, counter), in, message.length);
+                admit(service, new Responder<>(this, caller, head, counter), in, message.length);
             }
         } catch (MalformedException e) {
             // Without a whole envelope there is no exchange to answer.

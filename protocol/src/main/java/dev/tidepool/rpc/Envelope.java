@@ -1,14 +1,22 @@
 package dev.tidepool.rpc;
 
+import dev.tidepool.roster.Protocol;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
 
 /**
- * What surrounds a body. A request is (method, priority, exchange, body), and a reply (exchange, priority, delay, kind, body). The
- * delay is that of the node's queue for the request's priority, in milliseconds.
+ * What surrounds a body. A request is (method, priority, level, exchange, body), and a reply (exchange, priority, delay,
+ * kind, body). The level is the highest that the caller has. The delay is that of the node's queue for the request's
+ * priority, in milliseconds.
  */
 final class Envelope {
+    /**
+     * In the priority's byte: the next byte is the caller's level, less 5. A node of level 4 reads the two bytes as one
+     * varint, so it serves a caller of level 5 and neither has to know the other's release.
+     */
+    private static final int LEVEL_FOLLOWS = 0x80;
+
     /** The exchange id of a request that wants no reply. */
     static final long ONE_WAY = 0;
 
@@ -42,16 +50,27 @@ final class Envelope {
     static byte[] request(Method<?, ?> method, Priority priority, long exchange, Writable body) {
         return new WireWriter()
                 .int8(method.code())
-                .varint(priority.code)
+                .int8(priority.code | LEVEL_FOLLOWS)
+                .int8(Protocol.LATEST - Protocol.V5)
                 .int64(exchange)
                 .value(body)
                 .toArray();
     }
 
     static Priority priorityOf(byte[] request) {
-        var in = new WireReader(request);
-        in.int8();
-        return in.oneOf(Priority.ALL);
+        return Head.read(new WireReader(request)).priority();
+    }
+
+    /** What comes before a request's body. */
+    record Head(int method, Priority priority, int level, long exchange) {
+        static Head read(WireReader in) {
+            int method = in.int8();
+            int flagged = in.int8();
+            int code = flagged & ~LEVEL_FOLLOWS;
+            WireReader.require(code < Priority.ALL.size(), "a priority is unknown");
+            int level = flagged == code ? Protocol.V4 : Protocol.V5 + in.int8();
+            return new Head(method, Priority.ALL.get(code), level, in.int64());
+        }
     }
 
     static byte[] reply(WireWriter scratch, long exchange, Priority priority, int delayMs, int kind, Writable body) {

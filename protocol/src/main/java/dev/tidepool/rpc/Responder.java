@@ -13,20 +13,22 @@ public final class Responder<R extends Writable> {
     private final Dispatcher dispatcher;
     private final Network.Caller caller;
     private final Priority priority;
+    private final int callerLevel;
     private final long exchange;
     private final RequestCount.Counter counter;
 
-    Responder(
-            Dispatcher dispatcher,
-            Network.Caller caller,
-            Priority priority,
-            long exchange,
-            RequestCount.Counter counter) {
+    Responder(Dispatcher dispatcher, Network.Caller caller, Envelope.Head head, RequestCount.Counter counter) {
         this.counter = counter;
         this.dispatcher = dispatcher;
         this.caller = caller;
-        this.priority = priority;
-        this.exchange = exchange;
+        this.priority = head.priority();
+        this.callerLevel = head.level();
+        this.exchange = head.exchange();
+    }
+
+    /** The highest protocol level that the asker can read, whatever level the cluster is at. */
+    public int callerLevel() {
+        return callerLevel;
     }
 
     public Priority priority() {

@@ -1,0 +1,37 @@
+package dev.tidepool.rpc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidepool.roster.Protocol;
+import dev.tidepool.wire.WireReader;
+import dev.tidepool.wire.WireWriter;
+import org.junit.jupiter.api.Test;
+
+class EnvelopeTest {
+    private static final Method<Nothing, Nothing> METHOD =
+            new Method<>(7, "test", in -> Nothing.NOTHING, in -> Nothing.NOTHING);
+    private static final byte[] REQUEST = Envelope.request(METHOD, Priority.FAILOVER, 41, Nothing.NOTHING);
+
+    @Test
+    void aRequestNamesItsCallersLevel() {
+        assertThat(new WireReader(REQUEST).whole(Envelope.Head::read))
+                .isEqualTo(new Envelope.Head(7, Priority.FAILOVER, Protocol.LATEST, 41));
+    }
+
+    @Test
+    void aRequestThatNamesNoLevelIsOfLevelFour() {
+        byte[] request = new WireWriter().int8(7).varint(1).int64(41).toArray();
+
+        assertThat(new WireReader(request).whole(Envelope.Head::read))
+                .isEqualTo(new Envelope.Head(7, Priority.FAILOVER, Protocol.V4, 41));
+    }
+
+    @Test
+    void aNodeOfLevelFourReadsTheLevelAsPartOfThePriority() {
+        var in = new WireReader(REQUEST);
+
+        assertThat(in.int8()).isEqualTo(7);
+        assertThat(in.oneOf(Priority.ALL)).isEqualTo(Priority.FAILOVER);
+        assertThat(in.whole(WireReader::int64)).isEqualTo(41);
+    }
+}

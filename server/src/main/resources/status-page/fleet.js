@@ -32,6 +32,7 @@ export function showFleet(latest) {
 
 const rackButtons = () => [...byId("fleet").querySelectorAll("button")];
 const groups = (list, field) => [...Map.groupBy(list, (item) => item[field])];
+const rackOf = (node) => `${node.zone}/${node.rack}`;
 const countUp = (list) => list.filter((node) => node.up).length;
 
 const legend = (tally) =>
@@ -56,10 +57,10 @@ function rackButton([rack, members]) {
     "troubled",
     members.some((node) => node.condition !== "UP"),
   );
-  button.value = rack;
+  button.value = rackOf(members[0]);
   button.ariaLabel = `Rack ${rack}: ${countUp(members)} of ${members.length} up`;
   button.onclick = () => {
-    chosenRack = chosenRack === rack ? null : rack;
+    chosenRack = chosenRack === button.value ? null : button.value;
     showRack();
     byId("rack").scrollIntoView({ block: "nearest" });
   };
@@ -77,7 +78,7 @@ function showRack() {
   }
   draw(
     "rack",
-    nodes.filter((node) => node.rack === chosenRack),
+    nodes.filter((node) => rackOf(node) === chosenRack),
     (members) =>
       members.length === 0
         ? []

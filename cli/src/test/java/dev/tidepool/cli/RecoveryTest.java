@@ -266,7 +266,7 @@ class RecoveryTest {
             var servers = new TreeMap<>(real.servers());
             BackupFile.write(backup, Protocol.V3, images -> {
                 images.accept(new Image("late", 7, 0, new VolumeRecord(1, "s9", null), Keys.NONE));
-                servers.put("s9", new Site("elsewhere", "r1"));
+                servers.put("s9", new Site("elsewhere", "r\t1"));
                 var heading = new BackupFile.Heading(0, real.begun(), servers, real.shutOuts(), 0);
                 return new BackupFile.Cover(heading, new BackupFile.Summary(1, List.of(), List.of()));
             });
@@ -276,7 +276,7 @@ class RecoveryTest {
 
             Run clash = yard.run("restore --trust-records", backup);
             clash.exitsWith(Exit.BAD_INPUT);
-            assertThat(clash.err()).contains("rack r1");
+            assertThat(clash.err()).contains("'s9': the rack name holds a control character");
             yard.ok("create later s1");
             assertThat(recordOf(yard, "later").epoch()).isEqualTo(1);
         }

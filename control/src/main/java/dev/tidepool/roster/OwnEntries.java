@@ -7,7 +7,6 @@ import dev.tidepool.store.Trust;
 import dev.tidepool.topology.NodeInfo;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -132,7 +131,7 @@ public final class OwnEntries {
         if (!whole || checking) {
             return;
         }
-        conflict = self.equals(view.node(self.id())) ? null : Conflicts.find(view, List.of(self), Map.of());
+        conflict = Conflicts.ofNodes(view, List.of(self));
         NodeInfo listed = view.node(self.id());
         var holder = new Holder(listed == null ? "" : listed.address(), view.incarnation(self.id()));
         if (conflict != null) {
@@ -181,7 +180,7 @@ public final class OwnEntries {
     }
 
     private void confirmConflict() {
-        String standing = Conflicts.find(view, List.of(self), Map.of());
+        String standing = Conflicts.ofNodes(view, List.of(self));
         if (standing == null) {
             announce();
             view.tell(RosterListener::tookName);

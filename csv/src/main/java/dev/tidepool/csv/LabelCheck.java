@@ -9,7 +9,7 @@ import java.util.Set;
 /** The naming rules that nodes.csv and servers.csv share. */
 final class LabelCheck {
     private final Set<List<String>> seen = new HashSet<>();
-    private final Map<List<String>, String> zones = new HashMap<>();
+    private final Map<String, String> zoneOfMachine = new HashMap<>();
 
     void unique(String kind, String name) {
         if (!seen.add(List.of(kind, name))) {
@@ -17,11 +17,11 @@ final class LabelCheck {
         }
     }
 
-    void inOneZone(String kind, String name, String zone) {
-        String earlier = zones.putIfAbsent(List.of(kind, name), zone);
+    void machineInOneZone(String machine, String zone) {
+        String earlier = zoneOfMachine.putIfAbsent(machine, zone);
         if (earlier != null && !earlier.equals(zone)) {
-            throw new BadInputException(kind + " '" + name + "' is in zone '" + earlier + "' and in zone '" + zone
-                    + "'; its name must be unique across zones");
+            throw new BadInputException("machine '" + machine + "' is in zone '" + earlier + "' and in zone '" + zone
+                    + "'; give each machine a name of its own, such as its host name");
         }
     }
 }

@@ -39,8 +39,7 @@ public record Node(String name, String zone, String rack, String machine, String
                     row.nonEmpty("machine"),
                     row.text("address"));
             labels.unique("node", node.name);
-            labels.inOneZone("rack", node.rack, node.zone);
-            labels.inOneZone("machine", node.machine, node.zone);
+            labels.machineInOneZone(node.machine, node.zone);
             if (!node.address.isEmpty()) {
                 var parts = ADDRESS.matcher(node.address);
                 if (!parts.matches() || Integer.parseInt(parts.group(1)) > MAX_PORT) {

@@ -6,7 +6,6 @@ import dev.tidepool.topology.Site;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +24,7 @@ public record Scope(Level level, String name) implements Writable {
         SERVER
     }
 
-    /** Reads the likes of {@code rack:r7}. Throws {@link IllegalArgumentException} for anything else. */
+    /** Reads the likes of {@code rack:r7} or {@code rack:east/r7}. Throws {@link IllegalArgumentException} for anything else. */
     public static Scope parse(String text) {
         for (Level level : LEVELS) {
             String prefix = new Scope(level, "").toString();
@@ -34,7 +33,7 @@ public record Scope(Level level, String name) implements Writable {
             }
         }
         throw new IllegalArgumentException(
-                "'" + text + "' is not node:NAME, machine:NAME, rack:NAME, zone:NAME or server:NAME");
+                "'" + text + "' is not node:NAME, machine:NAME, rack:NAME, rack:ZONE/NAME, zone:NAME or server:NAME");
     }
 
     public boolean covers(NodeInfo node) {
@@ -51,7 +50,7 @@ public record Scope(Level level, String name) implements Writable {
     }
 
     boolean covers(Site site) {
-        return (level == Level.RACK && site.rack().equals(name))
+        return (level == Level.RACK && site.isCalled(name))
                 || (level == Level.ZONE && site.zone().equals(name));
     }
 
@@ -60,9 +59,8 @@ public record Scope(Level level, String name) implements Writable {
         if (level == Level.SERVER) {
             return roster.server(name) != null;
         }
-        var sites = new HashSet<Site>();
-        roster.forEachServer((server, site) -> sites.add(site));
-        return roster.nodes().stream().anyMatch(this::covers) || sites.stream().anyMatch(this::covers);
+        return roster.nodes().stream().anyMatch(this::covers)
+                || roster.racks().stream().anyMatch(this::covers);
     }
 
     static Scope read(WireReader in) {

@@ -6,6 +6,7 @@ import dev.tidepool.metrics.Histogram;
 import dev.tidepool.repair.Census;
 import dev.tidepool.roster.NodeVersion;
 import dev.tidepool.topology.NodeInfo;
+import dev.tidepool.topology.Site;
 import dev.tidepool.topology.Words;
 import dev.tidepool.volumes.Waits;
 import dev.tidepool.witness.DiskCheck.Finding;
@@ -325,10 +326,15 @@ public record StatusReport(
 
     private static RepairProgress repair(Roll roll, Sighting sighting, List<NodeStatus> nodes, long cellsShort) {
         Census census = sighting.vitals().stream().map(Vitals::census).reduce(Census.EMPTY, Census::plus);
+        List<Site> racks = nodes.stream()
+                .map(node -> new Site(node.zone(), node.rack()))
+                .distinct()
+                .toList();
         List<String> heldRacks = nodes.stream()
                 .filter(node -> node.condition() == Condition.HELD)
-                .map(NodeStatus::rack)
+                .map(node -> new Site(node.zone(), node.rack()))
                 .distinct()
+                .map(rack -> rack.nameAmong(racks))
                 .toList();
         List<Long> holdsLeft = sighting.vitals().stream()
                 .map(vitals -> vitals.facts().number(Fact.HOLD_LEFT, 0))

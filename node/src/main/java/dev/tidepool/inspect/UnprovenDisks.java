@@ -1,6 +1,7 @@
 package dev.tidepool.inspect;
 
 import dev.tidepool.topology.NodeInfo;
+import dev.tidepool.topology.Site;
 import dev.tidepool.topology.Words;
 import dev.tidepool.witness.DiskCheck.Finding;
 import java.util.ArrayList;
@@ -31,8 +32,9 @@ record UnprovenDisks(Map<String, Finding> findings, List<NodeInfo> fleet, boolea
         if (names.size() <= MOST_NAMED) {
             return names;
         }
+        List<Site> sites = fleet.stream().map(NodeInfo::site).distinct().toList();
         List<String> racks =
-                scopes(names, node -> new Scope(Scope.Level.RACK, node.site().rack()));
+                scopes(names, node -> new Scope(Scope.Level.RACK, node.site().nameAmong(sites)));
         return racks.size() <= MOST_NAMED
                 ? racks
                 : scopes(names, node -> new Scope(Scope.Level.ZONE, node.site().zone()));

@@ -7,6 +7,7 @@ import dev.tidepool.topology.Site;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -51,6 +52,24 @@ class PlacementTest {
         assertThat(count(byId, placement.place(1, P, P), NodeInfo::site))
                 .hasSize(4)
                 .containsEntry(P, 4L);
+    }
+
+    @Test
+    void racksOfOneNameInSeveralZonesAreDifferentRacks() {
+        var renamed = new HashMap<Site, Site>();
+        var racksOfZone = new HashMap<String, Integer>();
+        Function<Site, Site> rename = site -> renamed.computeIfAbsent(
+                site, same -> new Site(site.zone(), "r" + racksOfZone.merge(site.zone(), 1, Integer::sum)));
+        var sharingNames = new Placement(
+                FULL.stream()
+                        .map(node ->
+                                new NodeInfo(node.name(), rename.apply(node.site()), node.machine(), node.address()))
+                        .toList(),
+                node -> true);
+        for (long cell = 0; cell < CELLS; cell++) {
+            assertThat(sharingNames.place(cell, rename.apply(P), rename.apply(SAME_ZONE)))
+                    .hasSameElementsAs(placement.place(cell, P, SAME_ZONE));
+        }
     }
 
     @Test

@@ -8,7 +8,6 @@ import dev.tidepool.gossip.Ledger;
 import dev.tidepool.roster.SimCluster.Member;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
-import dev.tidepool.testing.KnownBug;
 import dev.tidepool.testing.MemoryStore;
 import dev.tidepool.testing.SimHost;
 import dev.tidepool.topology.NodeInfo;
@@ -183,38 +182,44 @@ class RosterTest {
     }
 
     @Test
-    void conflictsAreRefusedWithTheReason() {
+    void aRoleForNoNodeIsRefusedWithTheReason() {
         cluster.founded(100, 8);
-        assertThat(cluster.apply(new RosterChange().addServer("s", new Site("z1", "r0"))))
-                .contains("rack r0 would be in both zone z0 and zone z1");
-        var strayMachine = new NodeInfo("n", new Site("z1", "r1"), "m0-0", "127.0.0.1:2");
-        assertThat(cluster.apply(new RosterChange().addNode(strayMachine))).contains("machine m0-0");
         assertThat(cluster.apply(new RosterChange().setRole("nobody", NodeRole.DRAINING)))
                 .contains("no node named nobody");
-
-        Member stray = cluster.startEmpty(strayMachine);
-        cluster.clock.runFor(3 * SECOND);
-        assertThat(stray.roster().refusal()).contains("machine m0-0");
-        assertThat(cluster.node(0).view().node("n")).isNull();
     }
 
     @Test
-    void ofTwoChangesThatPutOneRackInTwoZonesAtOnceOneIsRefused() {
+    void oneRackNameOnBothSidesOfACutMakesARackInEachZone() {
         cluster.founded(0, 0);
+        List<Integer> away =
+                cluster.running().stream().skip(20).limit(4).map(Member::id).toList();
+        cluster.network.isolate(away::contains);
+        assertThat(cluster.apply(new RosterChange().addServer("a", new Site("z0", "new-rack"))))
+                .isNull();
+        cluster.network.heal();
+        cluster.network.isolate(node -> node < 0 || away.contains(node));
+        var editor = new RosterEditor(cluster.client(new HashSet<>(away)), away, node -> {});
         var confirmed = new ArrayList<Boolean>();
-        for (String zone : List.of("z0", "z1")) {
-            var change = new RosterChange().addServer("in-" + zone, new Site(zone, "new-rack"));
-            cluster.editor().apply(change, problem -> confirmed.add(problem == null));
-        }
-        cluster.clock.runFor(10 * SECOND);
-        assertThat(confirmed).hasSize(2);
-        assertThat(confirmed).containsExactlyInAnyOrder(true, false);
-        assertThat(cluster.node(20).view().missingServers(List.of("in-z0", "in-z1")))
-                .hasSize(1);
+        editor.apply(
+                new RosterChange().addServer("b", new Site("z1", "new-rack")),
+                problem -> confirmed.add(problem == null));
+        cluster.clock.runFor(60 * SECOND);
+        assertThat(confirmed).containsExactly(true);
+
+        cluster.network.heal();
+        assertThat(cluster.timeUntilAlike(30 * SECOND)).isNotNegative();
+        assertThat(cluster.apply(new RosterChange().addServer("c", new Site("z2", "new-rack"))))
+                .isNull();
+        Member joined = cluster.startEmpty(new NodeInfo("n", new Site("z1", "new-rack"), "m", "127.0.0.1:2"));
+        cluster.clock.runFor(3 * SECOND);
+        assertThat(cluster.node(0).view().node("n")).isEqualTo(joined.info());
+        assertThat(cluster.node(0).view().racks())
+                .filteredOn(rack -> rack.isCalled("new-rack"))
+                .hasSize(3);
     }
 
     @Test
-    void manyEditorsOfNewRacksAllGetTheirTurnBesideADeadNode() {
+    void manyEditorsOfNewRacksAllSucceedBesideADeadNode() {
         cluster.founded(0, 0);
         int dead = cluster.node(20).id();
         cluster.network.isolate(node -> node == dead);
@@ -228,44 +233,11 @@ class RosterTest {
     }
 
     @Test
-    void soIsOneOfTwoAcrossACut() {
-        cluster.founded(0, 0);
-        List<Integer> away =
-                cluster.running().stream().skip(20).limit(4).map(Member::id).toList();
-        cluster.network.isolate(away::contains);
-        assertThat(cluster.apply(new RosterChange().addServer("a", new Site("z0", "new-rack"))))
-                .isNull();
-        cluster.network.heal();
-        cluster.network.isolate(node -> node < 0 || away.contains(node));
-        var editor = new RosterEditor(cluster.client(new HashSet<>(away)), away, node -> {});
-        var problems = new ArrayList<String>();
-        editor.apply(new RosterChange().addServer("b", new Site("z1", "new-rack")), problems::add);
-        cluster.clock.runFor(60 * SECOND);
-        assertThat(problems).hasSize(1);
-        KnownBug.expect(
-                "attach-passes-in-doubt",
-                "one is refused",
-                () -> assertThat(problems).as("one is refused").doesNotContainNull());
-    }
-
-    @Test
-    void anEditorThatDiedInItsTurnHoldsUpOnlyTheNext() {
-        cluster.founded(0, 0);
-        assertThat(cluster.apply(new RosterChange().set("labelling.1", "true"))).isNull();
-        assertThat(cluster.apply(new RosterChange().addServer("a", new Site("z0", "rack-a"))))
-                .isNull();
-        long startNs = cluster.clock.nowNs();
-        assertThat(cluster.apply(new RosterChange().addServer("b", new Site("z0", "rack-b"))))
-                .isNull();
-        assertThat(cluster.clock.nowNs() - startNs).isLessThan(SECOND);
-    }
-
-    @Test
-    void removedAndMislabelledNodesAreToldNotToRun() {
+    void aRemovedNodeIsToldNotToRunAndARelabelledOneIsNot() {
         cluster.founded(0, 0);
         var causes = new HashMap<String, String>();
         Member removed = cluster.node(8);
-        Member stray = cluster.startEmpty(new NodeInfo("stray", new Site("z1", "r0"), "m", "127.0.0.1:2"));
+        Member stray = cluster.startEmpty(new NodeInfo("stray", new Site("z1", "r0"), "m0-0", "127.0.0.1:2"));
         for (Member member : List.of(removed, stray, cluster.node(7))) {
             member.roster()
                     .own()
@@ -276,9 +248,8 @@ class RosterTest {
         assertThat(cluster.apply(new RosterChange().setRole(removed.info().name(), NodeRole.REMOVED)))
                 .isNull();
         cluster.clock.runFor(20 * SECOND);
-        assertThat(causes).hasSize(2);
+        assertThat(causes).hasSize(1);
         assertThat(causes.get(removed.info().name())).contains("removed");
-        assertThat(causes.get("stray")).contains("rack r0 would be in both");
     }
 
     @Test
@@ -296,6 +267,14 @@ class RosterTest {
                 .isNull();
         assertThat(cluster.apply(new RosterChange().addNode(new NodeInfo(name, site, "m", "127.0.0.1:3"))))
                 .contains("give the same id");
+
+        var causes = new ArrayList<String>();
+        cluster.startEmpty(new NodeInfo(name, site, "m", "127.0.0.1:3"))
+                .roster()
+                .own()
+                .guardWith(taken -> taken.accept(false), causes::add);
+        cluster.clock.runFor(20 * SECOND);
+        assertThat(causes).first().asString().contains("give the same id");
     }
 
     @Test

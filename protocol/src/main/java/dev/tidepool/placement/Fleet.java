@@ -28,12 +28,12 @@ final class Fleet {
     final long[] ticketOfNode;
 
     private final Map<Integer, Integer> nodeNumbers = new HashMap<>();
-    private final Map<String, Integer> rackNumbers = new HashMap<>();
+    private final Map<Site, Integer> rackNumbers = new HashMap<>();
     private final Map<String, Integer> zoneNumbers = new HashMap<>();
 
     Fleet(Collection<NodeInfo> nodes) {
-        ToIntFunction<NodeInfo> rackOf = node -> number(rackNumbers, node.site().rack());
-        nodes.forEach(node -> number(rackNumbers, node.site().rack()));
+        ToIntFunction<NodeInfo> rackOf = node -> number(rackNumbers, node.site());
+        nodes.forEach(node -> number(rackNumbers, node.site()));
         var ordered = new ArrayList<>(nodes);
         ordered.sort(Comparator.comparingInt(rackOf));
         rackStart = new int[rackNumbers.size() + 1];
@@ -68,14 +68,14 @@ final class Fleet {
     }
 
     int rack(Site site) {
-        return rackNumbers.getOrDefault(site.rack(), NONE);
+        return rackNumbers.getOrDefault(site, NONE);
     }
 
     int zone(Site site) {
         return zoneNumbers.getOrDefault(site.zone(), NONE);
     }
 
-    private static int number(Map<String, Integer> numbers, String name) {
+    private static <N> int number(Map<N, Integer> numbers, N name) {
         return numbers.computeIfAbsent(name, unused -> numbers.size());
     }
 }

@@ -168,24 +168,6 @@ public final class RosterChange {
         return new Entry(Kind.ROLE.key(node), Entry.MAX_VERSION, Kind.encode(encoding(NodeRole.REMOVED)));
     }
 
-    /** Whether it puts a rack or machine into a zone in which that roster does not have it. */
-    boolean addsLabelsTo(RosterView view) {
-        var racks = new HashSet<>(serversFor(view).values());
-        var machines = new HashSet<List<String>>();
-        for (NodeInfo node : nodes) {
-            racks.add(node.site());
-            machines.add(List.of(node.machine(), node.site().zone()));
-        }
-        for (NodeInfo node : view.nodes()) {
-            racks.remove(node.site());
-            machines.remove(List.of(node.machine(), node.site().zone()));
-        }
-        if (!racks.isEmpty()) {
-            view.forEachServer((name, site) -> racks.remove(site));
-        }
-        return !racks.isEmpty() || !machines.isEmpty();
-    }
-
     boolean addsServersTo(RosterView view) {
         return !serversFor(view).isEmpty();
     }
@@ -212,9 +194,10 @@ public final class RosterChange {
                 return "the node " + name + " was removed, for good";
             }
         }
-        // A conflict that two racing changes made must not lock an operator out of the stop button.
-        Map<String, Site> added = serversFor(view);
-        return nodes.isEmpty() && added.isEmpty() ? null : Conflicts.find(view, nodes, added);
+        String conflict = Conflicts.ofNodes(view, nodes);
+        return conflict != null
+                ? conflict
+                : Conflicts.ofServers(view, serversFor(view).keySet());
     }
 
     /** In key order, each with a version above the one in the view. */

@@ -97,7 +97,7 @@ public final class RosterEditor {
     }
 
     private void writeEverywhere(RosterChange change, Set<Long> enforced, int round, Consumer<Applied> done) {
-        writeInTurn(change, problem -> {
+        write(change, false, 1, problem -> {
             if (problem != null || enforced.isEmpty()) {
                 done.accept(new Applied(problem, Set.of()));
                 return;
@@ -168,19 +168,11 @@ public final class RosterEditor {
         }
         reader.fetchFrom(reader.seeds().get(seed), result -> {
             if (result == Pull.Result.LEVEL) {
-                writeInTurn(change, done);
+                write(change, false, 1, done);
             } else {
                 foundUnlessFounded(seed + 1, change, protocol, done);
             }
         });
-    }
-
-    private void writeInTurn(RosterChange change, Consumer<@Nullable String> done) {
-        if (change.addsLabelsTo(reader.view()) && change.refusal(reader.view()) == null) {
-            new LabelTurn(rpc, reader, (each, then) -> write(each, false, 1, then)).write(change, done);
-        } else {
-            write(change, false, 1, done);
-        }
     }
 
     private void write(RosterChange change, boolean founds, int round, Consumer<@Nullable String> done) {

@@ -299,6 +299,14 @@ public final class RosterView {
         });
     }
 
+    /** The racks that have a node or a storage server. */
+    public Set<Site> racks() {
+        var racks = new HashSet<Site>();
+        nodes().forEach(node -> racks.add(node.site()));
+        forEachServer((name, site) -> racks.add(site));
+        return racks;
+    }
+
     public @Nullable Location shard(int shard) {
         return read(Kind.SHARD.key(shard), Location::read);
     }

@@ -7,7 +7,7 @@ import dev.tidepool.wire.Writable;
 /**
  * A Tidepool node.
  *
- * @param machine unique across zones
+ * @param machine nodes with one name here are taken to fail together, whatever their racks and zones
  * @param address {@code host:port}
  */
 public record NodeInfo(String name, Site site, String machine, String address) implements Writable {

@@ -135,7 +135,7 @@ public final class EventLog {
             NodeInfo peer = node.roster().view().node(id);
             if (peer != null && now != Objects.requireNonNullElse(before, News.UP)) {
                 names.computeIfAbsent(now, first -> new ArrayList<>())
-                        .add(peer.name() + " (" + peer.site().rack() + ")");
+                        .add(peer.name() + " (" + peer.site().fullName() + ")");
             }
         }
         changed.clear();

@@ -19,15 +19,15 @@ final class Introduction {
     Introduction(Operator operator, BackupFile.Heading backup) {
         this.operator = operator;
         this.backup = backup;
-        backup.servers().forEach(additions::addServer);
+        backup.servers().forEach((name, site) -> Topology.naming(name, () -> additions.addServer(name, site)));
     }
 
     /** Refuses what {@link #make} could not finish, and volumes' servers that would be unknown even then. */
     void check(Collection<String> servers) {
         String refusal = operator.fromRoster(additions::refusal);
         if (refusal != null) {
-            throw new BadInputException("the backup's servers do not fit this cluster: " + refusal
-                    + ". Nothing was changed. Add them first, with their new labels, by `tidepool add-servers`");
+            throw new BadInputException(
+                    "the backup's servers do not fit this cluster: " + refusal + ". Nothing was changed");
         }
         List<String> unknown = operator.fromRoster(roster -> roster.missingServers(servers).stream()
                 .filter(server -> !Names.isStandIn(server) && !roster.removed(server))

@@ -12,15 +12,20 @@ import dev.tidepool.inspect.Sighting;
 import dev.tidepool.inspect.StatusReport;
 import dev.tidepool.inspect.Vitals;
 import dev.tidepool.roster.Freshness;
+import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.topology.NodeInfo;
+import dev.tidepool.topology.Site;
+import dev.tidepool.topology.Words;
 import dev.tidepool.transport.ClusterFile;
 import dev.tidepool.witness.StandingVouch;
 import java.io.IOException;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** An operator's view of a cluster. One node that answers is enough for all of it. */
@@ -72,8 +77,35 @@ public final class Lookout implements AutoCloseable {
             if (!operator.fromRoster(scope::existsIn)) {
                 throw new BadInputException("the cluster has no " + scope);
             }
+            if (scope.level() == Scope.Level.RACK) {
+                requireOneRack(scope);
+            }
         }
         return Forecast.of(stopping, operator.fromRoster(Roll::of), survey(stopping));
+    }
+
+    private void requireOneRack(Scope scope) {
+        Set<Site> racks = operator.fromRoster(RosterView::racks);
+        requireUnambiguous(scope, racks);
+        // A node of 0.6.0 would find nothing in such a rack, and call it safe to stop.
+        if (operator.protocol() < Protocol.V5
+                && racks.stream().noneMatch(rack -> rack.rack().equals(scope.name()))) {
+            throw new BadInputException("nodes of 0.6.0 cannot read " + scope
+                    + "; until the upgrade is finished, name the rack without its zone, or name its machines");
+        }
+    }
+
+    private static void requireUnambiguous(Scope scope, Collection<Site> racks) {
+        List<String> meanings = racks.stream()
+                .filter(rack -> scope.level() == Scope.Level.RACK && rack.isCalled(scope.name()))
+                .distinct()
+                .map(rack -> new Scope(Scope.Level.RACK, rack.fullName()).toString())
+                .sorted()
+                .toList();
+        if (meanings.size() > 1) {
+            throw new BadInputException(
+                    scope + " could mean " + meanings.size() + " racks; name the zone too: " + Words.some(meanings));
+        }
     }
 
     public Explanation explain(String volume) {
@@ -130,8 +162,10 @@ public final class Lookout implements AutoCloseable {
         List<NodeInfo> all = operator.fromRoster(RosterView::nodes);
         List<String> covered;
         try {
+            Scope scope = Scope.parse(target);
+            requireUnambiguous(scope, all.stream().map(NodeInfo::site).toList());
             covered = all.stream()
-                    .filter(Scope.parse(target)::covers)
+                    .filter(scope::covers)
                     .map(NodeInfo::name)
                     .sorted()
                     .toList();

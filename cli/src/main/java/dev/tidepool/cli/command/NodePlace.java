@@ -33,14 +33,14 @@ final class NodePlace {
         @Option(names = "--zone", required = true, paramLabel = "NAME", description = "Its zone.")
         private String zone = "";
 
-        @Option(names = "--rack", required = true, paramLabel = "NAME", description = "Its rack, unique across zones.")
+        @Option(names = "--rack", required = true, paramLabel = "NAME", description = "Its rack in that zone.")
         private String rack = "";
 
         @Option(
                 names = "--machine",
                 required = true,
                 paramLabel = "NAME",
-                description = "Its machine, unique across zones.")
+                description = "Its machine, by a name that no other machine has.")
         private String machine = "";
 
         @Option(

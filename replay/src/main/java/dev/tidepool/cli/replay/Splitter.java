@@ -1,9 +1,11 @@
 package dev.tidepool.cli.replay;
 
+import dev.tidepool.cli.admin.Topology;
 import dev.tidepool.csv.BadInputException;
 import dev.tidepool.csv.Node;
 import dev.tidepool.csv.Server;
 import dev.tidepool.csv.Volumes;
+import dev.tidepool.topology.Site;
 import dev.tidepool.workload.format.Event;
 import dev.tidepool.workload.format.Fault;
 import dev.tidepool.workload.format.FaultAction;
@@ -53,20 +55,21 @@ public final class Splitter {
 
     /** A rack's machines take its servers in turn. */
     private static Map<String, String> machinesOfServers(Fleet fleet) {
-        var byRack = new HashMap<String, List<String>>();
+        var byRack = new HashMap<Site, List<String>>();
         fleet.nodes().stream()
-                .collect(Collectors.groupingBy(Node::rack))
+                .collect(Collectors.groupingBy(node -> Topology.infoOf(node).site()))
                 .forEach((rack, nodes) -> byRack.put(
                         rack, nodes.stream().map(Node::machine).distinct().toList()));
-        var turns = new HashMap<String, Integer>();
+        var turns = new HashMap<Site, Integer>();
         var machineOf = new HashMap<String, String>();
         for (Server server : fleet.servers()) {
-            List<String> machines = byRack.get(server.rack());
+            Site rack = Topology.siteOf(server);
+            List<String> machines = byRack.get(rack);
             if (machines == null) {
-                throw new BadInputException("rack '" + server.rack() + "' has storage servers, but no machine in "
+                throw new BadInputException("rack '" + rack.fullName() + "' has storage servers, but no machine in "
                         + Workload.NODES_FILE + " to send their requests");
             }
-            machineOf.put(server.name(), machines.get(turns.merge(server.rack(), 1, Integer::sum) % machines.size()));
+            machineOf.put(server.name(), machines.get(turns.merge(rack, 1, Integer::sum) % machines.size()));
         }
         return machineOf;
     }

@@ -9,7 +9,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -29,8 +31,7 @@ public final class Fleet {
     }
 
     public static Fleet read(Path nodesFile, Path serversFile) {
-        List<Node> nodes = Node.read(nodesFile);
-        return new Fleet(nodes, Server.read(serversFile, nodes));
+        return new Fleet(Node.read(nodesFile), Server.read(serversFile));
     }
 
     public List<Node> nodes() {
@@ -83,11 +84,7 @@ public final class Fleet {
         Selection found = switch (kind) {
             case "node:" -> where(term, node -> node.name().equals(name), server -> false);
             case "machine:" -> where(term, node -> node.machine().equals(name), server -> false);
-            case "rack:" ->
-                where(
-                        term,
-                        node -> node.rack().equals(name),
-                        server -> server.rack().equals(name));
+            case "rack:" -> rack(term, name);
             case "zone:" ->
                 where(
                         term,
@@ -95,12 +92,26 @@ public final class Fleet {
                         server -> server.zone().equals(name));
             case "server:" -> where(term, node -> false, server -> server.name().equals(name));
             default ->
-                throw new BadInputException("'" + term + "' is not a selector; use node:N, machine:M, rack:R,"
+                throw new BadInputException("'" + term + "' is not a selector; use node:N, machine:M, rack:R, rack:Z/R,"
                         + " zone:Z, server:S, all or nodes:SELECTOR, joined by |");
         };
         if (found.nodes().isEmpty() && found.servers().isEmpty()) {
             throw new BadInputException(
                     "'" + term + "' names nothing in " + Workload.NODES_FILE + " or " + Workload.SERVERS_FILE);
+        }
+        return found;
+    }
+
+    private Selection rack(String term, String name) {
+        BiPredicate<String, String> named = (zone, rack) -> name.equals(rack) || name.equals(zone + "/" + rack);
+        Selection found = where(
+                term, node -> named.test(node.zone(), node.rack()), server -> named.test(server.zone(), server.rack()));
+        var zones = new TreeSet<String>();
+        found.nodes().stream().forEach(node -> zones.add(nodes.get(node).zone()));
+        found.servers().stream().forEach(server -> zones.add(servers.get(server).zone()));
+        if (zones.size() > 1) {
+            throw new BadInputException("'" + term + "' could mean a rack in any of the zones "
+                    + String.join(", ", zones) + "; write rack:ZONE/NAME");
         }
         return found;
     }

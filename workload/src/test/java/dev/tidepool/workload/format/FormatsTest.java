@@ -121,9 +121,8 @@ class FormatsTest {
     @ParameterizedTest
     @CsvSource(delimiter = ';', quoteCharacter = '`', textBlock = """
             nodes.csv;   n0,z1,r1,m9,;            5: node 'n0' is listed twice
-            nodes.csv;   n9,z2,r1,m9,;            5: rack 'r1' is in zone 'z1' and in zone 'z2'
+            nodes.csv;   n9,z2,r1,m1,;            5: machine 'm1' is in zone 'z1' and in zone 'z2'
             nodes.csv;   n9,z1,r1,m9,host:70000;  5: address is 'host:70000'
-            servers.csv; s9,z2,r2;                5: rack 'r2' is in zone 'z1'
             servers.csv; server,zone,rack;        5: this row repeats the header
             volumes.csv; v,s0,s0;                 4: volume 'v' has both copies on server 's0'
             volumes.csv; v,s0,s9;                 4: server 's9' is not in servers.csv

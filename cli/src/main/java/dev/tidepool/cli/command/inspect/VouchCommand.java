@@ -29,7 +29,7 @@ public final class VouchCommand extends LookoutCommand {
     @Parameters(
             paramLabel = "NODE",
             arity = "0..*",
-            description = "A node's name, or machine:NAME, rack:NAME or zone:NAME.")
+            description = "A node's name, or machine:NAME, rack:NAME, rack:ZONE/NAME or zone:NAME.")
     private List<String> nodes = List.of();
 
     @Option(

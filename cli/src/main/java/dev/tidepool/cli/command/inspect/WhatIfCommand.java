@@ -24,7 +24,8 @@ public final class WhatIfCommand extends LookoutCommand {
     @Parameters(
             paramLabel = "PART",
             arity = "1..*",
-            description = "node:NAME, machine:NAME, rack:NAME, zone:NAME or server:NAME. Several are stopped together.")
+            description =
+                    "node:NAME, machine:NAME, rack:NAME, zone:NAME or server:NAME. If zones share a rack's name, rack:ZONE/NAME. Several are stopped together.")
     private List<String> parts = List.of();
 
     @Option(names = "--keep-slack", description = "Also exit with 5 if any cell could then lose no further member.")

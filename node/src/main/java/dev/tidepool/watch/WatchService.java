@@ -1,11 +1,11 @@
 package dev.tidepool.watch;
 
 import dev.tidepool.cell.CellState;
-import dev.tidepool.cell.Seat;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.consensus.Vote;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.member.Replica;
+import dev.tidepool.member.ReplicaRow;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Dispatcher;
@@ -192,11 +192,11 @@ public final class WatchService implements Replicas.Listener {
             if (replica != null && decided != null && vote != null) {
                 voted = vote.value().applyTo(decided);
                 round = new Notices.Round(voted.slot(), vote.ballot());
-                Seat seat = replica.seat(replicas.node());
-                counts = seat != null
-                        && replicas.trust()
-                                .standing(seat.incarnation(), seat.serial())
-                                .isProven();
+                // Notices name no boots, so where there are any the watcher has to read.
+                ReplicaRow row = Objects.requireNonNull(replicas.row(cell));
+                counts = replicas.standing(row)
+                        .orWorse(replicas.bootsIn(row).doubt())
+                        .isProven();
             }
             return decided;
         }

@@ -2,9 +2,11 @@ package dev.tidepool.consensus;
 
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
+import dev.tidepool.wire.Fields;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param unwitnessed of a suspect seat: its witnesses know of no loss, so a quorum need allow for only one such disk
  * @param hearsay another member's higher vote, which this seat may have cast and lost. It is no vote toward a decision
  * @param castTakeover this very request made the member vote for the takeover, which it does only once
+ * @param boots those that the member knows of the seats in its state
  */
 public record AcceptorState(
         long slot,
@@ -30,10 +33,13 @@ public record AcceptorState(
         @Nullable Vote vote,
         boolean unwitnessed,
         @Nullable Vote hearsay,
-        boolean castTakeover)
+        boolean castTakeover,
+        Boots boots)
         implements Writable {
 
     public static final AcceptorState NO_SUCH_CELL = new AcceptorState(-1, null, null, false, Ballot.NONE, null);
+
+    private static final int BOOTS_TAG = 0;
 
     /** Far enough from the end of the range that a driver can count on from it. */
     private static final long MAX_SLOT = 1L << 62;
@@ -45,7 +51,23 @@ public record AcceptorState(
             boolean suspect,
             Ballot promised,
             @Nullable Vote vote) {
-        this(slot, state, seat, suspect, promised, vote, false, null, false);
+        this(slot, state, seat, suspect, promised, vote, false, null, false, Boots.NONE);
+    }
+
+    /** The same from a seat that is trusted no further than this. */
+    AcceptorState atBest(Standing best) {
+        return best.isProven() ? this : doubted(best, boots);
+    }
+
+    /** For a caller of level 4, which reads no boots. */
+    public AcceptorState withoutBoots() {
+        return boots.isEmpty() ? this : doubted(boots.doubt(), Boots.NONE);
+    }
+
+    private AcceptorState doubted(Standing best, Boots named) {
+        boolean onlyUnwitnessed = best == Standing.UNWITNESSED && (unwitnessed || !suspect);
+        return new AcceptorState(
+                slot, state, seat, true, promised, vote, onlyUnwitnessed, hearsay, castTakeover, named);
     }
 
     /** The most that the seat may have voted for. */
@@ -53,7 +75,7 @@ public record AcceptorState(
         return Vote.higher(vote, hearsay);
     }
 
-    /** The last three fields are sent only if they say something. */
+    /** The last four fields are sent only if they say something. */
     public static AcceptorState read(WireReader in) {
         return new Reader().apply(in);
     }
@@ -68,7 +90,8 @@ public record AcceptorState(
                 in.optional(Vote::read),
                 in.hasMore() && in.bool(),
                 in.hasMore() ? in.optional(Vote::read) : null,
-                in.hasMore() && in.bool());
+                in.hasMore() && in.bool(),
+                Objects.requireNonNullElse(Fields.readTrailing(in).get(BOOTS_TAG, Boots::read), Boots.NONE));
         WireReader.require(status.slot >= -1 && status.slot < MAX_SLOT, "a slot is out of range");
         WireReader.require(status.state == null || status.state.slot() == status.slot, "a state is of another slot");
         WireReader.require(
@@ -85,11 +108,14 @@ public record AcceptorState(
     public void write(WireWriter out, @Nullable Writable encodedState) {
         out.varint(slot + 1).optional(encodedState).optional(seat);
         out.bool(suspect).value(promised).optional(vote);
-        if (unwitnessed || hearsay != null || castTakeover) {
+        if (unwitnessed || hearsay != null || castTakeover || !boots.isEmpty()) {
             out.bool(unwitnessed).optional(hearsay);
         }
-        if (castTakeover) {
-            out.bool(true);
+        if (castTakeover || !boots.isEmpty()) {
+            out.bool(castTakeover);
+        }
+        if (!boots.isEmpty()) {
+            Fields.NONE.with(BOOTS_TAG, boots).writeTrailing(out);
         }
     }
 

@@ -5,6 +5,7 @@ import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.AcceptorState;
 import dev.tidepool.consensus.Ballot;
+import dev.tidepool.consensus.Boots;
 import dev.tidepool.consensus.LedRound;
 import dev.tidepool.consensus.Quorum;
 import dev.tidepool.consensus.Vote;
@@ -19,19 +20,21 @@ import org.jspecify.annotations.Nullable;
 /** What the replies of one phase say about the slot after a decided state. Only that state's seats count, once each. */
 public final class Tally {
     private final long slot;
-    private final List<AcceptorState> voters = new ArrayList<>(Seat.PER_CELL);
+    private final List<AcceptorState> voters;
 
     public Tally(CellState state, IntFunction<@Nullable AcceptorState> replyOf) {
         this.slot = state.slot();
+        var seated = new ArrayList<AcceptorState>(Seat.PER_CELL);
         for (Seat seat : state.membership().seats()) {
             AcceptorState reply = replyOf.apply(seat.node());
             if (reply != null) {
                 Invariant.check(reply.slot() <= slot, "a reply is counted against a state that it is ahead of");
                 if (seat.equals(reply.seat())) {
-                    voters.add(reply);
+                    seated.add(reply);
                 }
             }
         }
+        voters = Boots.countable(seated, slot);
     }
 
     public static Tally of(CellState state, List<LedRound.Word> words) {

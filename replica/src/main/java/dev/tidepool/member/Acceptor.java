@@ -6,6 +6,7 @@ import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Accept;
 import dev.tidepool.consensus.AcceptorState;
 import dev.tidepool.consensus.Ballot;
+import dev.tidepool.consensus.Boots;
 import dev.tidepool.consensus.Decision;
 import dev.tidepool.consensus.Prepare;
 import dev.tidepool.consensus.Standing;
@@ -180,13 +181,20 @@ public final class Acceptor {
     /** Null if the node has no seat that it may vote with. */
     private @Nullable Member member(long cell, ReplicaRow row, long knownSlot, boolean brief, boolean forFailover) {
         Seat seat = row.seat();
-        Standing standing = seat == null ? Standing.VOID : replicas.trust().standing(seat.incarnation(), seat.serial());
+        Standing standing = replicas.standing(row);
         if (seat == null || !standing.votes()) {
             return null;
         }
         ReplicaRow news = news(row, knownSlot);
         Pledge pledge = replicas.pledge(cell, row.slot() + 1);
-        return new Member(cell, brief && news != null ? news.inBrief() : news, seat, standing, pledge, forFailover);
+        return new Member(
+                cell,
+                brief && news != null ? news.inBrief() : news,
+                seat,
+                standing,
+                replicas.bootsIn(row),
+                pledge,
+                forFailover);
     }
 
     private static @Nullable ReplicaRow news(ReplicaRow row, long knownSlot) {
@@ -227,7 +235,13 @@ public final class Acceptor {
 
     /** This node in one cell, as one request finds it. */
     private record Member(
-            long cell, @Nullable Writable news, Seat seat, Standing standing, Pledge pledge, boolean forFailover) {
+            long cell,
+            @Nullable Writable news,
+            Seat seat,
+            Standing standing,
+            Boots boots,
+            Pledge pledge,
+            boolean forFailover) {
         boolean forbids(Ballot ballot) {
             return promised(pledge).outranks(ballot);
         }
@@ -242,7 +256,8 @@ public final class Acceptor {
                     shown.vote(),
                     standing == Standing.UNWITNESSED,
                     shown.hearsay(),
-                    castTakeover);
+                    castTakeover,
+                    boots);
             return new Answer(when, fields, news);
         }
 

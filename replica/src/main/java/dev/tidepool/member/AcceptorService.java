@@ -8,6 +8,7 @@ import dev.tidepool.consensus.Decision;
 import dev.tidepool.consensus.Prepare;
 import dev.tidepool.env.Claims;
 import dev.tidepool.member.Permissions.Ruling;
+import dev.tidepool.roster.Protocol;
 import dev.tidepool.rpc.Denial;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Nothing;
@@ -112,7 +113,7 @@ final class AcceptorService {
 
     private void send(long cell, Answer answer, Responder<AcceptorState> responder) {
         try {
-            responder.answerEncoded(answer);
+            responder.answerEncoded(responder.callerLevel() >= Protocol.V5 ? answer : answer.withoutBoots());
         } catch (RuntimeException | AssertionError fault) {
             replicas.quarantine().add(cell, fault);
         }

@@ -139,7 +139,7 @@ public final class LedRounds {
         }
         var prepare = new Prepare(ticket.cell(), state.slot(), ticket.ballot(), Action.ANY_EPOCH, null, null);
         Answer answer = acceptor.prepare(prepare, false);
-        AcceptorState all = answer.fields();
+        AcceptorState all = answer.fields().withoutBoots();
         if (all.seat() == null || !all.promised().equals(ticket.ballot())) {
             return;
         }
@@ -154,7 +154,8 @@ public final class LedRounds {
                 withoutValue(all.vote()),
                 all.unwitnessed(),
                 withoutValue(all.hearsay()),
-                false);
+                false,
+                all.boots());
         Bytes hash = hashOf(value);
         var word = new Word(shown, hash, seal(body(ticket, shown, hash)));
         whenShowable(answer, () -> responder.answer(new Promise(word, value)));

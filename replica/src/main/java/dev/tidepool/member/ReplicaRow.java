@@ -86,6 +86,10 @@ public final class ReplicaRow implements Writable {
         return stored == row;
     }
 
+    public long cell() {
+        return readerAt(stateAt).int64();
+    }
+
     public long slot() {
         return slot;
     }
@@ -149,7 +153,7 @@ public final class ReplicaRow implements Writable {
      */
     public Replica headOnly() {
         var head = new CellState(
-                readerAt(stateAt).int64(),
+                cell(),
                 -1,
                 new Membership(generation(), seats()),
                 name(),

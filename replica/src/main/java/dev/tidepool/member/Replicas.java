@@ -1,7 +1,10 @@
 package dev.tidepool.member;
 
 import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Ballot;
+import dev.tidepool.consensus.Boots;
+import dev.tidepool.consensus.Standing;
 import dev.tidepool.env.Invariant;
 import dev.tidepool.member.Limits.Need;
 import dev.tidepool.rpc.Responder;
@@ -12,6 +15,7 @@ import dev.tidepool.store.Trust;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
@@ -27,6 +31,7 @@ public final class Replicas {
     private final Store store;
     private final Limits limits;
     private final Trust trust;
+    private final KnownBoots boots;
     private final List<Listener> listeners = new ArrayList<>();
     private final Quarantine quarantine = new Quarantine(this::probe, this::nameOf);
     private final Bars bars = new Bars();
@@ -47,6 +52,7 @@ public final class Replicas {
         this.trust = trust;
         this.node = node;
         this.store = store;
+        this.boots = new KnownBoots(node, store);
         this.limits = new Limits(store);
     }
 
@@ -88,6 +94,35 @@ public final class Replicas {
 
     public Trust trust() {
         return trust;
+    }
+
+    public KnownBoots boots() {
+        return boots;
+    }
+
+    /** What this node's replies about the cell name. */
+    public Boots bootsIn(ReplicaRow row) {
+        return boots.isEmpty() ? Boots.NONE : boots.of(row.seats());
+    }
+
+    /** Of this node's seat in the cell: that of its disk, unless the seat has rejoined. */
+    public Standing standing(ReplicaRow row) {
+        Seat seat = row.seat();
+        Standing ofDisk = seat == null ? Standing.VOID : trust.standing(seat.incarnation(), seat.serial());
+        boolean rejoined = ofDisk.votes()
+                && !ofDisk.isProven()
+                && Arrays.equals(store.get(Table.REJOINED, row.cell()), proofFor(row));
+        return rejoined ? Standing.INTACT : ofDisk;
+    }
+
+    /** The seat counts in full until the cell's seats change, or the node's boot does. */
+    public void noteRejoined(ReplicaRow row) {
+        Invariant.check(!trust.boot().isNone(), "a seat has rejoined under no boot");
+        write(Table.REJOINED, row.cell(), proofFor(row));
+    }
+
+    private byte[] proofFor(ReplicaRow row) {
+        return scratch.clear().varint(row.generation()).value(trust.boot()).toArray();
     }
 
     public Quarantine quarantine() {
@@ -173,6 +208,7 @@ public final class Replicas {
         // In this order, since a seat that outlived its vote would be an empty vote.
         write(Table.REPLICAS, cell, null);
         write(Table.PLEDGES, cell, null);
+        write(Table.REJOINED, cell, null);
     }
 
     /** False if the row would be too large. */
@@ -213,7 +249,8 @@ public final class Replicas {
         return row(cell);
     }
 
-    private @Nullable ReplicaRow row(long cell) {
+    /** Null if the node has no state. The caller must contain what this throws. */
+    public @Nullable ReplicaRow row(long cell) {
         byte[] bytes = store.get(Table.REPLICAS, cell);
         if (lastRow == null || !lastRow.isReadFrom(bytes)) {
             lastRow = ReplicaRow.of(bytes, node);
@@ -268,6 +305,9 @@ public final class Replicas {
         }
         if (old != null) {
             write(Table.PLEDGES, decided.cell(), keptPromise);
+            if (decided.generation() > old.generation()) {
+                write(Table.REJOINED, decided.cell(), null);
+            }
         }
         for (int i = 0; i < listeners.size(); i++) {
             try {

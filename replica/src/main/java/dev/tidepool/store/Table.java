@@ -17,7 +17,11 @@ public enum Table {
     /** By cell: the hash of its name, once the catalog has named it. It needs level 4. */
     NAMED(7),
     /** By cell: request keys that the horizon does not cover. It needs level 4. */
-    KEY_MARKS(8);
+    KEY_MARKS(8),
+    /** By node and incarnation: the latest boot that holds its seats. It needs level 5. */
+    BOOTS(10),
+    /** By cell: the generation in which the node's seat has rejoined, and under which boot. It needs level 5. */
+    REJOINED(11);
 
     private final int code;
 

@@ -1,5 +1,6 @@
 package dev.tidepool.store;
 
+import dev.tidepool.consensus.Boot;
 import dev.tidepool.consensus.Standing;
 
 /** How far a node can trust the seats on its disk. A {@link Store} judges by its mark alone. */
@@ -12,6 +13,11 @@ public interface Trust {
     /** Of one seat. It can be {@link Standing#INTACT} where later seats of its incarnation are current. */
     default Standing standing(int incarnation, int serial) {
         return standing(incarnation);
+    }
+
+    /** The boot that the node has drawn since it last rebooted, if any. Only under it can a seat have rejoined. */
+    default Boot boot() {
+        return Boot.NONE;
     }
 
     /** False from a reboot until the next incarnation is drawn. */

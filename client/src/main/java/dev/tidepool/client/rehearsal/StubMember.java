@@ -6,6 +6,7 @@ import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Accept;
 import dev.tidepool.consensus.AcceptorState;
 import dev.tidepool.consensus.Ballot;
+import dev.tidepool.consensus.Boots;
 import dev.tidepool.consensus.Consensus;
 import dev.tidepool.consensus.Install;
 import dev.tidepool.consensus.Offer;
@@ -68,7 +69,16 @@ final class StubMember {
         }
         CellState news = state.slot() > prepare.knownSlot() ? state : null;
         return new AcceptorState(
-                state.slot(), news, seat, false, promised, takeover ? Vote.TAKEOVER : null, false, null, takeover);
+                state.slot(),
+                news,
+                seat,
+                false,
+                promised,
+                takeover ? Vote.TAKEOVER : null,
+                false,
+                null,
+                takeover,
+                Boots.NONE);
     }
 
     private AcceptorState vote(Accept accept) {

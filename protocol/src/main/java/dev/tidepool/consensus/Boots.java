@@ -1,0 +1,79 @@
+package dev.tidepool.consensus;
+
+import dev.tidepool.cell.Seat;
+import dev.tidepool.wire.WireReader;
+import dev.tidepool.wire.WireWriter;
+import dev.tidepool.wire.Writable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * The latest boots that a member knows of some seats, and the one rule by which they change a count of replies.
+ *
+ * <p>A seat counts in full again only after four other members have synced its boot. So every quorum has one of those
+ * four. Either that one names the boot, which voids what the seat said before it, or it answered first, and the seat has
+ * since fetched that answer. See docs/disks.md.
+ */
+public record Boots(List<Claim> claims) implements Writable {
+    public static final Boots NONE = new Boots(List.of());
+
+    /** The seats that a node granted in this incarnation are now held by this boot. */
+    public record Claim(int node, int incarnation, Boot boot) implements Writable {
+        @Override
+        public void write(WireWriter out) {
+            out.int32(node).int32(incarnation).value(boot);
+        }
+    }
+
+    public static Boots read(WireReader in) {
+        return new Boots(in.list(each -> new Claim(each.int32(), each.int32(), Boot.read(each))));
+    }
+
+    @Override
+    public void write(WireWriter out) {
+        out.list(claims);
+    }
+
+    public boolean isEmpty() {
+        return claims.isEmpty();
+    }
+
+    public Boot of(Seat seat) {
+        for (int i = 0; i < claims.size(); i++) {
+            Claim claim = claims.get(i);
+            if (claim.node == seat.node() && claim.incarnation == seat.incarnation()) {
+                return claim.boot;
+            }
+        }
+        return Boot.NONE;
+    }
+
+    /** The replies of a state's seats that count, each with the weight that it then has. */
+    public static List<AcceptorState> countable(List<AcceptorState> replies, long slot) {
+        var counted = new ArrayList<AcceptorState>(replies.size());
+        for (AcceptorState reply : replies) {
+            Seat seat = Objects.requireNonNull(reply.seat());
+            Boot own = reply.boots().of(seat);
+            boolean superseded = false;
+            for (int i = 0; i < replies.size(); i++) {
+                superseded |= replies.get(i).boots().of(seat).isAfter(own);
+            }
+            if (!superseded) {
+                // A member that is behind may have rejoined an earlier generation, whose newcomers know nothing of it.
+                counted.add(reply.slot() == slot ? reply : reply.atBest(own.doubt()));
+            }
+        }
+        return counted;
+    }
+
+    /**
+     * The most that a member which knows these boots of a cell is worth to a counter that reads no boots. Such a counter
+     * may also count each run that they have ended. A quorum of five allows for one, and only all seven for more.
+     */
+    public Standing doubt() {
+        int suspects = (int) claims.stream().filter(each -> each.boot.suspect()).count();
+        int mayBeOld = Quorum.size(suspects, claims.size() - suspects) - Seat.MAJORITY;
+        return mayBeOld == 0 ? Standing.CURRENT : mayBeOld == 1 ? Standing.UNWITNESSED : Standing.SUSPECT;
+    }
+}

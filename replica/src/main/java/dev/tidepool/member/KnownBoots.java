@@ -1,0 +1,86 @@
+package dev.tidepool.member;
+
+import dev.tidepool.cell.Seat;
+import dev.tidepool.consensus.Boot;
+import dev.tidepool.consensus.Boots;
+import dev.tidepool.store.Store;
+import dev.tidepool.store.Table;
+import dev.tidepool.wire.WireReader;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** The latest boot that a node knows for each incarnation of its partners, and the boots under which it holds its own. */
+public final class KnownBoots {
+    private final int self;
+    private final Store store;
+    private Consumer<Boots.Claim> onOutbid = claim -> {};
+
+    KnownBoots(int self, Store store) {
+        this.self = self;
+        this.store = store;
+    }
+
+    /** The listener hears when another copy of this node's disk has claimed its seats with a later boot. */
+    public void onOutbid(Consumer<Boots.Claim> listener) {
+        onOutbid = listener;
+    }
+
+    public Boot of(Seat seat) {
+        return stored(seat.node(), seat.incarnation());
+    }
+
+    public Boots of(List<Seat> seats) {
+        var claims = new ArrayList<Boots.Claim>(0);
+        for (Seat seat : seats) {
+            Boot boot = of(seat);
+            if (!boot.isNone()) {
+                claims.add(new Boots.Claim(seat.node(), seat.incarnation(), boot));
+            }
+        }
+        return new Boots(claims);
+    }
+
+    /** It never takes a boot of this node itself, or two copies of its disk would pass for one. */
+    public void learn(Boots boots) {
+        for (Boots.Claim claim : boots.claims()) {
+            if (claim.node() != self) {
+                keep(claim);
+            } else if (isNews(claim)) {
+                onOutbid.accept(claim);
+            }
+        }
+    }
+
+    /** From now on this node's replies name the boot. It must be synced first, and have been drawn by this node. */
+    public void hold(int incarnation, Boot boot) {
+        keep(new Boots.Claim(self, incarnation, boot));
+    }
+
+    /** Names the row of {@link Table#BOOTS}. */
+    public static long key(int node, int incarnation) {
+        return (long) node << Integer.SIZE | Integer.toUnsignedLong(incarnation);
+    }
+
+    boolean isEmpty() {
+        return store.size(Table.BOOTS) == 0;
+    }
+
+    private void keep(Boots.Claim claim) {
+        if (isNews(claim)) {
+            store.put(
+                    Table.BOOTS,
+                    key(claim.node(), claim.incarnation()),
+                    claim.boot().encode());
+        }
+    }
+
+    private boolean isNews(Boots.Claim claim) {
+        return claim.boot().isAfter(stored(claim.node(), claim.incarnation()));
+    }
+
+    private Boot stored(int node, int incarnation) {
+        byte[] row = store.get(Table.BOOTS, key(node, incarnation));
+        return row == null ? Boot.NONE : new WireReader(row).whole(Boot::read);
+    }
+}

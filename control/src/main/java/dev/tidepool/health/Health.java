@@ -34,6 +34,7 @@ public final class Health {
     private final DiskWatch disk;
     private final TwinCheck twins;
     private final LoadGauge load = new LoadGauge();
+    private final WorkWindow window;
     private final List<IntConsumer> listeners = new ArrayList<>();
     private long ringBuiltAt = -1;
     private Returns toldReturns = Returns.UNDER_WAY;
@@ -44,6 +45,7 @@ public final class Health {
         this.self = roster.self().id();
         this.rpc = rpc;
         gossip = new Gossip(rpc, dispatcher, HealthMethods.DIAGNOSES, diagnoses.ledger, new Members(self, view));
+        window = new WorkWindow(rpc.scheduler());
         prober = new Prober(rpc);
         patience = new Patience(rpc.scheduler());
         judge = new Judge(view, rpc.scheduler(), settings, this::changed);
@@ -137,6 +139,10 @@ public final class Health {
         return Math.max(
                 rpc.congestion().delayNs(node, Priority.BACKGROUND),
                 rpc.congestion().delayNs(node, Priority.CLIENT));
+    }
+
+    public WorkWindow window() {
+        return window;
     }
 
     public LoadGauge load() {

@@ -1,0 +1,208 @@
+package dev.tidepool.health;
+
+import dev.tidepool.env.Invariant;
+import dev.tidepool.env.Scheduler;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Limits all the background work that one node has under way. A cell or a request takes one place, and places go to the
+ * most pressing work first. Late and lost answers shrink the window, so the work backs off from a full link or core
+ * wherever that is. See journal/repair-window.md.
+ */
+public final class WorkWindow {
+    /**
+     * Places are freed and the size is adjusted once in this time, so the window limits the rate of work too. An answer
+     * that takes longer is late.
+     */
+    private static final long BEAT_NS = 200 * Scheduler.MS;
+
+    /** 20 cells a second, which a link of a few hundred datagrams a second still carries. */
+    static final int LEAST = 4;
+
+    static final int FIRST = 64;
+
+    /** 1,280 cells a second, which is about what one loop can drive. */
+    static final int MOST = 256;
+
+    /** Work that takes longer waits for some slow node, and must not hold up the work that can do without that node. */
+    private static final int MOST_BEATS_HELD = 5;
+
+    /** Once in so many beats the work that has waited longest goes first, so pressing work that keeps failing starves none. */
+    private static final int BEATS_PER_FAIR_TURN = 8;
+
+    /** After so many beats without work, what the window has learned is out of date. */
+    private static final int BEATS_REMEMBERED = 25;
+
+    /** The kinds of work, most pressing first. */
+    public enum Rank {
+        /** A node wins back its own seats. One request does for hundreds of cells what a swap does for one. */
+        REJOIN,
+        NO_SLACK,
+        LITTLE_SLACK,
+        MEND,
+        DRAIN,
+        CHORE
+    }
+
+    private record Waiter(Rank rank, long number, int wanted, Consumer<Places> work) {}
+
+    private final Scheduler scheduler;
+    private final PriorityQueue<Waiter> waiting =
+            new PriorityQueue<>(Comparator.comparing(Waiter::rank).thenComparingLong(Waiter::number));
+    private final List<Places> taken = new ArrayList<>(0);
+
+    /** The nodes whose answers came or were given up in this beat, and those of them that were not in time. */
+    private final Set<Integer> judged = new HashSet<>(0);
+
+    private final Set<Integer> late = new HashSet<>(0);
+
+    private int size = FIRST;
+    private boolean hasShrunk;
+    private boolean beating;
+    private boolean filling;
+    private long waiters;
+    private long beats;
+    private long lastBusyBeat;
+
+    public WorkWindow(Scheduler scheduler) {
+        this.scheduler = scheduler;
+    }
+
+    /** Starts one request in its turn, which may be now. It runs what it is given once it has ended. */
+    public void add(Rank rank, Consumer<Runnable> request) {
+        add(rank, 1, places -> request.accept(places::endOne));
+    }
+
+    /** Starts the work in its turn, which may be now, with at least one place and at most as many as it wants. */
+    public void add(Rank rank, int wanted, Consumer<Places> work) {
+        Invariant.check(wanted > 0, "work wants no place");
+        waiting.add(new Waiter(rank, waiters++, wanted, work));
+        if (!beating) {
+            beating = true;
+            scheduler.after(BEAT_NS, this::beat);
+        }
+        fill();
+    }
+
+    public void answered(int node, long tookNs) {
+        if (beating) {
+            judged.add(node);
+            if (tookNs > BEAT_NS) {
+                late.add(node);
+            }
+        }
+    }
+
+    /** A node that should have answered has not. */
+    public void missed(int node) {
+        answered(node, Long.MAX_VALUE);
+    }
+
+    public int size() {
+        return size;
+    }
+
+    /** Whether late answers keep it below the size that it starts with. */
+    public boolean isNarrow() {
+        return size < FIRST;
+    }
+
+    private void fill() {
+        if (!filling) {
+            filling = true;
+            while (!waiting.isEmpty() && room(waiting.element().rank()) > 0) {
+                Waiter next = waiting.remove();
+                start(next, room(next.rank()));
+            }
+            filling = false;
+        }
+    }
+
+    /** Work never waits for less pressing work to end. */
+    private int room(Rank rank) {
+        int room = size;
+        for (Places places : taken) {
+            room -= places.rank.compareTo(rank) <= 0 ? places.held : 0;
+        }
+        return room;
+    }
+
+    private void start(Waiter waiter, int room) {
+        var places = new Places(waiter.rank(), Math.min(waiter.wanted(), room));
+        taken.add(places);
+        waiter.work().accept(places);
+    }
+
+    private void beat() {
+        beats++;
+        resize();
+        if (!taken.isEmpty()) {
+            lastBusyBeat = beats;
+        } else if (beats - lastBusyBeat >= BEATS_REMEMBERED) {
+            size = FIRST;
+            hasShrunk = false;
+            beating = false;
+            return;
+        }
+        scheduler.after(BEAT_NS, this::beat);
+        taken.forEach(places -> places.held = places.open);
+        taken.removeIf(places -> places.held <= 0 || beats - places.firstBeat >= MOST_BEATS_HELD);
+        if (beats % BEATS_PER_FAIR_TURN == 0 && !waiting.isEmpty()) {
+            Waiter oldest = Collections.min(waiting, Comparator.comparingLong(Waiter::number));
+            waiting.remove(oldest);
+            start(oldest, size / 2);
+        }
+        fill();
+    }
+
+    /** A few late nodes are slow or dead themselves, and less work for all the others would not help them. */
+    private void resize() {
+        if (late.size() > 1 && 3 * late.size() > judged.size()) {
+            size = Math.max(LEAST, size / 2);
+            hasShrunk = true;
+        } else if (judged.size() > late.size() && room(Rank.CHORE) <= 0) {
+            size = Math.min(MOST, hasShrunk ? size + 1 + size / 8 : 2 * size);
+        }
+        judged.clear();
+        late.clear();
+    }
+
+    /** The places that one piece of work was given. */
+    public final class Places {
+        private final Rank rank;
+        private final long firstBeat = beats;
+        private final int count;
+        private int held;
+        private int open;
+
+        private Places(Rank rank, int count) {
+            this.rank = rank;
+            this.count = count;
+            held = count;
+            open = count;
+        }
+
+        public int count() {
+            return count;
+        }
+
+        /** The work in one place has ended. The place is free from the next beat. */
+        public void endOne() {
+            open--;
+        }
+
+        /** So many places were not needed, and are free at once. */
+        public void giveBack(int unused) {
+            open -= unused;
+            held -= unused;
+            fill();
+        }
+    }
+}

@@ -165,6 +165,10 @@ final class ShardService {
     }
 
     private static Amendment atLevel4(Amendment asked) {
+        if (asked instanceof Amendment.Replace replace && !replace.keepsIdentity()) {
+            // A watch would take the recovered volume for deleted.
+            return new Amendment.Dismiss(replace.name(), replace.location().cell());
+        }
         if (asked instanceof Amendment.Disown disown) {
             return new Amendment.Dismiss(disown.name(), disown.cell());
         }

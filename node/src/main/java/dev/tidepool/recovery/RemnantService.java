@@ -29,7 +29,7 @@ public final class RemnantService {
     /** Wants cell ids. The cursor is a position among them. */
     static final Method<Search, Finds> BY_CELL = new Method<>(90, "recovery.by-cell", Search::read, Finds::read);
 
-    /** The same, but a row that throws is shown by its head. It votes in nothing, so this is for recovery only. Level 4. */
+    /** The same, but a row that throws is shown by its head. It votes in nothing, so this is for recovery only. */
     static final Method<Search, Finds> BY_CELL_OR_HEAD =
             new Method<>(97, "recovery.by-cell-or-head", Search::read, Finds::read);
 

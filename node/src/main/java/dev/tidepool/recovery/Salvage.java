@@ -6,7 +6,6 @@ import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.Install;
 import dev.tidepool.creation.Installer;
-import dev.tidepool.roster.Protocol;
 import dev.tidepool.rpc.BoundedWork;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.wire.Writable;
@@ -58,12 +57,10 @@ public final class Salvage {
         }
         Consumer<Remnant> sort =
                 remnant -> Objects.requireNonNull(wrecks.get(remnant.cell())).add(remnant);
-        Method<RemnantService.Search, RemnantService.Finds> method =
-                nodes.roster.protocol() < Protocol.V4 ? RemnantService.BY_CELL : RemnantService.BY_CELL_OR_HEAD;
         BoundedWork.over(
                 batches,
                 1,
-                (batch, next) -> searchAll(method, batch, sort, next),
+                (batch, next) -> searchAll(RemnantService.BY_CELL_OR_HEAD, batch, sort, next),
                 () -> done.accept(List.copyOf(wrecks.values())));
     }
 

@@ -5,7 +5,6 @@ import dev.tidepool.creation.Installer;
 import dev.tidepool.recovery.Turnstile.Holder;
 import dev.tidepool.recovery.Turnstile.Push;
 import dev.tidepool.recovery.Turnstile.Verb;
-import dev.tidepool.roster.Protocol;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeSet;
@@ -32,11 +31,7 @@ public final class Turn {
     public void take(boolean takeOver, Consumer<Optional<String>> done) {
         // Two that take over at once are both granted by every node, so only a second look tells who kept it.
         Runnable take = () -> pushAll(takeOver ? Verb.TAKE_OVER : Verb.TAKE, granted -> pushAll(Verb.LOOK, done));
-        if (nodes.roster.protocol() < Protocol.V4) {
-            take.run(); // Nodes would still take the states of a paused run that was swept.
-        } else {
-            new Turnstiles(nodes.rpc, nodes.roster).sweep(self, swept -> take.run());
-        }
+        new Turnstiles(nodes.rpc, nodes.roster).sweep(self, swept -> take.run());
     }
 
     /** Asks again before a change. One node's word is enough, as a rival does nothing until it has them all. */
@@ -50,14 +45,9 @@ public final class Turn {
                 () -> done.accept(Optional.of("a node did not answer")));
     }
 
-    /**
-     * Nodes take this run's states only while it has their turn, so a successor finds all that it ever installs. Nodes
-     * below level 4 cannot check that.
-     */
+    /** Nodes take this run's states only while it has their turn, so a successor finds all that it ever installs. */
     public Installer<?> installer() {
-        return nodes.roster.protocol() < Protocol.V4
-                ? Installer.PLAIN
-                : new Installer<>(Turnstile.INSTALL, states -> new Turnstile.InTurn(self.id(), new Install(states)));
+        return new Installer<>(Turnstile.INSTALL, states -> new Turnstile.InTurn(self.id(), new Install(states)));
     }
 
     public void leave(Runnable done) {

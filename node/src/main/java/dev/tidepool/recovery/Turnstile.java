@@ -2,6 +2,7 @@ package dev.tidepool.recovery;
 
 import dev.tidepool.consensus.Install;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.roster.Protocol;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.Responder;
@@ -14,17 +15,21 @@ import java.util.function.BiConsumer;
 /**
  * A node's memory of which recovery has the {@link Turn}. It never expires, since a paused run looks like a dead one. It
  * is not saved: a restart frees this node, but a rival needs all of them. A rollout's {@link StopTurn} is kept
- * here too, in a form that nodes of 0.5.0 take.
+ * here too.
  */
 public final class Turnstile {
     static final Method<Push, Holder> METHOD = new Method<>(93, "recovery.turn", Push::read, Holder::read);
 
-    /** It needs level 4. A node at which the sender does not have the turn reports no holdings. */
+    /** A node at which the sender does not have the turn reports no holdings. */
     static final Method<InTurn, Install.Report> INSTALL =
             new Method<>(96, "recovery.install", InTurn::read, Install.Report::read);
 
     /** A rollout that was killed must not keep seats from a node for good. */
     static final long STOP_EXPECTED_NS = 600 * Scheduler.SECOND;
+
+    /** A recovery of level 4 guesses, and changes volumes' identities. It prints this, and stops before any change. */
+    private static final Holder TOO_OLD = Holder.ofRecovery(
+            0, "(none runs, but this command is older than the nodes: run `recover` of 0.7.0 or later)");
 
     private final Scheduler scheduler;
     private Holder holder = Holder.NOBODY;
@@ -121,6 +126,10 @@ public final class Turnstile {
             }
         });
         dispatcher.serve(METHOD, (push, responder) -> {
+            if (push.by().isRecovery() && push.verb() != Verb.LEAVE && responder.callerLevel() < Protocol.V5) {
+                responder.answer(TOO_OLD);
+                return;
+            }
             holder = switch (push.verb()) {
                 case LOOK -> holder;
                 case TAKE -> holder.equals(Holder.NOBODY) ? push.by() : holder;

@@ -2,7 +2,6 @@ package dev.tidepool.recovery;
 
 import dev.tidepool.catalog.Page;
 import dev.tidepool.cell.CellState;
-import dev.tidepool.cell.Keys;
 import dev.tidepool.cell.Location;
 import dev.tidepool.cell.Membership;
 import dev.tidepool.cell.Receipts;
@@ -123,8 +122,8 @@ public final class Wreck {
     }
 
     /** What the cell that takes over its name starts with. {@code nowUs} is a time after it was lost. */
-    public Heritage heritage(Keys keys, long nowUs) {
-        return new Heritage(keys, Math.max(nowUs, horizon()), cell());
+    public Heritage heritage(Image image, long nowUs) {
+        return new Heritage(image.keys(), Math.max(nowUs, horizon()), cell(), image.cell());
     }
 
     /** Has its seal say that the catalog named it at this time, for a rebuild that finds the catalog lost. */

@@ -71,8 +71,10 @@ public final class WatchService implements Replicas.Listener {
 
     public void serve(RosterView roster) {
         dispatcher.serve(
-                Era.METHOD,
-                (nothing, responder) -> responder.answer(new Era(roster.number(RosterView.FIRST_EPOCH, 1))));
+                RosterNumber.LEVEL, (nothing, responder) -> responder.answer(new RosterNumber(roster.protocol())));
+        dispatcher.serve(
+                RosterNumber.ERA,
+                (nothing, responder) -> responder.answer(new RosterNumber(roster.number(RosterView.FIRST_EPOCH, 1))));
         replicas.listen(this);
         dispatcher.serve(Subscription.METHOD, replicas.unlessFaulty(this::onSubscription));
     }

@@ -100,7 +100,7 @@ class FullShardTest {
     }
 
     private static NewVolume restored(String name) {
-        return new NewVolume(name, "s0", "s1", ERA, new Heritage(Keys.NONE, ERA, 0));
+        return new NewVolume(name, "s0", "s1", ERA, Heritage.restored(Keys.NONE, ERA));
     }
 
     private int room() {

@@ -17,6 +17,7 @@ import dev.tidepool.cell.Keys;
 import dev.tidepool.cell.Location;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.cell.Transaction;
+import dev.tidepool.cell.VolumeIdentity;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.creation.Creation;
 import dev.tidepool.creation.Creator;
@@ -161,6 +162,29 @@ class ReplacementTest {
     }
 
     @Test
+    void aShardRefusesAReplacementThatChangesTheIdentity() {
+        var catalog = new CatalogClient(pool.client, new ShardMap(roster, null));
+        var stranger = new Amendment.Replace("v0", first.cell(), new Location(~first.cell(), 0, members));
+        var heir = new Amendment.Replace("v0", first.cell(), new Location(first.cell() ^ 1, 0, members));
+
+        assertThat(amend(catalog, List.of(stranger)).first().cell()).isEqualTo(first.cell());
+        assertThat(amend(catalog, List.of(heir)).first().cell()).isEqualTo(first.cell() ^ 1);
+    }
+
+    /** The nodes went back to before the name's last volume, whose watchers still run. */
+    @Test
+    void aBackupsLaterVolumeComesBackWithItsOwnIdentity() {
+        var saved = new Image("v0", ~first.cell(), 0, new VolumeRecord(3, "s1", null), Keys.NONE);
+        var later = new NewVolume("v0", "s1", null, ERA, loseAndSeal().heritage(saved, ERA));
+
+        pool.<Creation>await(done -> new Creator(recoveryRpc, roster).create(later, done));
+
+        long cell =
+                ((Outcome.Answered) run(bystander, Transaction.READ)).state().cell();
+        assertThat(VolumeIdentity.isSame(cell, saved.cell())).isTrue();
+    }
+
+    @Test
     void aVolumeOfAFullShardComesBack() {
         var catalog = new CatalogClient(pool.client, new ShardMap(roster, null));
         int shards = Shards.count(roster);
@@ -190,7 +214,7 @@ class ReplacementTest {
 
     @Test
     void aRestoredVolumeTakesNoMoreOfItsShardThanANewOne() {
-        var restored = new NewVolume("back", "s0", null, ERA, new Heritage(Keys.NONE, ERA, 0));
+        var restored = new NewVolume("back", "s0", null, ERA, Heritage.restored(Keys.NONE, ERA));
         Creation creation = pool.await(done -> new Creator(recoveryRpc, roster).create(restored, done));
         assertThat(Objects.requireNonNull(creation.route()).record()).isEqualTo(new VolumeRecord(ERA, "s0", null));
         var catalog = new CatalogClient(pool.client, new ShardMap(roster, null));
@@ -203,7 +227,7 @@ class ReplacementTest {
     @ParameterizedTest
     @ValueSource(ints = {700, 1_500, 3_000})
     void aRestoreWaitsForASlowNodeThatNoneCanReplace(int syncMs) {
-        assertThat(besideASlowDisk(new Pool(1, 7, 3, 1, 1), syncMs, new Heritage(Keys.NONE, ERA, 0)))
+        assertThat(besideASlowDisk(new Pool(1, 7, 3, 1, 1), syncMs, Heritage.restored(Keys.NONE, ERA)))
                 .isEqualTo(Creation.Status.CREATED);
     }
 
@@ -211,7 +235,7 @@ class ReplacementTest {
     void soItDoesIfTheOnlySpareIsDead() {
         var eight = new Pool(1, 8, 3, 1, 1);
         eight.kill(eight.id(7));
-        Creation.Status status = besideASlowDisk(eight, 1_500, new Heritage(Keys.NONE, ERA, 0));
+        Creation.Status status = besideASlowDisk(eight, 1_500, Heritage.restored(Keys.NONE, ERA));
         KnownBug.expect(
                 "restore-fails-beside-slow-and-dead-node",
                 "FAILED",
@@ -306,7 +330,7 @@ class ReplacementTest {
     }
 
     private static NewVolume successor(Wreck wreck) {
-        return new NewVolume("v0", "s0", null, ERA, wreck.heritage(wreck.image().keys(), ERA));
+        return new NewVolume("v0", "s0", null, ERA, wreck.heritage(wreck.image(), ERA));
     }
 
     private List<CellState> volumeRows() {

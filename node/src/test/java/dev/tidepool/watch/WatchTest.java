@@ -4,11 +4,8 @@ import static dev.tidepool.env.Scheduler.MS;
 import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidepool.catalog.CatalogReply;
-import dev.tidepool.catalog.Entries;
 import dev.tidepool.catalog.ShardMap;
 import dev.tidepool.cell.Action;
-import dev.tidepool.cell.Amendment;
 import dev.tidepool.cell.Keys;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.consensus.Accept;
@@ -24,10 +21,8 @@ import dev.tidepool.node.Node;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterChange;
-import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.store.Table;
-import dev.tidepool.testing.KnownBug;
 import dev.tidepool.testing.SimHost;
 import dev.tidepool.volumes.Volumes;
 import java.util.ArrayList;
@@ -41,6 +36,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class WatchTest {
     private static final int HOST = -7;
+    private static final int OTHER_HOST = -8;
     private static final long ERA = 1_800_000_000_000_000L;
     private static final VolumeRecord FIRST = new VolumeRecord(1, "s0", "s1");
     private static final VolumeRecord PROMOTED = new VolumeRecord(2, "s1", null);
@@ -74,12 +70,7 @@ class WatchTest {
     };
 
     WatchTest() {
-        SimHost host = pool.network.start(HOST);
-        var rpc = new Rpc(host, host, new SplittableRandom(2));
-        watcher = new Watcher(
-                rpc,
-                new Volumes(
-                        rpc, new ShardMap(pool.at(pool.id(0)).node().roster().view(), null)));
+        watcher = watcherOn(HOST);
         watcher.watch("v0", listener);
         pool.clock.runFor(SECOND);
         assertThat(heard).containsExactly(FIRST);
@@ -216,7 +207,7 @@ class WatchTest {
     }
 
     @Test
-    void asksTheOldCellIfTheNewOneHasTheEpochOfARecoveredVolume() {
+    void endsThoughTheNewOneHasTheEpochOfARecoveredVolume() {
         replaceUnheard(1_800_000_000_000_000L, 0);
         pool.within(Subscription.LEASE_NS, () -> deleted);
         assertThat(heard).containsExactly(FIRST);
@@ -243,8 +234,7 @@ class WatchTest {
         pool.change(new RosterChange().raiseFirstEpoch(2 * ERA));
         pool.network.heal();
         pool.within(Subscription.LEASE_NS, () -> deleted || heard.size() > 1);
-        KnownBug.expect(
-                "watch-misses-deletion", "primary=s2", () -> assertThat(heard).containsExactly(FIRST));
+        assertThat(heard).containsExactly(FIRST);
     }
 
     private void deleteTwiceInNewEra() {
@@ -253,24 +243,65 @@ class WatchTest {
         replaceUnheard(1, 1_800 * SECOND);
     }
 
-    /** That release buries the lost cell and claims the name anew. Members may know only of an era just before. */
-    @ParameterizedTest
-    @ValueSource(longs = {0, 10_000})
-    void followsARecoveryByTheLastRelease(long rosterLagUs) {
-        pool.change(new RosterChange().raiseFirstEpoch(ERA - rosterLagUs));
-        long lost = pool.routes.get(0).cell();
+    /** A rebuilt shard knows no more than this entry does. */
+    @Test
+    void andIfTheCatalogHasForgottenTheDeletion() {
         pool.network.isolate(party -> party == HOST);
-        pool.running.values().forEach(each -> each.node().replicas().drop(lost));
-        Node node = pool.at(pool.id(0)).node();
-        List<Amendment> burial = List.of(new Amendment.Bury("v0", lost, 0, 0));
-        pool.<CatalogReply<Entries>>await(
-                done -> node.volumes().catalog().amend(burial, Priority.CLIENT, SECOND, done));
-        pool.<Creation>await(done ->
-                new Creator(node.rpc(), node.roster().view()).create(new NewVolume("v0", "s2", null, ERA), done));
+        changeIdentityAndKeepTheEntrysEpoch("v0", pool.routes.get(0).cell());
+        pool.network.heal();
+
+        pool.within(Subscription.LEASE_NS, () -> deleted || heard.size() > 1);
+        assertThat(heard).containsExactly(FIRST);
+    }
+
+    /** The watch last saw its cell at level 4, and hears of level 5 before it finds the new one. */
+    @Test
+    void followsARecoveryByTheLastRelease() {
+        watchAtLevel4("v1");
+        pool.network.isolate(party -> party == OTHER_HOST);
+        changeIdentityAndKeepTheEntrysEpoch("v1", pool.routes.get(1).cell());
+        pool.network.heal();
+        pool.network.cutMethod(Consensus.PREPARE.code());
+        pool.clock.runFor(Subscription.LEASE_NS);
         pool.network.heal();
 
         pool.within(Subscription.LEASE_NS, () -> deleted || heard.contains(new VolumeRecord(ERA, "s2", null)));
         assertThat(deleted).isFalse();
+    }
+
+    @Test
+    void atLevel4TheCatalogProvesADeletion() {
+        watcher.unwatch("v0", listener);
+        watchAtLevel4("v0");
+        pool.network.isolate(party -> party == OTHER_HOST);
+        replaceUnheard(ERA, 1_800 * SECOND);
+
+        pool.within(Subscription.LEASE_NS, () -> deleted);
+        assertThat(heard).containsOnly(FIRST);
+    }
+
+    @Test
+    void aWatchFromLevel4GoesByIdentitiesAfterTheUpgrade() {
+        watchAtLevel4("v1");
+        pool.network.heal();
+        pool.clock.runFor(Subscription.LEASE_NS);
+        changeIdentityAndKeepTheEntrysEpoch("v1", pool.routes.get(1).cell());
+
+        pool.within(Subscription.LEASE_NS, () -> deleted);
+    }
+
+    private void watchAtLevel4(String volume) {
+        pool.network.cutMethod(RosterNumber.LEVEL.code());
+        watcherOn(OTHER_HOST).watch(volume, listener);
+        pool.clock.runFor(5 * SECOND);
+        assertThat(heard).hasSize(2);
+    }
+
+    private void changeIdentityAndKeepTheEntrysEpoch(String volume, long lost) {
+        pool.running.values().forEach(each -> each.node().replicas().drop(lost));
+        Node node = pool.at(pool.id(0)).node();
+        var next = new NewVolume(volume, "s2", null, ERA, new Heritage(Keys.NONE, 1, lost, ~lost));
+        pool.<Creation>await(done -> new Creator(node.rpc(), node.roster().view()).create(next, done));
     }
 
     @Test
@@ -288,7 +319,7 @@ class WatchTest {
         pool.network.isolate(party -> party == HOST);
         pool.running.values().forEach(each -> each.node().replicas().drop(lost));
         long era = 1_800_000_000_000_000L;
-        var recovered = new NewVolume("v0", "s2", null, era, new Heritage(Keys.NONE, 1, lost));
+        var recovered = new NewVolume("v0", "s2", null, era, new Heritage(Keys.NONE, 1, lost, lost));
         pool.<Creation>await(done -> creator.create(recovered, done));
         pool.network.heal();
 
@@ -316,5 +347,14 @@ class WatchTest {
         pool.answer(0, new Action.Delete());
         pool.within(100 * MS, () -> deleted);
         assertThat(heard).containsExactly(FIRST);
+    }
+
+    private Watcher watcherOn(int party) {
+        SimHost host = pool.network.start(party);
+        var rpc = new Rpc(host, host, new SplittableRandom(2 + HOST - party));
+        return new Watcher(
+                rpc,
+                new Volumes(
+                        rpc, new ShardMap(pool.at(pool.id(0)).node().roster().view(), null)));
     }
 }

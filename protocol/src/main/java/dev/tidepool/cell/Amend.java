@@ -76,8 +76,7 @@ public record Amend(List<Amendment> amendments) implements Action {
         keys = keys.with(changes);
         keys = fenced || (dismissed && keys.sizeBytes() > ROOMY_BYTES) ? UnusedNames.bounded(keys, atLevel4) : keys;
         keys = dismissed && keys.sizeBytes() > MAX_BYTES_AFTER_CLAIM ? UnusedNames.allMerged(keys) : keys;
-        // Restored volumes may have filled a shard that had no era. Without this amendment, 0.5.0 must get the same
-        // verdict.
+        // Restored volumes may have filled a shard that had no era.
         limit = newEra ? Math.min(limit + ShardEra.MAX_BYTES, state.maxKeyBytes()) : limit;
         return keys.sizeBytes() > limit ? Effect.of(Verdict.TOO_LARGE, state) : Effect.of(Verdict.OK, state.with(keys));
     }

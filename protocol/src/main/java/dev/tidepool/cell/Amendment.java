@@ -50,9 +50,14 @@ public sealed interface Amendment extends Writable {
         }
     }
 
-    /** Hands a sealed cell's name to its successor. The entry does not grow, so a full shard takes it. It needs level 4. */
+    /** Hands a sealed cell's name to its successor. The entry does not grow, so a full shard takes it. */
     record Replace(String name, long sealed, Location location) implements Amendment {
         static final int CODE = 6;
+
+        /** A shard's member proposes no other. One that was voted for must still apply as it does at level 4. */
+        public boolean keepsIdentity() {
+            return VolumeIdentity.isSame(sealed, location.cell());
+        }
 
         @Override
         public CatalogEntry applyTo(CatalogEntry entry) {
@@ -126,7 +131,7 @@ public sealed interface Amendment extends Writable {
         }
     }
 
-    /** A {@link Disown} whose entry is merged with those of other unused names, so it cannot fill a shard. It needs level 4. */
+    /** A {@link Disown} whose entry is merged with those of other unused names, so it cannot fill a shard. */
     record Dismiss(String name, long cell) implements Amendment {
         static final int CODE = 7;
 
@@ -142,7 +147,7 @@ public sealed interface Amendment extends Writable {
     }
 
     /**
-     * Keeps every later volume of a free name from applying commands up to this stamp. It needs protocol level 2.
+     * Keeps every later volume of a free name from applying commands up to this stamp.
      *
      * @param atLevel4 whether all members can keep refused creations apart from other {@link UnusedNames}
      */
@@ -167,7 +172,7 @@ public sealed interface Amendment extends Writable {
         }
     }
 
-    /** Raises the {@link ShardEra} of the name's shard, and leaves the name as it is. It needs level 4. */
+    /** Raises the {@link ShardEra} of the name's shard, and leaves the name as it is. */
     record BeginEra(String name, long firstEpoch) implements Amendment {
         static final int CODE = 9;
 

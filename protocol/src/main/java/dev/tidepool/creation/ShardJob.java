@@ -13,12 +13,12 @@ import dev.tidepool.cell.Receipts;
 import dev.tidepool.cell.Result;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.cell.Verdict;
+import dev.tidepool.cell.VolumeIdentity;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.creation.Creation.Status;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
 import dev.tidepool.env.Scheduler;
-import dev.tidepool.roster.Protocol;
 import dev.tidepool.topology.Site;
 import java.util.ArrayList;
 import java.util.List;
@@ -54,7 +54,7 @@ final class ShardJob {
     private final List<Amendment> burials = new ArrayList<>();
 
     private List<Order> open;
-    private boolean knowsEra;
+
     private long shardEra;
     private int building;
     private int tries;
@@ -152,11 +152,6 @@ final class ShardJob {
     }
 
     private void lookUp(List<String> names) {
-        if (shop.roster().protocol() < Protocol.V4) {
-            shop.catalog().lookUp(names, true, shop.priority(), timeoutNs.getAsLong(), reply -> build(reply.answer()));
-            return;
-        }
-        knowsEra = true;
         shop.catalog().vacancies(names, shop.priority(), timeoutNs.getAsLong(), reply -> {
             Vacancies found = reply.answer();
             shardEra = found == null ? shardEra : found.leastEpoch();
@@ -201,8 +196,8 @@ final class ShardJob {
             meetIncumbent(order, entry.location());
             return;
         }
-        if (heritage.replaces() != 0 && entry.cell() != heritage.replaces()) {
-            order.done.accept(Creation.without(Status.FAILED, "it was recovered by another run, and deleted since"));
+        if (heritage.replaces() != 0 && !replaces) {
+            order.done.accept(Creation.without(Status.FAILED, "it has been deleted since it was found lost"));
             return;
         }
         if (entry.cell() == order.clearedCell) {
@@ -261,7 +256,10 @@ final class ShardJob {
         boolean replaces = entry.names(heritage.replaces());
         order.clearedCell = entry.cell();
         long epoch = Math.max(Math.max(order.leastEpoch, shardEra), entry.nextEpoch());
-        long cell = shop.rpc().random().nextLong();
+        long random = shop.rpc().random().nextLong();
+        long cell = replaces
+                ? VolumeIdentity.keptFrom(heritage.source(), random)
+                : VolumeIdentity.otherThan(entry.cell(), random);
         long horizon = Math.max(entry.horizon(), heritage.horizon());
         var plan = new NewCell.Plan(
                 cell,
@@ -299,8 +297,8 @@ final class ShardJob {
     }
 
     /**
-     * A revived volume's epoch is 7 bytes longer than the one that it had, and its shard may lack the room. And a watch
-     * tells a reused name from a recovered volume by an entry that begins just after the last volume's end.
+     * A revived volume's epoch is 7 bytes longer than the one that it had, and its shard may lack the room. Any epoch
+     * above the last volume's will do for {@link CatalogEntry#succeeds}.
      */
     private static Amendment claim(Order order, CatalogEntry entry, CellState first) {
         long epoch = order.isRevival() || entry.epoch() > 0
@@ -309,8 +307,9 @@ final class ShardJob {
         return new Amendment.Claim(first.name(), entry.version(), epoch, first.location());
     }
 
+    /** A backup may hold a later volume of the name than the sealed cell does. The sealed one was deleted, then. */
     private Amendment replacement(CatalogEntry entry, CellState first) {
-        if (shop.roster().protocol() >= Protocol.V4) {
+        if (VolumeIdentity.isSame(entry.cell(), first.cell())) {
             return new Amendment.Replace(first.name(), entry.cell(), first.location());
         }
         burials.add(new Amendment.Bury(
@@ -347,11 +346,8 @@ final class ShardJob {
     private void amend(List<Amendment> amendments, List<Made> cells, boolean withdrawing) {
         Consumer<CatalogReply<Entries>> heard = reply -> {
             Entries entries = reply.answer();
-            // Below this level the withdrawals would use up the room that moves and burials need.
-            if (entries != null
-                    && entries.full()
-                    && !withdrawing
-                    && shop.roster().protocol() >= Protocol.V4) {
+
+            if (entries != null && entries.full() && !withdrawing) {
                 amend(cells.stream().map(ShardJob::withdrawal).toList(), cells, true);
                 return;
             }
@@ -372,11 +368,7 @@ final class ShardJob {
             }
             runAfterPause();
         };
-        if (knowsEra) {
-            shop.catalog().claim(amendments, shop.priority(), timeoutNs.getAsLong(), heard);
-        } else {
-            shop.catalog().amend(amendments, shop.priority(), timeoutNs.getAsLong(), heard);
-        }
+        shop.catalog().claim(amendments, shop.priority(), timeoutNs.getAsLong(), heard);
     }
 
     /** Fences leave a creation only half a second, so a slower one could lose to every one of them. */

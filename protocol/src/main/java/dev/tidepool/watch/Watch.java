@@ -1,13 +1,12 @@
 package dev.tidepool.watch;
 
 import dev.tidepool.catalog.Entries;
-import dev.tidepool.cell.CatalogEntry;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Location;
+import dev.tidepool.cell.VolumeIdentity;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.consensus.Quorum;
 import dev.tidepool.driver.Outcome;
-import dev.tidepool.driver.Route;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.watch.Notices.Notice;
 import java.util.HashMap;
@@ -27,9 +26,6 @@ final class Watch {
 
     private static final long READ_AGAIN_NS = 500 * Scheduler.MS;
 
-    /** A restored or recovered volume's epoch is at least the time in microseconds since 1970. */
-    private static final long LEAST_REVIVED_EPOCH = 1_000_000;
-
     final String name;
 
     private final Map<Watcher.Listener, Stage> listeners = new LinkedHashMap<>(2);
@@ -44,8 +40,11 @@ final class Watch {
     private long votedEpoch;
     private boolean ended;
 
-    /** A cell that has lost the name, and of which nobody says that it was deleted. */
-    private long recoveredCell;
+    /** Whether the cluster was known to be at level 5 when the last read began. */
+    private boolean readsAtLevel5;
+
+    /** Such a read has found the watched cell alive, so no recovery that changes identities can have replaced it. */
+    private boolean identityHolds;
 
     /** This watch may follow a volume that was deleted before a listener came, so only a later read speaks to that one. */
     private enum Stage {
@@ -73,7 +72,8 @@ final class Watch {
         }
     }
 
-    void readBegins() {
+    void readBegins(boolean atLevel5) {
+        readsAtLevel5 = atLevel5;
         listeners.replaceAll((listener, stage) -> stage == Stage.JOINED ? Stage.READING : stage);
     }
 
@@ -114,22 +114,14 @@ final class Watch {
             return;
         }
         if (outcome instanceof Outcome.Answered answered) {
-            Location now = answered.state().location();
-            if (location != null && now.cell() != location.cell() && location.cell() != recoveredCell) {
-                askWhatBecameOf(location, answered.state());
-                return;
+            CellState state = answered.state();
+            if (location == null || VolumeIdentity.isSame(location.cell(), state.cell())) {
+                follow(state, readsAtLevel5);
+            } else if (identityHolds) {
+                endAsDeleted(Stage.BOUND);
+            } else {
+                askCatalog(location.cell(), state, readsAtLevel5);
             }
-            if (location == null || now.cell() != location.cell() || now.generation() > location.generation()) {
-                leaveMembers();
-                location = now;
-                watcher.subscribe(this, now);
-            }
-            if (trouble != null) {
-                trouble = null;
-                tell(Stage.JOINED, Watcher.Listener::hearsAgain);
-            }
-            learn(answered.state().record());
-            bindReaders();
         } else if (outcome instanceof Outcome.NotApplied failed && failed.reason() == Outcome.Reason.GONE) {
             endAsDeleted(Stage.READING);
         } else {
@@ -137,66 +129,38 @@ final class Watch {
         }
     }
 
-    /** The name has another cell: the volume was recovered, or it was deleted and this is another. */
-    private void askWhatBecameOf(Location old, CellState successor) {
-        if (successor.record().epoch() < LEAST_REVIVED_EPOCH) {
-            endAsDeleted(Stage.BOUND);
-            return;
+    private void follow(CellState state, boolean readAtLevel5) {
+        identityHolds |= readAtLevel5;
+        Location now = state.location();
+        if (location == null || now.cell() != location.cell() || now.generation() > location.generation()) {
+            leaveMembers();
+            location = now;
+            watcher.subscribe(this, now);
         }
+        if (trouble != null) {
+            trouble = null;
+            tell(Stage.JOINED, Watcher.Listener::hearsAgain);
+        }
+        learn(state.record());
+        bindReaders();
+    }
+
+    /** A recovery of level 4 gives its volume a new identity too, but no recovery raises the epoch in the name's entry. */
+    private void askCatalog(long watched, CellState successor, boolean readAtLevel5) {
         watcher.lookUp(name, reply -> {
-            if (ended) {
+            if (ended || Objects.requireNonNull(location).cell() != watched) {
+                read();
                 return;
             }
             Entries entries = reply.answer();
             if (entries == null) {
                 readLater(reply.retryAfterNs() > 0 ? Outcome.Reason.OVERLOADED : Outcome.Reason.NO_MAJORITY);
-            } else {
-                judge(entries.first(), old, successor.location());
-            }
-        });
-    }
-
-    /**
-     * A reused name's entry begins two epochs after the deleted volume's last. A recovery keeps the entry's epoch, but
-     * one by 0.5.0 sets it to the start of a new era, which is far beyond.
-     */
-    private void judge(CatalogEntry entry, Location old, Location successor) {
-        long lead = entry.epoch() - Objects.requireNonNull(record).epoch();
-        if (lead < 2) {
-            askOldCell(old);
-        } else if (lead < LEAST_REVIVED_EPOCH) {
-            endAsDeleted(Stage.BOUND);
-        } else {
-            watcher.askEra(successor, era -> {
-                if (ended) {
-                    return;
-                }
-                if (era == null) {
-                    readLater(Outcome.Reason.NO_MAJORITY);
-                } else if (era.hadDeletionBefore(entry)) {
-                    endAsDeleted(Stage.BOUND);
-                } else {
-                    askOldCell(old);
-                }
-            });
-        }
-    }
-
-    private void askOldCell(Location old) {
-        var route = new Route(name, old, null);
-        watcher.readCell(route, outcome -> {
-            if (ended) {
-                return;
-            }
-            CellState last = route.state();
-            Outcome.Reason why = outcome.reason();
-            if (last != null && last.deleted()) {
+            } else if (entries.first().succeeds(watched, record)) {
                 endAsDeleted(Stage.BOUND);
-            } else if (why == null || why == Outcome.Reason.GONE) {
-                recoveredCell = old.cell();
-                read();
+            } else if (entries.first().names(successor.cell())) {
+                follow(successor, readAtLevel5);
             } else {
-                readLater(why);
+                readLater(Outcome.Reason.NO_MAJORITY);
             }
         });
     }

@@ -8,16 +8,13 @@ import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
-import dev.tidepool.driver.Route;
 import dev.tidepool.env.Scheduler;
-import dev.tidepool.rpc.Canvass;
+import dev.tidepool.roster.Protocol;
 import dev.tidepool.rpc.Nothing;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.topology.Names;
 import dev.tidepool.volumes.Volumes;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -43,6 +40,8 @@ public final class Watcher {
     private final Set<Watch> toRead = new LinkedHashSet<>();
     private final Set<Watch> reading = new LinkedHashSet<>();
     private Scheduler.Timer renewal = () -> {};
+    private boolean atLevel5;
+    private boolean askedLevel;
 
     /** Hears of one volume. */
     public interface Listener {
@@ -101,6 +100,7 @@ public final class Watcher {
         for (int node : location.nodes()) {
             links.computeIfAbsent(node, any -> new Link(rpc, id, node)).add(location.cell(), watch);
         }
+        askLevel(location.nodes());
     }
 
     void unsubscribe(Location location) {
@@ -115,26 +115,23 @@ public final class Watcher {
         startReads();
     }
 
-    /** Reads one cell, whatever its name stands for by now. */
-    void readCell(Route route, Consumer<Outcome> done) {
-        volumes.driver().submit(route, Request.of(Transaction.READ, READ_TIMEOUT_NS), done);
-    }
-
     void lookUp(String name, Consumer<CatalogReply<Entries>> done) {
         volumes.catalog().lookUp(List.of(name), true, Priority.CLIENT, READ_TIMEOUT_NS, done);
     }
 
-    /** The latest that a majority of these members knows, or null if none answered. */
-    void askEra(Location cell, Consumer<@Nullable Era> done) {
-        new Canvass<>(rpc, Era.METHOD, Priority.CLIENT, Nothing.NOTHING, Era.FIRST)
-                .start(
-                        cell.nodes(),
-                        READ_TIMEOUT_NS,
-                        eras -> eras.size() >= Seat.MAJORITY,
-                        eras -> done.accept(
-                                eras == null
-                                        ? null
-                                        : Collections.max(eras, Comparator.comparingLong(Era::firstEpoch))));
+    /** Asks once for each renewal, until the level is 5. Each watch then reads, so that it can go by identities. */
+    private void askLevel(List<Integer> nodes) {
+        if (atLevel5 || askedLevel || nodes.isEmpty()) {
+            return;
+        }
+        askedLevel = true;
+        rpc.ask(nodes, RosterNumber.LEVEL, Priority.CLIENT, Nothing.NOTHING, READ_TIMEOUT_NS, level -> {
+            if (level != null && level.value() >= Protocol.V5) {
+                atLevel5 = true;
+                toRead.addAll(watches.values());
+                startReads();
+            }
+        });
     }
 
     private void startReads() {
@@ -142,7 +139,7 @@ public final class Watcher {
             Watch watch = each.next();
             if (reading.add(watch)) {
                 each.remove();
-                watch.readBegins();
+                watch.readBegins(atLevel5);
                 volumes.submit(watch.name, Request.of(Transaction.READ, READ_TIMEOUT_NS), outcome -> {
                     reading.remove(watch);
                     watch.heard(outcome);
@@ -158,6 +155,11 @@ public final class Watcher {
             watches.values().stream().filter(this::lacksMajority).forEach(toRead::add);
             startReads();
             links.values().forEach(Link::renew);
+            askedLevel = false;
+            askLevel(links.entrySet().stream()
+                    .filter(link -> !link.getValue().isSilent())
+                    .map(Map.Entry::getKey)
+                    .toList());
             renewLater();
         });
     }

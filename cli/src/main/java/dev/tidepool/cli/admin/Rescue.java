@@ -2,7 +2,6 @@ package dev.tidepool.cli.admin;
 
 import dev.tidepool.catalog.Page;
 import dev.tidepool.catalog.Shards;
-import dev.tidepool.cell.Amend;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Keys;
 import dev.tidepool.cell.Location;
@@ -22,7 +21,6 @@ import dev.tidepool.recovery.Salvage;
 import dev.tidepool.recovery.ShardRebuild;
 import dev.tidepool.recovery.Turn;
 import dev.tidepool.recovery.Wreck;
-import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.topology.Words;
 import dev.tidepool.witness.DiskCheck.Finding;
@@ -140,24 +138,7 @@ public final class Rescue implements AutoCloseable {
     }
 
     /** Refuses to begin replacements that could not be finished. */
-    public void requireRoomFor(List<Wreck> volumes) {
-        requireNodes();
-        if (operator.protocol() >= Protocol.V4) {
-            return;
-        }
-        List<Wreck> shards = unanimous(salvage::examineShards);
-        for (Wreck volume : volumes) {
-            Wreck shard = shards.get(Shards.keyOf(volume.name()) % shards.size());
-            if (shard.image().keys().sizeBytes() > Amend.MAX_BYTES_AFTER_CLAIM) {
-                throw new CommandFailure(
-                        Exit.NOT_APPLIED,
-                        "the catalog shard of " + volume.name() + " is too full for a recovery at this protocol level."
-                                + " Nothing was changed. Upgrade every node, and run `tidepool upgrade finish` first");
-            }
-        }
-    }
-
-    private void requireNodes() {
+    public void requireNodes() {
         Operator.Members members = operator.members();
         int active = members.nodes().size() - members.draining().size();
         if (active < Seat.PER_CELL) {

@@ -193,9 +193,8 @@ public final class Reviver {
 
     /** {@code replaces} is the sealed cell that has the name, or null to revive the volume only if the name is free. */
     public void add(Image image, Copies copies, @Nullable Wreck replaces) {
-        Heritage heritage = replaces == null
-                ? new Heritage(image.keys(), era.nowUs(), 0)
-                : replaces.heritage(image.keys(), era.nowUs());
+        Heritage heritage =
+                replaces == null ? Heritage.restored(image.keys(), era.nowUs()) : replaces.heritage(image, era.nowUs());
         images.add(image);
         planned.put(image.name(), copies);
         batch.add(new NewVolume(image.name(), copies.primary(), copies.secondary(), era.firstEpoch(), heritage));

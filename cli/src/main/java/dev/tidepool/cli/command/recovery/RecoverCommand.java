@@ -231,7 +231,7 @@ public final class RecoverCommand extends ClusterCommand {
         Function<Loss, Reviver.Copies> holders = loss -> Objects.requireNonNull(copies.of(loss.image()));
         var needs = new Reviver.Needs();
         chosen.forEach(loss -> needs.add(loss.image(), holders.apply(loss)));
-        rescue.requireRoomFor(chosen.stream().map(Loss::wreck).toList());
+        rescue.requireNodes();
         var reviver = Reviver.begin(operator, saved, needs, copies.past(saved), rosterMayBeOlder);
         List<Loss> admitted = chosen.stream()
                 .filter(loss -> reviver.admits(loss.image(), holders.apply(loss), /* lost= */ true))

@@ -41,25 +41,6 @@ byte chosen;
 
 hidden byte i;
 
-/* With OWNERS: at most one driver may keep the lowest ballot of the next slot. Two drivers claim the takeover. */
-#ifdef OWNERS
-byte owners;
-byte castFor[2];
-inline own() { owners++; assert(owners == 1) }
-inline countCast(m, d) {
-  if
-  :: !HAS(castFor[d], m) && COUNT(castFor[d]) == MAJORITY - 1 -> own()
-  :: else
-  fi;
-  castFor[d] = castFor[d] | BIT(m)
-}
-#ifdef ADOPTED_VALUE_OWNS
-#define MADE_ITS_VALUE(b) true
-#else
-#define MADE_ITS_VALUE(b) (ballot[b].value == b)
-#endif
-#endif
-
 #define COPY(to, from) to.behind = from.behind; to.promise = from.promise; to.vote = from.vote
 #define SYNC(m) COPY(disk[m], live[m])
 
@@ -157,12 +138,6 @@ inline reveal(m) {
       assert(chosen == NONE || chosen == ballot[i].value);
       chosen = ballot[i].value;
       ballot[i].won = true;
-#ifdef OWNERS
-      if
-      :: i != TAKEOVER && MADE_ITS_VALUE(i) -> own()
-      :: else
-      fi;
-#endif
       clearTally(i)
     :: else
     fi
@@ -177,19 +152,7 @@ inline accept(m, b) {
 }
 
 /* The vote that a takeover Prepare casts. Its promise is a `query` step that may follow. */
-#ifdef OWNERS
-inline takeOverFor(m, d) {
-  if
-  :: d_step { MAY_TAKE_OVER(m) -> castVote(m, TAKEOVER); reveal(m); countCast(m, d) }
-#ifdef ANY_TAKEOVER_VOTE_OWNS
-  :: d_step { live[m].vote == TAKEOVER -> countCast(m, d) }
-#endif
-  fi
-}
-inline takeOver(m) { if :: takeOverFor(m, 0) :: takeOverFor(m, 1) fi }
-#else
 inline takeOver(m) { d_step { MAY_TAKE_OVER(m) -> castVote(m, TAKEOVER); reveal(m) } }
-#endif
 
 inline learn(m, carry) {
   d_step {

@@ -44,9 +44,6 @@ inline restore(m, b) {
     heard[m] = 0;
 #ifndef REPLIES_OUTLIVE_A_RESTORE
     for (i : TAKEOVER .. TOP) { ballot[i].yes = ballot[i].yes & ~BIT(m); ballot[i].firm = ballot[i].yes }
-#ifdef OWNERS
-    for (i : 0 .. 1) { castFor[i] = (COUNT(castFor[i]) < MAJORITY -> castFor[i] & ~BIT(m) : castFor[i]) }
-#endif
     skip
 #endif
   }

@@ -10,11 +10,10 @@ import dev.tidepool.member.Replicas;
 import dev.tidepool.rpc.Rpc;
 import java.util.HashSet;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Has the node's own driver finish a slot that holds up a caller who cannot. */
+/** Has the node's own driver finish a slot that holds up a caller who gets no ballot. A read does that. */
 public final class SlotFinisher implements LongConsumer {
     /** The slot's proposer is usually alive. Each of the 7 members waits one to five times this. */
     private static final long GRACE_NS = 20 * Scheduler.MS;
@@ -25,22 +24,9 @@ public final class SlotFinisher implements LongConsumer {
     private final Replicas replicas;
     private final Driver driver;
     private final Rpc rpc;
-    private final Function<CellState, Request> request;
     private final Set<Long> cells = new HashSet<>();
 
-    /** For a reader whose credential does not let it finish the slot of a dead proposer. A read does that. */
-    public static SlotFinisher forReaders(Replicas replicas, Driver driver, Rpc rpc) {
-        return new SlotFinisher(replicas, driver, rpc, state -> Request.of(Transaction.READ, TIMEOUT_NS));
-    }
-
-    /** For a client of 0.4.0, which hears no veto, and asks for the same vote until the slot is closed. */
-    public static SlotFinisher afterVetoes(Replicas replicas, Driver driver, Rpc rpc) {
-        return new SlotFinisher(
-                replicas, driver, rpc, state -> Request.closingSlotAfter(state, TIMEOUT_NS, rpc.random()));
-    }
-
-    private SlotFinisher(Replicas replicas, Driver driver, Rpc rpc, Function<CellState, Request> request) {
-        this.request = request;
+    public SlotFinisher(Replicas replicas, Driver driver, Rpc rpc) {
         this.replicas = replicas;
         this.driver = driver;
         this.rpc = rpc;
@@ -59,7 +45,7 @@ public final class SlotFinisher implements LongConsumer {
         if (state == null || before == null || state.slot() != before.slot()) {
             cells.remove(cell);
         } else {
-            driver.submit(new Route(state), request.apply(state), outcome -> cells.remove(cell));
+            driver.submit(new Route(state), Request.of(Transaction.READ, TIMEOUT_NS), outcome -> cells.remove(cell));
         }
     }
 }

@@ -122,10 +122,8 @@ class RogueCallerTest {
                 .containsExactlyInAnyOrder(SERVERS);
     }
 
-    /** Prepare, accept, decide, the node list, look-up, refresh, watch and its era, a shard's carrying, echo, the time, attest, relay and a server's standing, and led rounds. */
-    private static final Integer[] READERS = {
-        1, 2, 3, 21, 22, 40, 44, 46, 49, 70, 72, 94, 99, 111, 112, 119, 121, 122, 123
-    };
+    /** Prepare, accept, decide, the node list, look-up, refresh, watch and its era, a shard's carrying, echo, the time, attest, relay and a server's standing. */
+    private static final Integer[] READERS = {1, 2, 3, 21, 22, 40, 44, 46, 49, 70, 72, 94, 99, 111, 112, 119};
 
     /** Listing, reports of waits, finding a server and its bar, what members remember of requests and deletions, and a write by proxy. */
     private static final Integer[] SERVERS = {15, 39, 45, 47, 50, 86, 95, 110, 116, 117, 118, 120, 124};

@@ -413,13 +413,11 @@ class BarTest {
     }
 
     @Test
-    void membersCloseTheSlotForAClientThatHearsNoVeto() {
-        askVotes(members.subList(0, 1), 1, ATTACH);
-        pool.change(new RosterChange().barServer("s3", true));
-        askVotes(members, 2, ATTACH);
+    void anAttachThatSkippedItsLookUpAndItsFirstPhaseGetsNoVote() {
+        var accept = new Accept(cell, 1, new Vote(Ballot.KEPT, valueOf(new Action.Attach("s0", 1, "mistyped"))), null);
+        pool.client.tell(members, Consensus.ACCEPT, Priority.CLIENT, accept);
         pool.clock.runFor(SECOND);
 
-        assertThat(pool.newest(cell).slot()).isPositive();
         assertThat(record()).isEqualTo(FIRST);
     }
 

@@ -21,19 +21,13 @@ public record Ballot(long round, long random) implements Comparable<Ballot>, Wri
     /** The lowest ballot. It needs no first phase, because its only value is a constant. */
     public static final Ballot TAKEOVER = new Ballot(0, 2);
 
-    /**
-     * Clients of 0.5.0 and before use it with no first phase, for the attach that follows their own promote. No driver of
-     * this release does.
-     */
+    /** Members veto it, because clients before 0.6.0 use it for an attach whose secondary they have not looked up. */
     public static final Ballot KEPT = new Ballot(1, 0);
 
     public static final Ballot TOP_LIGHT = new Ballot(FIRST_DURABLE_ROUND - 1, Long.MAX_VALUE - 1);
 
     /** Far enough from the end of the range that outbidding cannot overflow. */
     private static final long MAX_ROUND = 1L << 62;
-
-    /** Leaves room for some 65,000 steps in a round. */
-    private static final long MAX_STEP = 1L << 44;
 
     /** An urgent ballot is a promote's or an attach's. Other drivers give way to it. */
     public static Ballot draw(long round, boolean urgent, RandomGenerator random) {
@@ -81,18 +75,6 @@ public record Ballot(long round, long random) implements Comparable<Ballot>, Wri
     /** A light ballot's durable twin, which belongs to the same driver. */
     public Ballot lifted() {
         return isLight() ? new Ballot(round + FIRST_DURABLE_ROUND, random) : this;
-    }
-
-    /**
-     * A durable ballot just above this one, nearly always in the same round. Those of a cell's seats never coincide.
-     *
-     * @param seat from 0 to 7
-     */
-    public Ballot justAbove(int seat, RandomGenerator source) {
-        long above = ((random >> 4) + 1 + source.nextLong(MAX_STEP)) << 4 | (long) seat << 1;
-        return isLight() || above < 0
-                ? new Ballot(Math.max(round, FIRST_DURABLE_ROUND) + 1, 0).justAbove(seat, source)
-                : new Ballot(round, above);
     }
 
     public boolean isUrgent() {

@@ -11,11 +11,6 @@ public final class ReplyLife {
 
     private long lifeNs = FIRST_NS;
 
-    /** The life that follows one which was too short. */
-    public static long after(long lifeNs) {
-        return Math.min(2 * lifeNs, LONGEST_NS);
-    }
-
     /**
      * Forgets the replies that are too old, and returns their positions as bits: those members must be asked again. The
      * limit doubles each time that it bites, so that members with very slow disks still make a quorum.
@@ -29,7 +24,7 @@ public final class ReplyLife {
             }
         }
         if (dropped != 0) {
-            lifeNs = after(lifeNs);
+            lifeNs = Math.min(2 * lifeNs, LONGEST_NS);
         }
         return dropped;
     }

@@ -6,7 +6,6 @@ import dev.tidepool.cell.Command;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.Verdict;
 import dev.tidepool.rpc.Priority;
-import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,10 +68,6 @@ public record Request(
     }
 
     /** Changes nothing, but has a slot decided, as any write with a key does. That ends all that was proposed before. */
-    public static Request closingSlotAfter(CellState state, long timeoutNs, RandomGenerator random) {
-        return closingSlotAfter(state, timeoutNs, random.nextLong() | 1);
-    }
-
     public static Request closingSlotAfter(CellState state, long timeoutNs, long id) {
         var key = new Key(id, Math.max(1, state.receipts().nextStamp()));
         return new Request(Transaction.REFUSAL, Priority.CLIENT, timeoutNs, key);

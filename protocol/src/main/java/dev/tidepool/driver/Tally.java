@@ -6,12 +6,10 @@ import dev.tidepool.cell.Seat;
 import dev.tidepool.consensus.AcceptorState;
 import dev.tidepool.consensus.Ballot;
 import dev.tidepool.consensus.Boots;
-import dev.tidepool.consensus.LedRound;
 import dev.tidepool.consensus.Quorum;
 import dev.tidepool.consensus.Vote;
 import dev.tidepool.env.Invariant;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
@@ -35,17 +33,6 @@ public final class Tally {
             }
         }
         voters = Boots.countable(seated, slot);
-    }
-
-    public static Tally of(CellState state, List<LedRound.Word> words) {
-        var byNode = new HashMap<Integer, AcceptorState>();
-        for (LedRound.Word word : words) {
-            Seat seat = word.shown().seat();
-            if (seat != null && word.shown().slot() == state.slot()) {
-                byNode.put(seat.node(), word.shown());
-            }
-        }
-        return new Tally(state, byNode::get);
     }
 
     /** From now on, counts as silent the members that know of a vote for one of these values. */
@@ -114,17 +101,6 @@ public final class Tally {
             }
         }
         return highest;
-    }
-
-    /** The seat of a member that has made the {@link #highestPromise}. */
-    @Nullable
-    Seat highestPromiser() {
-        Ballot highest = highestPromise();
-        return voters.stream()
-                .filter(reply -> reply.slot() == slot && reply.promised().equals(highest))
-                .findFirst()
-                .map(AcceptorState::seat)
-                .orElse(null);
     }
 
     private @Nullable Vote voteOf(AcceptorState reply) {

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A kind of request. Codes never change: 1-19 consensus, 20-39 roster and health, 40-59 catalog, 60-79 repair,
- * 80-99 operations.
+ * 80-99 operations. Callers of 0.6.0 still send 121-123, so those stay unused.
  *
  * @param leastRole that a credential needs to ask this, or null if only the cluster key may
  */

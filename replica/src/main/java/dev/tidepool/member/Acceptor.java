@@ -141,12 +141,11 @@ public final class Acceptor {
         if (pledge.slot() != accept.slot() || repeated || member.forbids(vote.ballot())) {
             return show(member, withoutValue(pledge));
         }
+        if (vote.ballot().equals(Ballot.KEPT)) {
+            return Answer.VETOED;
+        }
         if (replicas.bars().vetoes(vote, row)) {
-            replicas.bars().vetoedIn(accept.cell());
-            // The bar may have been lifted. In the kept ballot a veto only makes the caller look the server up.
-            boolean unsure = replicas.bars().isUnsureOf(accept.cell(), vote.value())
-                    && !vote.ballot().equals(Ballot.KEPT);
-            return unsure ? Answer.DEFERRED : Answer.VETOED;
+            return replicas.bars().isUnsureOf(accept.cell(), vote.value()) ? Answer.DEFERRED : Answer.VETOED;
         }
         if (replicas.bars().defers(accept.cell(), vote.value())) {
             return Answer.DEFERRED;

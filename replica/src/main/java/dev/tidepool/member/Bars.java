@@ -5,12 +5,10 @@ import dev.tidepool.cell.BarNotice;
 import dev.tidepool.cell.Batch;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Command;
-import dev.tidepool.consensus.Ballot;
 import dev.tidepool.consensus.BarWord;
 import dev.tidepool.consensus.Vote;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -21,9 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Bars {
     private Predicate<String> barred = server -> false;
-    private Predicate<String> unknown = server -> false;
     private BooleanSupplier current = () -> true;
-    private LongConsumer onVeto = cell -> {};
 
     private Predicate<String> told = server -> false;
     private LongPredicate behind = cell -> false;
@@ -63,17 +59,8 @@ public final class Bars {
         return BarWord.serversOf(value).stream().allMatch(told);
     }
 
-    public void onVeto(LongConsumer listener) {
-        onVeto = listener;
-    }
-
-    void vetoedIn(long cell) {
-        onVeto.accept(cell);
-    }
-
-    public void follow(Predicate<String> isBarred, Predicate<String> isUnknown) {
+    public void follow(Predicate<String> isBarred) {
         barred = isBarred;
-        unknown = isUnknown;
     }
 
     public void deferUntil(BooleanSupplier rosterIsCurrent) {
@@ -113,17 +100,14 @@ public final class Bars {
             Action action = command.action();
             if ((action instanceof Action.Promote promote && barred.test(promote.server()))
                     || (action instanceof Action.Takeover && refusesTakeover(row.secondary()))
-                    || (action instanceof Action.Attach attach && vetoes(attach, vote.ballot()))) {
+                    || (action instanceof Action.Attach attach && vetoes(attach))) {
                 return true;
             }
         }
         return false;
     }
 
-    /** An attach in the kept ballot comes with no look-up. If this node is merely behind, any other ballot gets past. */
-    private boolean vetoes(Action.Attach attach, Ballot ballot) {
-        return barred.test(attach.secondary())
-                || (barred.test(attach.server()) && !attach.namesStandIn())
-                || (ballot.equals(Ballot.KEPT) && unknown.test(attach.secondary()));
+    private boolean vetoes(Action.Attach attach) {
+        return barred.test(attach.secondary()) || (barred.test(attach.server()) && !attach.namesStandIn());
     }
 }

@@ -104,18 +104,6 @@ public final class Permissions {
         return allowed ? Ruling.OBEY : Ruling.UNPROVEN;
     }
 
-    /** This member's pledge, if it has a seat in this volume and knows of a vote in its open slot. */
-    @Nullable
-    Pledge pledgeIfVoted(long cell) {
-        ReplicaRow row = replicas.row(cell, null, false);
-        return row == null
-                        || row.isSystem()
-                        || row.seat() == null
-                        || knownVotes(cell, row).isEmpty()
-                ? null
-                : replicas.pledge(cell, row.slot() + 1);
-    }
-
     private static Ruling withoutVolume(@Nullable ReplicaRow row, @Nullable CellState carried) {
         return row != null ? Ruling.FORBIDDEN : carried == null ? Ruling.READ : Ruling.UNPROVEN;
     }

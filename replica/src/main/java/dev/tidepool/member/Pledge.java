@@ -39,7 +39,7 @@ public record Pledge(
 
     /** Whether it may have replaced or lost a vote, which some proposer has seen and may still finish. */
     public boolean mayHideVote() {
-        return hearsay != null || votedIn().outranks(Ballot.KEPT);
+        return hearsay != null || votedIn().outranks(Ballot.TAKEOVER);
     }
 
     Pledge promising(Ballot ballot) {

@@ -60,7 +60,7 @@ final class Cell {
     private Trust serve(Wires.Port port, Store store) {
         var dispatcher = new Dispatcher(port, port.loop, world.random.split());
         var held = new Replicas(port.id, store);
-        held.bars().follow(server -> bars.contains(Map.entry(port.id, server)), server -> false);
+        held.bars().follow(server -> bars.contains(Map.entry(port.id, server)));
         new Acceptor(store, held).serve(dispatcher);
         new Seating(store, held).serve(dispatcher);
         new DroppedReceipts(held, port.loop).serve(dispatcher);

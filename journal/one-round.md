@@ -1,0 +1,31 @@
+# One round of Paxos
+
+## Led rounds are deleted
+
+A credential with no copy of a volume gets no ballot. In 0.6.0, when such a caller needed one to finish a dead writer's slot, a member
+[led the round](bugs/reader-needs-members-to-meet.md) and the caller carried its signed messages. That was a third proposer: about 500 lines,
+three methods open to every credential, and no model. It had caused three bugs of its own
+([one](bugs/far-reader-outlives-ticket.md), [two](bugs/hoarded-tickets-hold-off-writer.md), [three](bugs/outsiders-promote-never-answered.md)).
+
+Such a caller keeps two ways past an open slot. It can repeat the highest vote that it sees, and it can ask for a ballot, which makes the members finish the slot among themselves.
+
+| a dead writer's vote is open, and | 0.6.0 | now |
+| --- | --- | --- |
+| the members reach each other | answered | answered |
+| they do not, and the vote can still get a quorum | answered | answered |
+| they do not, and the vote has been outbid | answered after 0.5 to 2 s | **`no_majority` until the cut ends or either copy calls** |
+| they do not, and a bar vetoes the vote | `no_majority` | the same |
+
+The third row is the loss. It takes a death inside a round, a rival's promise, and a cut between the members that spares the caller.
+It costs an answer and never gives a wrong one. The volume's two copies have ballots, so no failover waits for it. A deposed primary is a caller with no copy, so it may learn of its successor later.
+
+Deleting alone would have lost more. An outsider's promote asks for a ballot at once, so it never repeated a vote, and a read gave up repeating after two tries.
+Both had relied on the led round. Now a caller whose ballot is not taken for half a second repeats the open vote again.
+
+A caller of 0.6.0 still asks for a led round, with method 121. A new member answers that it does not understand, and changes nothing. The caller goes on asking for its own ballot meanwhile, so the members finish the slot if they can.
+
+## The kept ballot
+
+Clients before 0.6.0 send the attach after their own promote in `Ballot.KEPT`, with no first phase and no look-up of the secondary. Members checked the secondary for them.
+Dropping that check alone would let such a client attach a server that does not exist. So members veto every new vote in that ballot, which makes a client of 0.5.0 look the server up and take an ordinary round.
+A vote in that ballot that is already on a disk counts like any other. Members also no longer close a vetoed slot for clients of 0.4.0, which hear no veto. Those time out.

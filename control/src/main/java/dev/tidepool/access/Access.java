@@ -83,8 +83,8 @@ public final class Access implements CredentialCheck, Signer {
     }
 
     /**
-     * Why a server's token is not good here, or null. Any thread may ask. A gateway also asks a cell's
-     * members, but those of 0.5.0 cannot say, so a node that has been away must first catch up.
+     * Why a server's token is not good here, or null. Any thread may ask. A node that has been away may have
+     * missed a revocation, so it must first catch up.
      */
     public @Nullable Denial objectionToToken(String server, long generation) {
         if (revocations.covers(Names.hash(server), generation) || view.removed(server)) {

@@ -88,13 +88,11 @@ public record SyncRequest(List<Known> cells) implements Writable {
                 reply -> done.accept(reply == null ? null : reply.withoutPledges()));
     }
 
-    /** Serves it, and {@link Compare}. */
     public static void serve(Dispatcher dispatcher, Store store, Replicas replicas) {
-        dispatcher.serve(METHOD, (request, responder) -> responder.answer(request.answer(store, replicas, true)));
-        dispatcher.serve(Compare.METHOD, (request, responder) -> responder.answer(request.answer(store, replicas)));
+        dispatcher.serve(METHOD, (request, responder) -> responder.answer(request.answer(store, replicas)));
     }
 
-    Reply answer(Store store, Replicas replicas, boolean withPledges) {
+    private Reply answer(Store store, Replicas replicas) {
         var found = new ArrayList<News>();
         var size = new WireWriter();
         int compared = 0;
@@ -103,7 +101,7 @@ public record SyncRequest(List<Known> cells) implements Writable {
             replicas.quarantine().run(known.cell(), () -> {
                 ReplicaRow row = ReplicaRow.of(store.get(Table.REPLICAS, known.cell()), replicas.node());
                 long slot = row == null ? -1 : row.slot();
-                byte[] pledge = !withPledges || slot < known.slot() ? null : store.get(Table.PLEDGES, known.cell());
+                byte[] pledge = slot < known.slot() ? null : store.get(Table.PLEDGES, known.cell());
                 if (slot > known.slot() || pledge != null) {
                     var news = new News(
                             known.cell(),

@@ -113,37 +113,17 @@ final class ShardService {
         return shown;
     }
 
-    /** Such a claim is of a creator that goes by its own roster, which may have missed a restore. */
+    /**
+     * A claim that comes this way is of a creator that has not read the shard's era, so it could reuse an epoch. And a
+     * folder that is below the oldest level may have to go back to a release that cannot read today's amendments.
+     */
     private void onAmend(Amendments request, Responder<Routed<Entries>> responder) {
-        Amend asked = request.action();
-        if (map.protocol() < Protocol.V4 || asked.amendments().stream().noneMatch(Amendment.Claim.class::isInstance)) {
-            amend(asked, responder);
-            return;
+        if (map.protocol() < Protocol.OLDEST
+                || request.action().amendments().stream().anyMatch(Amendment.Claim.class::isInstance)) {
+            responder.unable(hintMs());
+        } else {
+            amend(request.action(), responder);
         }
-        Shard shard = ownShardOf(asked.names(), responder);
-        if (shard != null) {
-            driveThen(
-                    shard,
-                    Transaction.READ,
-                    responder,
-                    read -> amend(dismissedIfBelow(ShardEra.in(read.state().keys()), asked), responder));
-        }
-    }
-
-    /** The whole batch goes, since a burial without its claim would free a recovered volume's name. */
-    private static Amend dismissedIfBelow(long era, Amend asked) {
-        if (asked.amendments().stream()
-                .noneMatch(each -> each instanceof Amendment.Claim claim && claim.firstEpoch() < era)) {
-            return asked;
-        }
-        return new Amend(
-                asked.amendments().stream().map(ShardService::dismissal).toList());
-    }
-
-    private static Amendment dismissal(Amendment asked) {
-        return new Amendment.Dismiss(
-                asked.name(),
-                asked instanceof Amendment.Claim claim ? claim.location().cell() : 0);
     }
 
     private void amend(Amend asked, Responder<Routed<Entries>> responder) {
@@ -157,11 +137,8 @@ final class ShardService {
     }
 
     /** Done here, so that no client of any release can fill a shard with the entries of unused names. */
-    private Amend bounded(Amend asked) {
-        return map.protocol() < Protocol.V4
-                ? asked
-                : new Amend(
-                        asked.amendments().stream().map(ShardService::atLevel4).toList());
+    private static Amend bounded(Amend asked) {
+        return new Amend(asked.amendments().stream().map(ShardService::atLevel4).toList());
     }
 
     private static Amendment atLevel4(Amendment asked) {

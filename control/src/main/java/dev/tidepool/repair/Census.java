@@ -65,7 +65,7 @@ public record Census(
     public static Census read(WireReader in) {
         var census =
                 new Census(in.varint(), in.list(WireReader::varint), in.bool(), in.varint(), in.varint(), in.varint());
-        in.list(WireReader::int32); // 0.4.0 names nodes here, and expects the list.
+        in.list(WireReader::int32); // Always empty, but level 4 expects the list.
         return census;
     }
 

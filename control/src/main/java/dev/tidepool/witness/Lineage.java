@@ -14,7 +14,7 @@ final class Lineage {
     private static final long ROW = 10;
     private static final long TICK_ROW = 11;
 
-    /** Apart from the first row, which a node that goes back to 0.4.0 must be able to read. */
+    /** Older folders lack this row. */
     private static final long DOUBTS_ROW = 12;
 
     private static final int BRANCHES_KEPT = 16;
@@ -172,7 +172,7 @@ final class Lineage {
         store.put(Table.NODE, ROW, out.toArray());
     }
 
-    /** Release 0.4.0 reads the flag as "stopped cleanly". */
+    /** The flag is part of the stored form, and means nothing. */
     void saveTick(Store store) {
         store.put(
                 Table.NODE, TICK_ROW, new WireWriter().varint(tick).bool(false).toArray());

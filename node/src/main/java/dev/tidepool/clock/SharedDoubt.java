@@ -59,20 +59,11 @@ public final class SharedDoubt {
             asked.add(unasked.remove(rpc.random().nextInt(unasked.size())));
         }
         var replies = new ArrayList<Reply>();
-        BiConsumer<Integer, Runnable> ask = (node, next) -> rpc.askOrElse(
-                node,
-                METHOD,
-                Priority.CLIENT,
-                Nothing.NOTHING,
-                PATIENCE_NS,
-                reply -> {
+        BiConsumer<Integer, Runnable> ask =
+                (node, next) -> rpc.ask(List.of(node), METHOD, Priority.CLIENT, Nothing.NOTHING, PATIENCE_NS, reply -> {
                     if (reply != null) {
                         replies.add(reply);
                     }
-                    next.run();
-                },
-                () -> {
-                    replies.add(new Reply(null)); // A node of 0.5.0 cannot say.
                     next.run();
                 });
         BoundedWork.over(asked, ASKED, ask, () -> weigh(replies));

@@ -203,9 +203,9 @@ public final class NameIndex implements Replicas.Listener {
         }
     }
 
-    /** These rows must never be what fills a node. */
+    /** These rows must never be what fills a node, or enter a folder that must go back to an earlier release. */
     private boolean canSave() {
-        return roster.protocol() >= Protocol.V4
+        return roster.protocol() >= Protocol.OLDEST
                 && store.fault() == null
                 && replicas.limits().shortage() == null;
     }

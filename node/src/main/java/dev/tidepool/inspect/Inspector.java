@@ -3,7 +3,6 @@ package dev.tidepool.inspect;
 import dev.tidepool.catalog.Shards;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.inspect.InspectMethods.Vouch;
-import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.FanOut;
 import dev.tidepool.rpc.Nothing;
@@ -203,10 +202,6 @@ public final class Inspector {
     }
 
     private void addOutOfReach(List<Integer> present, Sighting sighting, Consumer<Sighting> done) {
-        if (roster.protocol() < Protocol.V4) {
-            done.accept(sighting);
-            return;
-        }
         FanOut.ask(
                 rpc,
                 present.stream()

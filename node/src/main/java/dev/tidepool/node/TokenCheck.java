@@ -47,8 +47,6 @@ public final class TokenCheck implements Rpc.Listener<TokenFacts> {
     private final Rpc.Exchange<TokenFacts.Query, TokenFacts> exchange;
     private final Set<Integer> heard = new HashSet<>();
     private final Map<Integer, Location> seatedAt = new HashMap<>();
-    /** A node of 0.5.0 cannot say, and failovers must go on during an upgrade. */
-    private final Set<Integer> older = new HashSet<>();
 
     /** The route's, until a read has shown where the cell is. Members that it has left do not count. */
     private @Nullable Location unproven;
@@ -133,8 +131,7 @@ public final class TokenCheck implements Rpc.Listener<TokenFacts> {
     }
 
     private boolean counts(int member) {
-        return heard.contains(member)
-                && (unproven == null || older.contains(member) || unproven.equals(seatedAt.get(member)));
+        return heard.contains(member) && (unproven == null || unproven.equals(seatedAt.get(member)));
     }
 
     /** A read finds a cell, or follows its move. The check does not wait for it once there is a route. */
@@ -174,13 +171,6 @@ public final class TokenCheck implements Rpc.Listener<TokenFacts> {
         if (facts.seatedAt() != null) {
             seatedAt.put(member, facts.seatedAt());
         }
-        heard.add(member);
-        judge();
-    }
-
-    @Override
-    public void notUnderstood(int member) {
-        older.add(member);
         heard.add(member);
         judge();
     }

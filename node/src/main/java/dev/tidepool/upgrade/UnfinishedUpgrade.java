@@ -44,8 +44,8 @@ final class UnfinishedUpgrade {
             refuseAs("an operator holds it");
         } else {
             FanOut.ask(rpc, view.nodeIds(), this::ask, replies -> {
-                // Not all, or one dead machine would keep a cluster's old data from being repaired.
-                if (!refused && 2 * replies.size() > view.nodeIds().size()) {
+                // A silent node may be running an earlier release beyond a cut.
+                if (!refused && replies.keySet().containsAll(view.nodeIds())) {
                     roster.raiseProtocol(Protocol.OLDEST);
                 }
                 rpc.scheduler().after(PATIENCE_NS, this::settle);
@@ -74,9 +74,10 @@ final class UnfinishedUpgrade {
     private void refuseAs(String evidence) {
         if (view.protocol() < Protocol.OLDEST) {
             refused = true;
-            refuse.accept("the cluster's upgrade to 0.4.0 is not finished, and " + evidence
-                    + ". The data folder has lost nothing. Run 0.4.0 on every node, then `tidepool upgrade finish`,"
-                    + " and only then install " + NodeVersion.OWN.release());
+            refuse.accept("the cluster's upgrade to 0.6.0 is not finished, and " + evidence
+                    + ". The data folder has lost nothing. Go back to the release that ran here, and upgrade one release at a"
+                    + " time. With 0.6.0 on every node run `tidepool upgrade finish`, and only then install "
+                    + NodeVersion.OWN.release());
         }
     }
 }

@@ -65,7 +65,7 @@ class FullShardTest {
         List<Amendment> copy = List.of(new Amendment.Claim(
                 name, seenVersion, 1, cellsFrom(names).get(0).location()));
         CatalogReply<Entries> reply =
-                world.await(done -> world.volumes().catalog().amend(copy, Priority.CLIENT, World.TIMEOUT_NS, done));
+                world.await(done -> world.volumes().catalog().claim(copy, Priority.CLIENT, World.TIMEOUT_NS, done));
         assertFalse(Objects.requireNonNull(reply.answer()).full());
         assertNull(world.entry(name).location());
     }

@@ -5,11 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Amendment;
-import dev.tidepool.cell.CatalogEntry;
 import dev.tidepool.cell.Location;
 import dev.tidepool.rpc.Priority;
 import java.util.List;
-import java.util.Objects;
 import org.junit.jupiter.api.Test;
 
 /** Creations by a party whose roster lacks the last restore. */
@@ -33,15 +31,12 @@ class StaleEraTest {
     }
 
     @Test
-    void aCreatorOfAnEarlierReleaseGetsNoNameBelowTheEra() {
+    void aCreatorThatHasNotReadTheEraGetsNoName() {
         begin(ERA);
         var cell = new Location(77, 0, world.shard(0).nodes());
-        CatalogEntry refused = amend(new Amendment.Claim("lost", 0, 1, cell));
-        assertThat(refused.location()).isNull();
-        assertThat(refused.version()).as("no copy of the claim can win").isPositive();
-        assertThat(amend(new Amendment.Claim("lost", refused.version(), ERA, cell))
-                        .location())
-                .isEqualTo(cell);
+
+        assertThat(amend(new Amendment.Claim("lost", 0, 1, cell)).answer()).isNull();
+        assertThat(world.entry("lost").location()).isNull();
     }
 
     @Test
@@ -50,14 +45,13 @@ class StaleEraTest {
         begin(ERA);
         var cell = new Location(77, 0, world.shard(0).nodes());
         var claim = new Amendment.Claim("sealed", world.entry("sealed").version(), ERA - 1, cell);
-        assertThat(amend(new Amendment.Bury("sealed", old, ERA - 2, 0), claim).names(old))
-                .isTrue();
+        assertThat(amend(new Amendment.Bury("sealed", old, ERA - 2, 0), claim).answer())
+                .isNull();
+        assertThat(world.entry("sealed").names(old)).isTrue();
     }
 
-    private CatalogEntry amend(Amendment... amendments) {
-        CatalogReply<Entries> reply = world.await(
-                done -> world.volumes().catalog().amend(List.of(amendments), Priority.CLIENT, SECOND, done));
-        return Objects.requireNonNull(reply.answer()).first();
+    private CatalogReply<Entries> amend(Amendment... amendments) {
+        return world.await(done -> world.volumes().catalog().amend(List.of(amendments), Priority.CLIENT, SECOND, done));
     }
 
     @Test

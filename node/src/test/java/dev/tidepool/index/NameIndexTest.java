@@ -15,7 +15,6 @@ import dev.tidepool.creation.Creator;
 import dev.tidepool.creation.NewVolume;
 import dev.tidepool.node.Node;
 import dev.tidepool.repair.Pool;
-import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.store.Table;
 import java.util.List;
@@ -84,18 +83,6 @@ class NameIndexTest {
         IntStream.range(1, VOLUMES)
                 .forEach(i -> assertThat(restarted.find("v" + i))
                         .isEqualTo(pool.routes.get(i).location()));
-    }
-
-    @Test
-    void savesNothingUntilAnUpgradeIsFinished() {
-        Pool held = Pool.heldAtV2(1, 7, 7, 20);
-        Pool.Running first = held.at(held.id(0));
-        NameIndex early = first.node().indexNames();
-        held.within(30 * SECOND, () -> early.size() == 20);
-        assertThat(first.store().size(Table.NAMED)).isZero();
-
-        held.change(new RosterChange().raiseProtocol(Protocol.V4));
-        held.within(30 * SECOND, () -> first.store().size(Table.NAMED) == 20);
     }
 
     /** Its look-ups are a datagram for each shard, which after a zone's power cut would crowd out the renewal. */

@@ -12,7 +12,6 @@ import dev.tidepool.consensus.Offer;
 import dev.tidepool.node.Node;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.roster.RosterChange;
-import dev.tidepool.testing.KnownBug;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
@@ -40,27 +39,6 @@ class UnclaimedCellsTest {
         assertThat(seen.missedVolumes()).isEqualTo(1);
         assertThat(Forecast.of(stopping, Roll.of(seed.roster().view()), seen).safe())
                 .isFalse();
-    }
-
-    @Test
-    void notEvenBeforeTheUpgradeIsFinished() {
-        Pool held = Pool.heldAtV2(1, 63, 21, 1);
-        List<Integer> members = held.members(0);
-        List<Integer> rest = held.running.keySet().stream()
-                .filter(node -> !members.contains(node))
-                .limit(Seat.PER_CELL)
-                .toList();
-        held.network.cut(party -> party == -1, members::contains);
-        Node node = held.at(rest.get(0)).node();
-        var inspector = new Inspector(held.client, node.roster().view(), node.volumes());
-        RemovalCost before = held.await(done -> inspector.costOfRemoving(Set.copyOf(members), done));
-        assertThat(before.volumes()).isEqualTo(1);
-        install(held, rest, seats -> CellState.first(UNCLAIMED, seats, "w", new VolumeRecord(1, "s5", "s6")));
-        RemovalCost cost = held.await(done -> inspector.costOfRemoving(Set.copyOf(members), done));
-        KnownBug.expect(
-                "leftover-cells-hide-volumes",
-                "volumes lost",
-                () -> assertThat(cost.volumes()).as("volumes lost").isEqualTo(1));
     }
 
     @Test

@@ -274,7 +274,7 @@ class ReplacementTest {
 
     private Entries amend(CatalogClient catalog, List<Amendment> amendments) {
         return Objects.requireNonNull(
-                pool.<CatalogReply<Entries>>await(done -> catalog.amend(amendments, Priority.CLIENT, 10 * SECOND, done))
+                pool.<CatalogReply<Entries>>await(done -> catalog.claim(amendments, Priority.CLIENT, 10 * SECOND, done))
                         .answer());
     }
 

@@ -123,7 +123,7 @@ class DrainTest {
 
         var claim = new Amendment.Claim("late", 0, 1, unclaimed.location());
         CatalogReply<Entries> reply = pool.await(done ->
-                pool.at(pool.id(8)).node().catalog().client().amend(List.of(claim), Priority.CLIENT, SECOND, done));
+                pool.at(pool.id(8)).node().catalog().client().claim(List.of(claim), Priority.CLIENT, SECOND, done));
 
         assertThat(Objects.requireNonNull(reply.answer()).first().location()).isNull();
     }

@@ -105,14 +105,9 @@ public final class Pool {
         this(seed, nodes, racks, zones, volumes, shards, racksApart, health, Protocol.LATEST, 1);
     }
 
-    /** One zone at the first protocol level, where an operator's hold keeps it. */
-    public static Pool heldAtV1(long seed, int nodes, int racks, int volumes) {
-        return new Pool(seed, nodes, racks, 1, volumes, 4, volume -> 1, HEALTH, Protocol.V1, 1);
-    }
-
-    /** One zone that an operator's hold keeps at the level of the release before. */
-    public static Pool heldAtV2(long seed, int nodes, int racks, int volumes) {
-        return new Pool(seed, nodes, racks, 1, volumes, 4, volume -> 1, HEALTH, Protocol.V2, 1);
+    /** One zone that an operator's hold keeps at an earlier protocol level. */
+    public static Pool heldAt(int level, long seed, int nodes, int racks, int volumes) {
+        return new Pool(seed, nodes, racks, 1, volumes, 4, volume -> 1, HEALTH, level, 1);
     }
 
     /** Two racks, whose nodes share machines in the order of their numbers. */

@@ -26,7 +26,7 @@ class ProtocolTest {
 
     @Test
     void aRiseIsToldOnceAndNeverUndone() {
-        cluster.protocol = Protocol.V2;
+        cluster.protocol = Protocol.V4;
         cluster.founded(0, 0);
         RosterView view = cluster.node(8).view();
         var rises = new AtomicInteger();
@@ -36,15 +36,15 @@ class ProtocolTest {
                 rises.incrementAndGet();
             }
         });
-        cluster.protocol = Protocol.V3;
+        cluster.protocol = Protocol.V5;
         assertThat(cluster.found(0, 0)).isNull();
         cluster.clock.runFor(5 * SECOND);
-        assertThat(view.protocol()).as("after founding again").isEqualTo(Protocol.V2);
+        assertThat(view.protocol()).as("after founding again").isEqualTo(Protocol.V4);
 
-        assertThat(cluster.apply(new RosterChange().raiseProtocol(Protocol.V3))).isNull();
-        assertThat(cluster.apply(new RosterChange().raiseProtocol(Protocol.V2))).isNull();
+        assertThat(cluster.apply(new RosterChange().raiseProtocol(Protocol.V5))).isNull();
+        assertThat(cluster.apply(new RosterChange().raiseProtocol(Protocol.V4))).isNull();
         cluster.clock.runFor(5 * SECOND);
-        assertThat(view.protocol()).isEqualTo(Protocol.V3);
+        assertThat(view.protocol()).isEqualTo(Protocol.V5);
         assertThat(rises).hasValue(1);
     }
 }

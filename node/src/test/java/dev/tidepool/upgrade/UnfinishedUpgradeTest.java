@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.node.Node;
 import dev.tidepool.repair.Pool;
+import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.NodeVersion;
 import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.RosterChange;
@@ -15,13 +16,23 @@ import dev.tidepool.testing.SimHost;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Data folders from before level 2. */
+/** Data folders from before level 4. */
+@ParameterizedClass
+@ValueSource(ints = {1, 2, 3})
 class UnfinishedUpgradeTest {
-    private final Pool pool = Pool.heldAtV1(1, 9, 3, 5);
-    private final List<Integer> ids = node(pool.id(0)).roster().view().nodeIds();
+    private final int level;
+    private final Pool pool;
+    private final List<Integer> ids;
+
+    UnfinishedUpgradeTest(int level) {
+        this.level = level;
+        pool = Pool.heldAt(level, 1, 9, 3, 5);
+        ids = node(pool.id(0)).roster().view().nodeIds();
+    }
 
     @Test
     void aHeldUpgradeIsRefused() {
@@ -36,7 +47,7 @@ class UnfinishedUpgradeTest {
         SimHost host = pool.network.start(old);
         var dispatcher = new Dispatcher(host, host, new SplittableRandom(1));
         if (tellsItsVersion) {
-            var reply = new VersionReply(new NodeVersion("earlier", Protocol.V2), false);
+            var reply = new VersionReply(new NodeVersion("earlier", Protocol.V4), false);
             dispatcher.serve(VersionReply.METHOD, (nothing, responder) -> responder.answer(reply));
         }
         List<Integer> others = ids.stream().filter(id -> id != old).toList();
@@ -46,10 +57,28 @@ class UnfinishedUpgradeTest {
     }
 
     @Test
-    void aClusterThatIsStartedOnThisReleaseAloneRisesAndRepairsADeadNode() {
+    void aClusterThatIsStartedOnThisReleaseAloneRisesAllTheWay() {
+        stopAllUnheld();
+        ids.forEach(pool::start);
+        pool.clock.runFor(30 * SECOND);
+
+        assertThat(ids).allSatisfy(id -> {
+            assertThat(node(id).refusal().cause()).isNull();
+            assertThat(node(id).roster().view().protocol()).isEqualTo(Protocol.LATEST);
+        });
+        pool.answer(0, Transaction.READ);
+    }
+
+    @Test
+    void aDeadNodeHoldsItUpUntilItIsRemovedAndIsThenRepaired() {
+        String dead = node(ids.get(0)).roster().self().name();
         stopAllUnheld();
         List<Integer> living = ids.subList(1, ids.size());
         living.forEach(pool::start);
+        pool.clock.runFor(30 * SECOND);
+        assertThat(living).allMatch(id -> node(id).roster().view().protocol() == level);
+
+        pool.change(new RosterChange().setRole(dead, NodeRole.REMOVED));
         pool.clock.runFor(5 * SECOND);
         assertThat(living).allSatisfy(id -> {
             assertThat(node(id).refusal().cause()).isNull();
@@ -67,8 +96,10 @@ class UnfinishedUpgradeTest {
 
     private void assertRefusedAndStillOld(int id, String evidence) {
         assertThat(node(id).refusal().cause()).contains(evidence, "tidepool upgrade finish");
-        assertThat(node(id).roster().view().protocol()).isEqualTo(Protocol.V1);
-        assertThat(List.of(Table.PROTOCOL, Table.WITNESSED))
+        assertThat(node(id).roster().view().protocol()).isEqualTo(level);
+        node(id).indexNames();
+        pool.clock.runFor(10 * SECOND);
+        assertThat(level == Protocol.V1 ? List.of(Table.PROTOCOL, Table.WITNESSED, Table.NAMED) : List.of(Table.NAMED))
                 .as("tables that the earlier release refuses")
                 .allMatch(table -> pool.at(id).store().size(table) == 0);
     }

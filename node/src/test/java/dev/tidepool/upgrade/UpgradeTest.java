@@ -4,9 +4,6 @@ import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tidepool.catalog.ShardMap;
-import dev.tidepool.cell.Action;
-import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.health.Diagnosis;
 import dev.tidepool.health.NodeState;
 import dev.tidepool.inspect.Facts;
@@ -16,8 +13,6 @@ import dev.tidepool.inspect.StatusReport;
 import dev.tidepool.inspect.StatusReport.Condition;
 import dev.tidepool.inspect.UpgradeStatus;
 import dev.tidepool.inspect.Vitals;
-import dev.tidepool.inventory.Inventory;
-import dev.tidepool.inventory.ServerChange;
 import dev.tidepool.node.Node;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.roster.NodeRole;
@@ -44,9 +39,9 @@ import org.junit.jupiter.api.Test;
 class UpgradeTest {
     private static final int NODES = 10;
     private static final int VOLUMES = 20;
-    private static final NodeVersion EARLIER = new NodeVersion("earlier", Protocol.V2);
+    private static final NodeVersion EARLIER = new NodeVersion("earlier", Protocol.V4);
 
-    private final Pool pool = Pool.heldAtV2(1, NODES, 5, VOLUMES);
+    private final Pool pool = Pool.heldAt(Protocol.V4, 1, NODES, 5, VOLUMES);
     private final List<Integer> ids = pool.at(pool.id(0)).node().roster().view().nodeIds();
     private final int first = ids.get(0);
     private final int last = ids.get(NODES - 1);
@@ -55,8 +50,8 @@ class UpgradeTest {
     @Test
     void aHoldKeepsEveryFolderOldAndItsEndRaisesTheLevel() {
         pool.clock.runFor(60 * SECOND);
-        assertThat(view(first).protocol()).isEqualTo(Protocol.V2);
-        assertThat(ids).allMatch(id -> storedLevel(id) == Protocol.V2);
+        assertThat(view(first).protocol()).isEqualTo(Protocol.V4);
+        assertThat(ids).allMatch(id -> storedLevel(id) == Protocol.V4);
         assertThat(status().upgrade().advice()).anyMatch(line -> line.contains("tidepool upgrade finish"));
 
         release();
@@ -70,7 +65,7 @@ class UpgradeTest {
         pool.kill(last);
         release();
         assertThat(view(first).version(last)).isEqualTo(NodeVersion.OWN);
-        assertThat(view(first).protocol()).isEqualTo(Protocol.V2);
+        assertThat(view(first).protocol()).isEqualTo(Protocol.V4);
         assertThat(status().upgrade().awaitedNodes()).containsExactly(lastName);
 
         pool.change(new RosterChange().setRole(lastName, NodeRole.REMOVED));
@@ -83,7 +78,7 @@ class UpgradeTest {
         runEarlierRelease(last);
         release();
         assertThat(view(first).version(last)).isEqualTo(NodeVersion.OWN);
-        assertThat(view(first).protocol()).isEqualTo(Protocol.V2);
+        assertThat(view(first).protocol()).isEqualTo(Protocol.V4);
 
         announceEarlierRelease(last);
         assertThat(status().upgrade().oldNodes()).containsExactly(lastName);
@@ -136,21 +131,6 @@ class UpgradeTest {
         pool.change(new RosterChange().raiseProtocol(Protocol.LATEST + 1));
         pool.clock.runFor(5 * SECOND);
         assertThat(node(first).refusal().cause()).contains("protocol level " + (Protocol.LATEST + 1));
-    }
-
-    @Test
-    void aBarHandsVolumesOverAtOnceButSucceedsOnlyWhenNoNodeCanGoBack() {
-        RosterView roster = view(first);
-        var inventory = new Inventory(pool.client, new ShardMap(roster, null), roster::nodes, ids, node -> {});
-        ServerChange early = pool.await(done -> inventory.bar("s1", done));
-        assertThat(early.status()).isEqualTo(ServerChange.Status.UNKNOWN);
-        assertThat(early.message()).contains("tidepool upgrade finish");
-        assertThat(pool.answer(0, new Action.Promote("s1", 1)).result().record())
-                .isEqualTo(new VolumeRecord(2, "s0", null));
-
-        release();
-        ServerChange late = pool.await(done -> inventory.bar("s1", done));
-        assertThat(late.status()).isEqualTo(ServerChange.Status.OK);
     }
 
     private void release() {

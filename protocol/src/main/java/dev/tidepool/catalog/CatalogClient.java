@@ -38,7 +38,7 @@ public final class CatalogClient {
     /** Also for every write, since two members that drive the same one only get in each other's way. */
     private static final long PATIENT_HEDGE_NS = 250 * Scheduler.MS;
 
-    /** Nodes of 0.5.0 lack the method. Their caller needs time left to see that another has freed the name. */
+    /** If the burial gets no answer, its caller needs time left to see that another has freed the name. */
     private static final long BURIAL_NS = Scheduler.SECOND;
 
     private static final int SHARDS_AT_ONCE = 64;

@@ -24,7 +24,7 @@ public final class Protocol {
     public static final int V5 = 5;
 
     /** The lowest level at which this program runs a cluster. */
-    public static final int OLDEST = V2;
+    public static final int OLDEST = V4;
 
     /** The highest level that this program has. */
     public static final int LATEST = V5;

@@ -11,7 +11,7 @@ public enum Denial {
     FORBIDDEN("it does not allow what was asked"),
     /** The member would need another member's word for it. An answer follows, as to a read. */
     UNPROVEN("the member cannot tell that it allows what was asked"),
-    /** The member casts no vote for this value, whoever asks. A caller of 0.4.0 drops the reply. */
+    /** The member casts no vote for this value, whoever asks. */
     VETOED("it names a storage server that is barred or unknown"),
     /** As {@link #VETOED}, but only until the member has made sure that it knows every bar. */
     DEFERRED("the member cannot yet tell whether the storage server is barred");

@@ -266,7 +266,6 @@ public final class NodeProcess implements AutoCloseable {
         // Until the log has noted that the folder is a copy, the old note must go on showing it.
         disk.store().whenDurable(origin::start);
         disk.beforeTimesAreSynced(origin::mendIfTouched);
-        origin.follow(assembled.roster());
         assembled.roster().view().followRemovals(socket.addresses()::ban);
         disk.setAside().describe().ifPresent(LOG::warn);
         assembled.inspection().report(Fact.SET_ASIDE_BYTES, () -> {

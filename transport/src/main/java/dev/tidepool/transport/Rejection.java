@@ -5,7 +5,7 @@ package dev.tidepool.transport;
  * for it, and it only ever picks a sentence.
  */
 enum Rejection {
-    /** A node of 0.4.0 gives no cause. */
+    /** A cause that this program does not know. */
     UNTOLD(
             0,
             "It has been retired, has not reached those nodes, or is of another cluster: give both sides current files."),

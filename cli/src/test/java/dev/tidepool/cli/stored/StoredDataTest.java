@@ -132,6 +132,8 @@ class StoredDataTest {
                 Files.delete(data.resolve("store.link"));
                 backdate(Files.createFile(data.resolve("store.made")));
                 backdate(Files.createSymbolicLink(data.resolve("store.link"), Path.of(LogStore.IDENTITY_FILE)));
+                // Nor does it keep inodes, and the list of them counts if its own inode is the same by chance.
+                Files.deleteIfExists(data.resolve("store.inodes"));
                 // Nor does it keep the time in which 0.5.0 notes its position.
                 Files.setLastModifiedTime(data.resolve(LogStore.IDENTITY_FILE), FileTime.fromMillis(1));
             }

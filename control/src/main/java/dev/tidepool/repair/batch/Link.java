@@ -151,7 +151,7 @@ final class Link {
 
     /** A cell with no slack needs every member that it has left, and none of them may reach all the others. */
     private @Nullable Integer thirdNode() {
-        if (urgentUntilNs - scheduler.nowNs() <= 0 || !links.haveRelays() || !links.isCalm(node)) {
+        if (urgentUntilNs - scheduler.nowNs() <= 0 || !links.isCalm(node)) {
             return null;
         }
         return relay == null && backoff.hasGivenUp() ? links.thirdNodeFor(node) : relay;

@@ -8,7 +8,6 @@ import dev.tidepool.health.Diagnosis;
 import dev.tidepool.health.Health;
 import dev.tidepool.health.NodeState;
 import dev.tidepool.member.Replicas;
-import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.RosterListener;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Rpc;
@@ -122,11 +121,6 @@ public final class Links {
     public boolean isOutOfReach(int node) {
         Link link = byNode.get(node);
         return link != null && link.hasGivenUp() && isUp(node);
-    }
-
-    /** Whether all nodes pass on each other's requests. */
-    public boolean haveRelays() {
-        return roster.protocol() >= Protocol.V4;
     }
 
     /** Whether it is another node that is up, and one more request would not add to its overload. */

@@ -64,13 +64,13 @@ public final class StateRelay {
 
     /** Whether {@link #ask} is worth trying, and would add to nobody's overload. */
     boolean mayAnswer(int node) {
-        return links.isCalm(node) && (!links.isSlow(node) || (links.isOutOfReach(node) && links.haveRelays()));
+        return links.isCalm(node) && (!links.isSlow(node) || links.isOutOfReach(node));
     }
 
     /** As {@link SyncRequest#askForStates}. */
     void ask(int partner, List<Known> cells, long patienceNs, Consumer<@Nullable Reply> done) {
         boolean cut = silent.contains(partner) || links.isOutOfReach(partner);
-        Integer third = cut && links.haveRelays() && links.isCalm(partner) ? thirdNodeFor(partner) : null;
+        Integer third = cut && links.isCalm(partner) ? thirdNodeFor(partner) : null;
         var first = new FirstAnswer(third == null ? 1 : 2, done);
         SyncRequest.askForStates(rpc, partner, cells, patienceNs, reply -> {
             if (reply == null) {

@@ -3,9 +3,6 @@ package dev.tidepool.server.disk;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.util.Objects.requireNonNull;
 
-import dev.tidepool.roster.Protocol;
-import dev.tidepool.roster.Roster;
-import dev.tidepool.roster.RosterListener;
 import dev.tidepool.store.LogStore;
 import dev.tidepool.transport.Daemons;
 import java.io.IOException;
@@ -43,7 +40,7 @@ public final class FolderOrigin implements AutoCloseable {
     private static final String FILE_NOTE = "store.made";
     private static final String LINK_NOTE = "store.link";
 
-    /** It names its own inode and birth time. It stays while it is right, for a node that goes back to 0.4.0. */
+    /** It names its own inode and birth time. */
     private static final String NOTE_OF_0_4 = "store.birth";
 
     /** It names a host, and the inode and change time of the identity file. */
@@ -71,7 +68,6 @@ public final class FolderOrigin implements AutoCloseable {
     private final Steps steps;
     private int noteLength = ThreadLocalRandom.current().nextInt(LONGEST_NOTE);
     private volatile boolean started;
-    private volatile boolean mayGoBackTo04;
     private volatile boolean syncsMend;
     private volatile boolean mendingWanted;
 
@@ -143,28 +139,6 @@ public final class FolderOrigin implements AutoCloseable {
         }
     }
 
-    /** While the node may go back to release 0.4.0, which takes a folder without its own note for a copy. */
-    void keepNoteOf04(boolean keep) {
-        mayGoBackTo04 = keep;
-    }
-
-    /** Call this on the node's loop. */
-    public void follow(Roster roster) {
-        Runnable review = () -> keepNoteOf04(roster.ready() && roster.view().protocol() < Protocol.V3);
-        review.run();
-        roster.view().listen(new RosterListener() {
-            @Override
-            public void becameReady() {
-                review.run();
-            }
-
-            @Override
-            public void protocolRaised() {
-                review.run();
-            }
-        });
-    }
-
     @Override
     public void close() {
         if (started) {
@@ -202,10 +176,6 @@ public final class FolderOrigin implements AutoCloseable {
             if (has(NOTE_OF_0_4) && !isOriginalOf04()) {
                 Files.delete(folder.resolve(NOTE_OF_0_4));
             }
-            if (mayGoBackTo04 && !has(NOTE_OF_0_4)) {
-                writeNoteOf04(next);
-                mended = true;
-            }
             segments.renew();
             // What touched them may have reached the disk, so the mending must too.
             for (Path segment : touched) {
@@ -234,17 +204,6 @@ public final class FolderOrigin implements AutoCloseable {
             Files.delete(Files.createFile(next));
         }
         return mended;
-    }
-
-    private void writeNoteOf04(Path next) throws IOException {
-        // Where there is no birth time Java gives the modification time, so the two must differ to tell.
-        Instant modified = time(Files.createFile(next), "lastModifiedTime").minus(BACKDATED);
-        Files.setLastModifiedTime(next, FileTime.from(modified));
-        Instant born = time(next, "creationTime");
-        Files.writeString(next, inodeOf(next) + " " + (born.equals(modified) ? UNKNOWN : FileTime.from(born)) + "\n");
-        Files.setLastModifiedTime(next, FileTime.from(modified));
-        steps.force(next);
-        Files.move(next, folder.resolve(NOTE_OF_0_4), StandardCopyOption.ATOMIC_MOVE);
     }
 
     private boolean anyNoteWasTouched() throws IOException {

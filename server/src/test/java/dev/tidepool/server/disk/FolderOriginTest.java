@@ -412,19 +412,6 @@ class FolderOriginTest {
     }
 
     @Test
-    void aNewFolderGetsTheNoteOf04WhileItsNodeMayGoBack() throws Exception {
-        run();
-        Path note = data.resolve("store.birth");
-        assertThat(note).doesNotExist();
-        try (var origin = new FolderOrigin(data)) {
-            origin.keepNoteOf04(true);
-            origin.start();
-        }
-        assertThat(note).content().startsWith(Files.getAttribute(note, "unix:ino") + " ");
-        assertCopy(false);
-    }
-
-    @Test
     void theNoteOf03IsJudgedByItsInodeAlone() throws Exception {
         later("echo \"another-host $(stat -c %i data/store.id) 2026-01-01T00:00:00Z\" >data/store.origin");
         assertCopy(false);

@@ -9,7 +9,6 @@ import dev.tidepool.cli.console.BadInput;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.csv.BadInputException;
 import dev.tidepool.env.Role;
-import dev.tidepool.roster.Protocol;
 import dev.tidepool.server.credential.HolderLog;
 import dev.tidepool.topology.Names;
 import dev.tidepool.topology.NodeInfo;
@@ -118,10 +117,8 @@ public final class CredentialCommand extends ClusterCommand {
         }
     }
 
-    /** A cell's majority checks a credential. Until level 4, a token may need only the word of the node that it is shown to. */
+    /** A cell's majority checks a credential or a server's token. */
     private int revoke(Operator operator, Issuer issuer, boolean ofServers) {
-        int protocol = operator.protocol();
-        boolean upgraded = protocol >= Protocol.V3;
         List<NodeInfo> asked = operator.members().nodes();
         List<String> unreached = issuer.revoke(names);
         if (!unreached.isEmpty()) {
@@ -129,18 +126,14 @@ public final class CredentialCommand extends ClusterCommand {
                     + Words.some(unreached));
         }
         boolean inEveryCell = operator.holdsWithout(unreached);
-        boolean tokensMayWork =
-                ofServers && !(upgraded && unreached.size() < (protocol >= Protocol.V4 ? Seat.MAJORITY : 1));
+        boolean tokensMayWork = ofServers && unreached.size() >= Seat.MAJORITY;
         String doubt = "";
         if (!inEveryCell) {
             doubt = "; some cells did not answer, and may still let them in, so revoke them again";
         } else if (tokensMayWork) {
-            doubt = upgraded
-                    ? "; the credentials are refused, but a node that did not answer may still take the tokens."
-                            + " One that is off asks the others when it starts. One that is cut off does not, so revoke again"
-                            + " when it is back, or after `tidepool remove --lost`. Meanwhile `tidepool bar` stops a server's writes"
-                    : "; nodes of 0.4.0 refuse the credentials, but still take the tokens."
-                            + " Finish the upgrade, or retire the tokens' key";
+            doubt = "; the credentials are refused, but a node that did not answer may still take the tokens."
+                    + " One that is off asks the others when it starts. One that is cut off does not, so revoke again"
+                    + " when it is back, or after `tidepool remove --lost`. Meanwhile `tidepool bar` stops a server's writes";
         } else if (ofServers && !unreached.isEmpty()) {
             doubt = operator.leaveNotices(asked, unreached)
                     .map(why -> "; a promote could still get through by a node that did not answer, so revoke again: "
@@ -245,8 +238,7 @@ public final class CredentialCommand extends ClusterCommand {
                         + " minutes: " + Words.some(seen.unheard()));
             }
             if (!seen.silent().isEmpty()) {
-                console.note(
-                        "some may be missing, as these nodes are silent or run 0.4.0: " + Words.some(seen.silent()));
+                console.note("some may be missing, as these nodes are silent: " + Words.some(seen.silent()));
             }
         }
         return Exit.OK;

@@ -2,6 +2,7 @@ package dev.tidepool.health;
 
 import dev.tidepool.gossip.Topic;
 import dev.tidepool.rpc.Method;
+import dev.tidepool.rpc.MethodCode;
 import dev.tidepool.rpc.Nothing;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
@@ -9,13 +10,15 @@ import dev.tidepool.wire.Writable;
 /** The requests of failure detection. */
 final class HealthMethods {
     static final Topic DIAGNOSES = new Topic(
-            30, "health", Diagnoses.GROUPS, entry -> entry.value().reader().whole(Diagnosis::read));
+            new Topic.Codes(MethodCode.HEALTH_NEWS, MethodCode.HEALTH_COMPARE, MethodCode.HEALTH_PULL),
+            Diagnoses.GROUPS,
+            entry -> entry.value().reader().whole(Diagnosis::read));
 
     static final Method<Nothing, Heartbeat> PING =
-            new Method<>(33, "health.ping", Nothing::read, in -> new Heartbeat(in.int64(), in.int64()));
+            new Method<>(MethodCode.HEALTH_PING, Nothing::read, in -> new Heartbeat(in.int64(), in.int64()));
 
     static final Method<Suspect, Testimony> PROBE =
-            new Method<>(34, "health.probe", in -> new Suspect(in.int32()), in -> new Testimony(in.bool()));
+            new Method<>(MethodCode.HEALTH_PROBE, in -> new Suspect(in.int32()), in -> new Testimony(in.bool()));
 
     private HealthMethods() {}
 

@@ -2,6 +2,7 @@ package dev.tidepool.repair;
 
 import dev.tidepool.cell.Seat;
 import dev.tidepool.rpc.Method;
+import dev.tidepool.rpc.MethodCode;
 import dev.tidepool.rpc.Nothing;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
@@ -28,7 +29,7 @@ public record Census(
         implements Writable {
     /** Answered from counters, so it may be asked often. */
     public static final Method<Nothing, Census> METHOD =
-            new Method<>(60, "census", in -> Nothing.NOTHING, Census::read);
+            new Method<>(MethodCode.CENSUS, in -> Nothing.NOTHING, Census::read);
 
     public static final Census EMPTY = new Census(0, Collections.nCopies(Seat.PER_CELL + 1, 0L), false, 0, 0, 0);
 

@@ -2,6 +2,7 @@ package dev.tidepool.roster;
 
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Method;
+import dev.tidepool.rpc.MethodCode;
 import dev.tidepool.store.Store;
 import dev.tidepool.store.Table;
 import dev.tidepool.wire.WireReader;
@@ -17,7 +18,7 @@ import dev.tidepool.wire.Writable;
 public record Charter(long nodeList, int shards) implements Writable {
     /** The reply is the charter that the node has synced, which may be an earlier one. */
     public static final Method<Charter, Charter> SIGN =
-            new Method<>(24, "roster.charter", Charter::read, Charter::read);
+            new Method<>(MethodCode.ROSTER_CHARTER, Charter::read, Charter::read);
 
     /** The row of {@link Table#NODE} that holds it. */
     private static final long ROW = 2;

@@ -5,6 +5,7 @@ import dev.tidepool.gossip.Entry;
 import dev.tidepool.gossip.Pull;
 import dev.tidepool.rpc.BoundedWork;
 import dev.tidepool.rpc.Method;
+import dev.tidepool.rpc.MethodCode;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.wire.WireWriter;
@@ -23,8 +24,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Introduction {
     /** Answered once the entries are synced. */
-    static final Method<RosterMethods.Save, Held> METHOD =
-            new Method<>(36, "roster.introduce", RosterMethods.SAVE.request(), in -> new Held(in.bool(), in.bool()));
+    static final Method<RosterMethods.Save, Held> METHOD = new Method<>(
+            MethodCode.ROSTER_INTRODUCE, RosterMethods.SAVE.request(), in -> new Held(in.bool(), in.bool()));
 
     private static final long TIMEOUT_NS = Scheduler.SECOND;
     private static final long FIRST_PAUSE_NS = 20 * Scheduler.MS;

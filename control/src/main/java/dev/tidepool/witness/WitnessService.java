@@ -2,6 +2,7 @@ package dev.tidepool.witness;
 
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Method;
+import dev.tidepool.rpc.MethodCode;
 import dev.tidepool.rpc.Nothing;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
@@ -20,15 +21,15 @@ import java.util.Set;
 /** A node as the witness of others: it keeps their newest ticks, and repeats them when asked. */
 final class WitnessService {
     static final Method<Report, Nothing> TICK =
-            new Method<>(17, "witness.tick", in -> new Report(in.int32(), Tick.read(in)), Nothing::read);
+            new Method<>(MethodCode.WITNESS_TICK, in -> new Report(in.int32(), Tick.read(in)), Nothing::read);
     static final Method<Subject, Statement> ASK = new Method<>(
-            18,
-            "witness.ask",
+            MethodCode.WITNESS_ASK,
             in -> new Subject(in.int32()),
             in -> new Statement(in.bool(), in.bool(), in.list(Heard::read)));
 
     /** Tells a node of a tick that came after the one it has just sent: in a later branch, or further on in its own. */
-    static final Method<Tick, Nothing> SUPERSEDED = new Method<>(16, "witness.superseded", Tick::read, Nothing::read);
+    static final Method<Tick, Nothing> SUPERSEDED =
+            new Method<>(MethodCode.WITNESS_SUPERSEDED, Tick::read, Nothing::read);
 
     /** A process that started on the wrong folder must not push out the ticks that would show the right one's age. */
     private static final int BRANCHES_KEPT = 4;

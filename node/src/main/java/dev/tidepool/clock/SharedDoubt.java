@@ -5,6 +5,7 @@ import dev.tidepool.roster.Freshness;
 import dev.tidepool.rpc.BoundedWork;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Method;
+import dev.tidepool.rpc.MethodCode;
 import dev.tidepool.rpc.Nothing;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
@@ -21,8 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** Asks a few nodes, once after a start, whether they doubt a jump of the clocks. If most do, so does this node. */
 public final class SharedDoubt {
     private static final Method<Nothing, Reply> METHOD = new Method<>(
-            37,
-            "clock.doubt",
+            MethodCode.CLOCK_DOUBT,
             Nothing::read,
             in -> new Reply(in.optional(each -> new Doubt(each.varint(), each.varint()))));
 

@@ -9,6 +9,7 @@ import dev.tidepool.repair.Repair;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.FanOut;
 import dev.tidepool.rpc.Method;
+import dev.tidepool.rpc.MethodCode;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Responder;
 import dev.tidepool.rpc.Rpc;
@@ -29,7 +30,7 @@ import java.util.function.Consumer;
  */
 public final class FormerSeats {
     private static final Method<Running, Named> METHOD =
-            new Method<>(64, "inspect.former-seats", Running::read, in -> new Named(in.list(WireReader::int32)));
+            new Method<>(MethodCode.INSPECT_FORMER_SEATS, Running::read, in -> new Named(in.list(WireReader::int32)));
 
     private static final long PATIENCE_NS = 5 * Scheduler.SECOND;
     private static final int SLICE_ROWS = 256;

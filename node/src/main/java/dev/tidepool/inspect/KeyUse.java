@@ -1,6 +1,7 @@
 package dev.tidepool.inspect;
 
 import dev.tidepool.rpc.Method;
+import dev.tidepool.rpc.MethodCode;
 import dev.tidepool.rpc.Nothing;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
@@ -9,7 +10,8 @@ import java.util.List;
 
 /** Which cluster keys a node has, and which of them are still in use. It shows no secret. */
 public record KeyUse(int activeId, List<Key> keys) implements Writable {
-    public static final Method<Nothing, KeyUse> METHOD = new Method<>(92, "inspect.keys", Nothing::read, KeyUse::read);
+    public static final Method<Nothing, KeyUse> METHOD =
+            new Method<>(MethodCode.INSPECT_KEYS, Nothing::read, KeyUse::read);
 
     /**
      * One key of the ring.

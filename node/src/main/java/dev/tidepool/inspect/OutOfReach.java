@@ -9,6 +9,7 @@ import dev.tidepool.inspect.ShardSizes.Size;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Method;
+import dev.tidepool.rpc.MethodCode;
 import dev.tidepool.rpc.Responder;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
@@ -25,8 +26,8 @@ import org.jspecify.annotations.Nullable;
  * cannot show those that no member counted, since a cell that never won its name is counted in their place.
  */
 final class OutOfReach {
-    static final Method<Present, ShardSizes> METHOD =
-            new Method<>(100, "inspect.out-of-reach", in -> new Present(in.list(WireReader::int32)), ShardSizes::read);
+    static final Method<Present, ShardSizes> METHOD = new Method<>(
+            MethodCode.INSPECT_OUT_OF_REACH, in -> new Present(in.list(WireReader::int32)), ShardSizes::read);
 
     private final Replicas replicas;
     private final RosterView roster;

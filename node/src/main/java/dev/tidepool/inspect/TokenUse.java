@@ -1,6 +1,7 @@
 package dev.tidepool.inspect;
 
 import dev.tidepool.rpc.Method;
+import dev.tidepool.rpc.MethodCode;
 import dev.tidepool.rpc.Nothing;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
@@ -15,7 +16,7 @@ import java.util.List;
 public record TokenUse(List<Holder> latest) implements Writable {
     public static final int MAX_LISTED = 16;
     public static final Method<Nothing, TokenUse> METHOD =
-            new Method<>(113, "inspect.tokens", Nothing::read, TokenUse::read);
+            new Method<>(MethodCode.INSPECT_TOKENS, Nothing::read, TokenUse::read);
 
     /** {@code who} is a role and a name. */
     public record Holder(String who, long quietMs) {}

@@ -1,6 +1,7 @@
 package dev.tidepool.inventory;
 
 import dev.tidepool.rpc.Method;
+import dev.tidepool.rpc.MethodCode;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
@@ -8,7 +9,8 @@ import java.util.List;
 
 /** For each cell that it was asked about, whether a node has a state of at least that generation. */
 record HeldCells(int incarnation, List<Boolean> held) implements Writable {
-    static final Method<Query, HeldCells> METHOD = new Method<>(48, "inventory.held", Query::read, HeldCells::read);
+    static final Method<Query, HeldCells> METHOD =
+            new Method<>(MethodCode.INVENTORY_HELD, Query::read, HeldCells::read);
 
     record Cell(long id, long generation) implements Writable {
         @Override

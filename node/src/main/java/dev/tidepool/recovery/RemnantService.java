@@ -12,6 +12,7 @@ import dev.tidepool.member.Replicas;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Method;
+import dev.tidepool.rpc.MethodCode;
 import dev.tidepool.rpc.Responder;
 import dev.tidepool.store.Store;
 import dev.tidepool.store.Table;
@@ -27,14 +28,14 @@ import java.util.function.Supplier;
 /** A node's part in a recovery: it shows what it has of some cells, a page at a time, and changes nothing. */
 public final class RemnantService {
     /** Wants cell ids. The cursor is a position among them. */
-    static final Method<Search, Finds> BY_CELL = new Method<>(90, "recovery.by-cell", Search::read, Finds::read);
+    static final Method<Search, Finds> BY_CELL = new Method<>(MethodCode.RECOVERY_BY_CELL, Search::read, Finds::read);
 
     /** The same, but a row that throws is shown by its head. It votes in nothing, so this is for recovery only. */
     static final Method<Search, Finds> BY_CELL_OR_HEAD =
-            new Method<>(97, "recovery.by-cell-or-head", Search::read, Finds::read);
+            new Method<>(MethodCode.RECOVERY_BY_CELL_OR_HEAD, Search::read, Finds::read);
 
     /** Wants the volumes of some shards, by number. The cursor is the store's. */
-    static final Method<Search, Finds> BY_SHARD = new Method<>(91, "recovery.by-shard", Search::read, Finds::read);
+    static final Method<Search, Finds> BY_SHARD = new Method<>(MethodCode.RECOVERY_BY_SHARD, Search::read, Finds::read);
 
     /** With the largest state and vote on top, a page still fits one message. */
     private static final int PAGE_BYTES = 64 * 1024;

@@ -5,6 +5,7 @@ import dev.tidepool.env.Scheduler;
 import dev.tidepool.roster.Protocol;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Method;
+import dev.tidepool.rpc.MethodCode;
 import dev.tidepool.rpc.Responder;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
@@ -18,11 +19,11 @@ import java.util.function.BiConsumer;
  * here too.
  */
 public final class Turnstile {
-    static final Method<Push, Holder> METHOD = new Method<>(93, "recovery.turn", Push::read, Holder::read);
+    static final Method<Push, Holder> METHOD = new Method<>(MethodCode.RECOVERY_TURN, Push::read, Holder::read);
 
     /** A node at which the sender does not have the turn reports no holdings. */
     static final Method<InTurn, Install.Report> INSTALL =
-            new Method<>(96, "recovery.install", InTurn::read, Install.Report::read);
+            new Method<>(MethodCode.RECOVERY_INSTALL, InTurn::read, Install.Report::read);
 
     /** A rollout that was killed must not keep seats from a node for good. */
     static final long STOP_EXPECTED_NS = 600 * Scheduler.SECOND;

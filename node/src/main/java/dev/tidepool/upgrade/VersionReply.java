@@ -2,6 +2,7 @@ package dev.tidepool.upgrade;
 
 import dev.tidepool.roster.NodeVersion;
 import dev.tidepool.rpc.Method;
+import dev.tidepool.rpc.MethodCode;
 import dev.tidepool.rpc.Nothing;
 import dev.tidepool.wire.MalformedException;
 import dev.tidepool.wire.WireReader;
@@ -15,7 +16,7 @@ import dev.tidepool.wire.Writable;
  */
 public record VersionReply(NodeVersion version, boolean held) implements Writable {
     public static final Method<Nothing, VersionReply> METHOD =
-            new Method<>(25, "upgrade.version", Nothing::read, VersionReply::read);
+            new Method<>(MethodCode.UPGRADE_VERSION, Nothing::read, VersionReply::read);
 
     private static VersionReply read(WireReader in) {
         NodeVersion version = NodeVersion.parse(in.text());

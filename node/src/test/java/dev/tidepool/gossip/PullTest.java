@@ -4,6 +4,7 @@ import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.rpc.Dispatcher;
+import dev.tidepool.rpc.MethodCode;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.testing.SimHost;
@@ -15,7 +16,8 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 class PullTest {
-    private static final Topic TOPIC = new Topic(20, "test", 1, entry -> {});
+    private static final Topic TOPIC = new Topic(
+            new Topic.Codes(MethodCode.ROSTER_NEWS, MethodCode.ROSTER_COMPARE, MethodCode.ROSTER_PULL), 1, entry -> {});
 
     private final SplittableRandom random = new SplittableRandom(1);
     private final SimScheduler clock = new SimScheduler();

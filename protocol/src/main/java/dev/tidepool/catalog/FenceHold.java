@@ -4,6 +4,7 @@ import dev.tidepool.cell.CatalogEntry;
 import dev.tidepool.cell.Location;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Method;
+import dev.tidepool.rpc.MethodCode;
 import dev.tidepool.rpc.Nothing;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
@@ -19,7 +20,7 @@ import dev.tidepool.wire.Writable;
  */
 public record FenceHold(String name, long lastCell) implements Writable {
     static final Method<FenceHold, Nothing> METHOD =
-            new Method<>(71, "catalog.hold-fences", FenceHold::read, Nothing::read);
+            new Method<>(MethodCode.CATALOG_HOLD_FENCES, FenceHold::read, Nothing::read);
 
     /** If it is lost, the creator may lose once more, and then tells it again. */
     public void tell(Rpc rpc, RosterView roster) {

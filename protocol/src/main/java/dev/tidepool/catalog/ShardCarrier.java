@@ -9,6 +9,7 @@ import dev.tidepool.env.Role;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Method;
+import dev.tidepool.rpc.MethodCode;
 import dev.tidepool.rpc.Nothing;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ShardCarrier {
     private static final Method<Plea, Nothing> METHOD = new Method<Plea, Nothing>(
-                    72, "catalog.carry", in -> new Plea(in.upTo(Integer.MAX_VALUE)), Nothing::read)
+                    MethodCode.CATALOG_CARRY, in -> new Plea(in.upTo(Integer.MAX_VALUE)), Nothing::read)
             .openTo(Role.READER);
 
     /** For each read, and from its start to the shard's next. */

@@ -6,6 +6,7 @@ import dev.tidepool.cell.Command;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.env.Role;
 import dev.tidepool.rpc.Method;
+import dev.tidepool.rpc.MethodCode;
 import dev.tidepool.topology.Names;
 import dev.tidepool.wire.Bytes;
 import dev.tidepool.wire.WireReader;
@@ -24,7 +25,7 @@ import java.util.List;
 public record BarWord(int node, long challenge, boolean forgotNothing, Bytes entries, Bytes signature)
         implements Writable {
     public static final Method<Question, BarWord> METHOD =
-            new Method<Question, BarWord>(15, "bar.relay", Question::read, BarWord::read).openTo(Role.SERVER);
+            new Method<Question, BarWord>(MethodCode.BAR_RELAY, Question::read, BarWord::read).openTo(Role.SERVER);
 
     private static final int MAX_SERVERS = 64;
     private static final int MAX_WORDS = Seat.PER_CELL;

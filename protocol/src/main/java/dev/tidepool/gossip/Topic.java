@@ -2,6 +2,7 @@ package dev.tidepool.gossip;
 
 import dev.tidepool.env.Role;
 import dev.tidepool.rpc.Method;
+import dev.tidepool.rpc.MethodCode;
 import dev.tidepool.rpc.Nothing;
 import dev.tidepool.wire.MalformedException;
 import dev.tidepool.wire.WireReader;
@@ -10,7 +11,7 @@ import dev.tidepool.wire.Writable;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** The messages by which copies of one kind of ledger are kept alike. It takes three method codes. */
+/** The messages by which copies of one kind of ledger are kept alike. */
 public final class Topic {
     /** A dozen fragments at a 1,500-byte MTU. A page can exceed it by one bucket or entry. */
     public static final int PAGE_BYTES = 14 * 1024;
@@ -22,31 +23,30 @@ public final class Topic {
     private final int openBuckets;
     private final Consumer<Entry> check;
 
+    public record Codes(MethodCode news, MethodCode compare, MethodCode pull) {}
+
     /** {@code check} throws if an entry is not fully understood, and its whole message is then refused. */
-    public Topic(int firstCode, String name, int groups, Consumer<Entry> check) {
-        this(firstCode, name, groups, 0, check);
+    public Topic(Codes codes, int groups, Consumer<Entry> check) {
+        this(codes, groups, 0, check);
     }
 
     /** Any credential may pull the first {@code openGroups} groups. */
-    public Topic(int firstCode, String name, int groups, int openGroups, Consumer<Entry> check) {
+    public Topic(Codes codes, int groups, int openGroups, Consumer<Entry> check) {
         this.openBuckets = openGroups * Ledger.BUCKETS_PER_GROUP;
         Role least = openGroups == 0 ? null : Role.READER;
         this.groups = groups;
         this.check = check;
-        news = new Method<>(
-                firstCode, name + ".news", in -> new News(in.int32(), in.bool(), readEntries(in)), Nothing::read);
+        news = new Method<>(codes.news, in -> new News(in.int32(), in.bool(), readEntries(in)), Nothing::read);
         compare = new Method<>(
-                firstCode + 1,
-                name + ".compare",
-                in -> new Compare(in.int64(), in.bool()),
-                in -> new Summary(in.bool(), in.list(WireReader::int64), readEntries(in)),
-                least);
+                        codes.compare,
+                        in -> new Compare(in.int64(), in.bool()),
+                        in -> new Summary(in.bool(), in.list(WireReader::int64), readEntries(in)))
+                .openTo(least);
         pull = new Method<>(
-                firstCode + 2,
-                name + ".pull",
-                in -> new Wanted(in.upTo(buckets() - 1), in.list(WireReader::int64)),
-                in -> new Page(in.upTo(buckets()), readEntries(in)),
-                least);
+                        codes.pull,
+                        in -> new Wanted(in.upTo(buckets() - 1), in.list(WireReader::int64)),
+                        in -> new Page(in.upTo(buckets()), readEntries(in)))
+                .openTo(least);
     }
 
     boolean isOpen(Wanted wanted) {

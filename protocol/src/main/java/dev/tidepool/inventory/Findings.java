@@ -4,6 +4,7 @@ import dev.tidepool.consensus.Standing;
 import dev.tidepool.env.Role;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Method;
+import dev.tidepool.rpc.MethodCode;
 import dev.tidepool.wire.Bytes;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
@@ -24,7 +25,7 @@ record Findings(
         Candidates candidates, List<Bytes> doubtful, List<Seats> assumed, List<Seats> own, long proven, Catalog catalog)
         implements Writable {
     static final Method<Inquiry, Findings> METHOD =
-            new Method<Inquiry, Findings>(47, "inventory.find", Inquiry::read, Findings::read).openTo(Role.SERVER);
+            new Method<Inquiry, Findings>(MethodCode.INVENTORY_FIND, Inquiry::read, Findings::read).openTo(Role.SERVER);
 
     /**
      * @param asked the {@link #digestOf} of the nodes that the search is put to

@@ -4,6 +4,7 @@ import dev.tidepool.env.Role;
 import dev.tidepool.gossip.Entry;
 import dev.tidepool.gossip.Topic;
 import dev.tidepool.rpc.Method;
+import dev.tidepool.rpc.MethodCode;
 import dev.tidepool.rpc.Nothing;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
@@ -13,25 +14,28 @@ import org.jspecify.annotations.Nullable;
 
 /** The requests about the roster. */
 final class RosterMethods {
-    static final Topic TOPIC = new Topic(20, "roster", Kind.GROUPS, Kind.NODE_LIST_GROUPS, Kind::check);
+    static final Topic TOPIC = new Topic(
+            new Topic.Codes(MethodCode.ROSTER_NEWS, MethodCode.ROSTER_COMPARE, MethodCode.ROSTER_PULL),
+            Kind.GROUPS,
+            Kind.NODE_LIST_GROUPS,
+            Kind::check);
 
     static final Method<Save, Saved> SAVE = new Method<>(
-            23,
-            "roster.save",
+            MethodCode.ROSTER_SAVE,
             in -> new Save(in.bool(), TOPIC.readEntries(in)),
             in -> new Saved(TOPIC.readEntries(in)));
 
     static final Method<ServerName, ServerReply> FIND_SERVER = new Method<>(
-                    95, "roster.find-server", in -> new ServerName(in.text()), ServerReply::read)
+                    MethodCode.ROSTER_FIND_SERVER, in -> new ServerName(in.text()), ServerReply::read)
             .openTo(Role.SERVER);
 
     /** The same, but a denial names all the {@link Keepers} that its node knows of, and has the entry of a barred server. */
     static final Method<ServerName, ServerReply> DENY_SERVER =
-            new Method<>(39, "roster.deny-server", FIND_SERVER.request(), ServerReply::read).openTo(Role.SERVER);
+            new Method<>(MethodCode.ROSTER_DENY_SERVER, FIND_SERVER.request(), ServerReply::read).openTo(Role.SERVER);
 
     /** Answered only by a node that four others are sure to know of, and that has had their rosters. */
     static final Method<Nothing, Known> IS_KNOWN =
-            new Method<>(38, "roster.is-known", Nothing::read, in -> new Known(!in.hasMore() || in.bool()));
+            new Method<>(MethodCode.ROSTER_IS_KNOWN, Nothing::read, in -> new Known(!in.hasMore() || in.bool()));
 
     private RosterMethods() {}
 

@@ -2,6 +2,7 @@ package dev.tidepool.roster;
 
 import dev.tidepool.env.Role;
 import dev.tidepool.rpc.Method;
+import dev.tidepool.rpc.MethodCode;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
 import java.util.List;
@@ -16,7 +17,7 @@ public enum ServerStanding implements Writable {
     private static final List<ServerStanding> ALL = List.of(values());
 
     public static final Method<Query, ServerStanding> METHOD = new Method<Query, ServerStanding>(
-                    119, "inventory.standing", in -> new Query(in.text()), in -> in.oneOf(ALL))
+                    MethodCode.INVENTORY_STANDING, in -> new Query(in.text()), in -> in.oneOf(ALL))
             .openTo(Role.READER);
 
     /** The server that is asked about. */

@@ -3,6 +3,7 @@ package dev.tidepool.roster;
 import dev.tidepool.cell.Location;
 import dev.tidepool.gossip.Entry;
 import dev.tidepool.rpc.Method;
+import dev.tidepool.rpc.MethodCode;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
 import java.util.List;
@@ -17,8 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record TokenFacts(List<Entry> entries, @Nullable Location seatedAt) implements Writable {
     public static final Method<Query, TokenFacts> METHOD = new Method<>(
-            35,
-            "roster.token-facts",
+            MethodCode.ROSTER_TOKEN_FACTS,
             in -> new Query(in.text(), in.int64()),
             in -> new TokenFacts(RosterMethods.TOPIC.readEntries(in), in.optional(Location::read)));
 

@@ -7,8 +7,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A kind of request. Codes never change: 1-19 consensus, 20-39 roster and health, 40-59 catalog, 60-79 repair,
- * 80-99 operations. Callers of 0.6.0 still send 121-123, so those stay unused.
+ * A kind of request, with the readers of its messages. {@link MethodCode} lists them all. Callers of 0.6.0 still send 121-123, so those stay unused.
  *
  * @param leastRole that a credential needs to ask this, or null if only the cluster key may
  */
@@ -22,12 +21,17 @@ public record Method<Q extends Writable, R extends Writable>(
     private static final int LAST_CATALOG_CODE = 59;
 
     /** A method that no credential may ask. */
+    public Method(MethodCode code, Function<WireReader, Q> request, Function<WireReader, R> reply) {
+        this(code.code, code.label, request, reply, null);
+    }
+
+    /** For a test's own method. */
     public Method(int code, String name, Function<WireReader, Q> request, Function<WireReader, R> reply) {
         this(code, name, request, reply, null);
     }
 
     /** The same method for credentials too. Its handler must then expect a caller that breaks the protocol. */
-    public Method<Q, R> openTo(Role role) {
+    public Method<Q, R> openTo(@Nullable Role role) {
         return new Method<>(code, name, request, reply, role);
     }
 

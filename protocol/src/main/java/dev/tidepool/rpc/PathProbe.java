@@ -16,7 +16,7 @@ public final class PathProbe {
     public static final String REMEDY = "Raise the path's MTU to 1,280, or let IP fragments through.";
 
     public static final Method<Echo, Echo> ECHO =
-            new Method<>(94, "inspect.echo", Echo::read, Echo::read).openTo(Role.READER);
+            new Method<>(MethodCode.INSPECT_ECHO, Echo::read, Echo::read).openTo(Role.READER);
 
     public static final long NO_TAG = 0;
 

@@ -3,6 +3,7 @@ package dev.tidepool.volumes;
 import dev.tidepool.env.Role;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.Method;
+import dev.tidepool.rpc.MethodCode;
 import dev.tidepool.rpc.Nothing;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
@@ -24,7 +25,7 @@ public final class WaitReporter implements Volumes.FailoverListener {
     private static final int MAX_NODES_TRIED = 7;
 
     public static final Method<Report, Nothing> WAITS = new Method<>(
-                    86, "inspect.waits", in -> new Report(in.int64(), Waits.read(in)), Nothing::read)
+                    MethodCode.INSPECT_WAITS, in -> new Report(in.int64(), Waits.read(in)), Nothing::read)
             .openTo(Role.SERVER);
 
     /** The id is random, and the same in every copy of one report. */

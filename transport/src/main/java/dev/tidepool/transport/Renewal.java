@@ -3,6 +3,7 @@ package dev.tidepool.transport;
 import dev.tidepool.env.Claims;
 import dev.tidepool.env.Role;
 import dev.tidepool.rpc.Method;
+import dev.tidepool.rpc.MethodCode;
 import dev.tidepool.wire.Bytes;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Renewal {
     public static final Method<Proof, Offer> METHOD =
-            new Method<>(114, "credential.renew", Proof::read, Offer::read).openTo(Role.SERVER);
+            new Method<>(MethodCode.CREDENTIAL_RENEW, Proof::read, Offer::read).openTo(Role.SERVER);
 
     private Renewal() {}
 

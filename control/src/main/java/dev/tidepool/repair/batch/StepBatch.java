@@ -1,6 +1,7 @@
 package dev.tidepool.repair.batch;
 
 import dev.tidepool.rpc.Method;
+import dev.tidepool.rpc.MethodCode;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
@@ -9,7 +10,7 @@ import java.util.List;
 /** Steps for any number of cells, which a node takes in order. */
 public record StepBatch(List<Step> steps) implements Writable {
     public static final Method<StepBatch, Answers> METHOD =
-            new Method<>(62, "repair.steps", StepBatch::read, Answers::read);
+            new Method<>(MethodCode.REPAIR_STEPS, StepBatch::read, Answers::read);
 
     /** About half a millisecond of the node's loop. */
     static final int MAX_STEPS = 64;

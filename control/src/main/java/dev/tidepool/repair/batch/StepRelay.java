@@ -3,6 +3,7 @@ package dev.tidepool.repair.batch;
 import dev.tidepool.driver.ReplyLife;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Method;
+import dev.tidepool.rpc.MethodCode;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Responder;
 import dev.tidepool.wire.WireReader;
@@ -13,7 +14,7 @@ import java.util.List;
 /** Carries a driver's steps to a node that it cannot reach, and the answers back. It keeps nothing, like the network. */
 public final class StepRelay {
     static final Method<Parcel, StepBatch.Answers> METHOD =
-            new Method<>(67, "repair.relay-steps", Parcel::read, StepBatch.Answers::read);
+            new Method<>(MethodCode.REPAIR_RELAY_STEPS, Parcel::read, StepBatch.Answers::read);
 
     /** A driver takes no later answer, since a relay that was paused would pass an old one off as new. */
     static final long LONGEST_NS = ReplyLife.FIRST_NS / 2;

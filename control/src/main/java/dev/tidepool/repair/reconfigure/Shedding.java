@@ -14,6 +14,7 @@ import dev.tidepool.repair.schedule.RepairQueue;
 import dev.tidepool.repair.schedule.RepairTask;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Method;
+import dev.tidepool.rpc.MethodCode;
 import dev.tidepool.rpc.Nothing;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
@@ -31,7 +32,7 @@ import java.util.Set;
  */
 public final class Shedding {
     private static final Method<Nothing, Room> ROOM =
-            new Method<>(65, "repair.room", Nothing::read, in -> new Room(in.varint()));
+            new Method<>(MethodCode.REPAIR_ROOM, Nothing::read, in -> new Room(in.varint()));
 
     private static final long PASS_EVERY_NS = 30 * Scheduler.SECOND;
     private static final long ASK_NS = 2 * Scheduler.SECOND;

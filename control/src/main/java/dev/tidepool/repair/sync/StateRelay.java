@@ -7,6 +7,7 @@ import dev.tidepool.env.Scheduler;
 import dev.tidepool.repair.batch.Links;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Method;
+import dev.tidepool.rpc.MethodCode;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Responder;
 import dev.tidepool.rpc.Rpc;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StateRelay {
     public static final Method<Question, Reply> METHOD =
-            new Method<>(66, "repair.relay-states", Question::read, Reply::read);
+            new Method<>(MethodCode.REPAIR_RELAY_STATES, Question::read, Reply::read);
 
     private static final long RELAY_NS = Scheduler.SECOND;
 

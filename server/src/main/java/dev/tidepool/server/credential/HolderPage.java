@@ -3,6 +3,7 @@ package dev.tidepool.server.credential;
 import dev.tidepool.env.Claims;
 import dev.tidepool.rpc.Denial;
 import dev.tidepool.rpc.Method;
+import dev.tidepool.rpc.MethodCode;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 public record HolderPage(List<Sighting> sightings) implements Writable {
     /** It takes the last use of the page before, or {@link Use#FIRST}. */
     public static final Method<Use, HolderPage> METHOD =
-            new Method<>(115, "credential.holders", Use::read, HolderPage::read);
+            new Method<>(MethodCode.CREDENTIAL_HOLDERS, Use::read, HolderPage::read);
 
     private static final List<Denial> DENIALS = List.of(Denial.values());
 

@@ -1,0 +1,99 @@
+package dev.tidepool.rpc;
+
+import java.util.Set;
+
+/**
+ * Every kind of request. The code is the first byte of a request, and the label names it in metrics, so neither changes.
+ * Codes 20 to 59 are for the roster, health and the catalog; see {@link Method#isForControlPlane}.
+ */
+public enum MethodCode {
+    QUERY(1, "query"),
+    ACCEPT(2, "accept"),
+    DECIDE(3, "decide"),
+    OFFER(4, "offer"),
+    INSTALL(5, "install"),
+    BAR_RELAY(15, "bar.relay"),
+    WITNESS_SUPERSEDED(16, "witness.superseded"),
+    WITNESS_TICK(17, "witness.tick"),
+    WITNESS_ASK(18, "witness.ask"),
+    WITNESS_SYNC(19, "witness.sync"),
+    ROSTER_NEWS(20, "roster.news"),
+    ROSTER_COMPARE(21, "roster.compare"),
+    ROSTER_PULL(22, "roster.pull"),
+    ROSTER_SAVE(23, "roster.save"),
+    ROSTER_CHARTER(24, "roster.charter"),
+    UPGRADE_VERSION(25, "upgrade.version"),
+    HEALTH_NEWS(30, "health.news"),
+    HEALTH_COMPARE(31, "health.compare"),
+    HEALTH_PULL(32, "health.pull"),
+    HEALTH_PING(33, "health.ping"),
+    HEALTH_PROBE(34, "health.probe"),
+    ROSTER_TOKEN_FACTS(35, "roster.token-facts"),
+    ROSTER_INTRODUCE(36, "roster.introduce"),
+    CLOCK_DOUBT(37, "clock.doubt"),
+    ROSTER_IS_KNOWN(38, "roster.is-known"),
+    ROSTER_DENY_SERVER(39, "roster.deny-server"),
+    CATALOG_LOOK_UP(40, "catalog.look-up"),
+    CATALOG_AMEND(41, "catalog.amend"),
+    CATALOG_PUBLISH(42, "catalog.publish"),
+    CATALOG_LIST(43, "catalog.list"),
+    CATALOG_REFRESH(44, "catalog.refresh"),
+    INVENTORY_SEARCH(45, "inventory.search"),
+    WATCH(46, "watch"),
+    INVENTORY_FIND(47, "inventory.find"),
+    INVENTORY_HELD(48, "inventory.held"),
+    CATALOG_FREE_FOR(50, "catalog.free-for"),
+    CATALOG_VACANCIES(51, "catalog.vacancies"),
+    CATALOG_CLAIM(52, "catalog.claim"),
+    CENSUS(60, "census"),
+    REPAIR_STEPS(62, "repair.steps"),
+    REPAIR_ABANDON(63, "repair.abandon"),
+    INSPECT_FORMER_SEATS(64, "inspect.former-seats"),
+    REPAIR_ROOM(65, "repair.room"),
+    REPAIR_RELAY_STATES(66, "repair.relay-states"),
+    REPAIR_RELAY_STEPS(67, "repair.relay-steps"),
+    CATALOG_BURY(70, "catalog.bury"),
+    CATALOG_HOLD_FENCES(71, "catalog.hold-fences"),
+    CATALOG_CARRY(72, "catalog.carry"),
+    INSPECT_OPINION(81, "inspect.opinion"),
+    INSPECT_SCAN(82, "inspect.scan"),
+    INSPECT_HOLDING(83, "inspect.holding"),
+    INSPECT_VOUCH(85, "inspect.vouch"),
+    INSPECT_WAITS(86, "inspect.waits"),
+    INSPECT_SHARD_SIZES(87, "inspect.shard-sizes"),
+    INSPECT_VITALS(88, "inspect.vitals"),
+    INSPECT_SURVEY(89, "inspect.survey"),
+    RECOVERY_BY_CELL(90, "recovery.by-cell"),
+    RECOVERY_BY_SHARD(91, "recovery.by-shard"),
+    INSPECT_KEYS(92, "inspect.keys"),
+    RECOVERY_TURN(93, "recovery.turn"),
+    INSPECT_ECHO(94, "inspect.echo"),
+    ROSTER_FIND_SERVER(95, "roster.find-server"),
+    RECOVERY_INSTALL(96, "recovery.install"),
+    RECOVERY_BY_CELL_OR_HEAD(97, "recovery.by-cell-or-head"),
+    INSPECT_TIME(99, "inspect.time"),
+    INSPECT_OUT_OF_REACH(100, "inspect.out-of-reach"),
+    RECEIPT(110, "receipt"),
+    ATTEST(111, "attest"),
+    RELAY(112, "relay"),
+    INSPECT_TOKENS(113, "inspect.tokens"),
+    CREDENTIAL_RENEW(114, "credential.renew"),
+    CREDENTIAL_HOLDERS(115, "credential.holders"),
+    KEY_REFUSAL(116, "key.refusal"),
+    RECEIPT_DATED(117, "receipt.dated"),
+    CLAIM(118, "claim"),
+    INVENTORY_STANDING(119, "inventory.standing"),
+    KEY_MARK(120, "key.mark"),
+    KEY_PROXY(124, "key.proxy");
+
+    /** Programs of earlier releases may still send these, so they never get another meaning. */
+    static final Set<Integer> RETIRED = Set.of(61, 80, 84, 121, 122, 123);
+
+    final int code;
+    final String label;
+
+    MethodCode(int code, String label) {
+        this.code = code;
+        this.label = label;
+    }
+}

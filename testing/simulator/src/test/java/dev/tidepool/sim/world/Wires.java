@@ -62,7 +62,10 @@ public final class Wires {
 
         public long exchange() {
             var in = new WireReader(bytes);
-            in.skip(isRequest ? 2 : 0);
+            if (isRequest) {
+                in.int8();
+                in.varint();
+            }
             return in.int64();
         }
 

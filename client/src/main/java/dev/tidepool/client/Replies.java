@@ -36,7 +36,7 @@ final class Replies {
             case OVERLOADED -> Reply.Reason.OVERLOADED;
             case FULL -> Reply.Reason.FULL;
             case GONE -> Reply.Reason.NO_SUCH_VOLUME;
-            case FORGOTTEN -> Reply.Reason.FORGOTTEN;
+            case FORGOTTEN, BARRED, EARLY -> Reply.Reason.FORGOTTEN;
             case FORBIDDEN -> Reply.Reason.FORBIDDEN;
             case CREDENTIAL_EXPIRED -> Reply.Reason.CREDENTIAL_EXPIRED;
             case CREDENTIAL_REVOKED -> Reply.Reason.CREDENTIAL_REVOKED;

@@ -36,13 +36,10 @@ public final class Catalog {
         var map = new ShardMap(roster.view(), roster.self().site());
         var shards = new LocalShards(replicas, roster, map, driver, rpc.scheduler());
         var pending = new PendingMoves(rpc.scheduler(), shards, map, dispatcher.waves());
-        var burials = new RecentBurials(rpc.scheduler());
-        replicas.listen(burials);
 
         client = new CatalogClient(rpc, map);
         publisher = new Publisher(rpc, roster.view(), dispatcher.waves());
-        service =
-                new ShardService(shards, map, pending, new HeldFences(shards, rpc.scheduler()), burials, rpc.random());
+        service = new ShardService(shards, map, pending, new HeldFences(shards, rpc.scheduler()), rpc.random());
         service.serve(dispatcher);
         client.carrier.serve(dispatcher);
         dispatcher.serve(CatalogMethods.REFRESH, new RefreshService(client)::onRefresh);

@@ -1,6 +1,5 @@
 package dev.tidepool.catalog;
 
-import dev.tidepool.catalog.CatalogMethods.Age;
 import dev.tidepool.catalog.CatalogMethods.Amendments;
 import dev.tidepool.catalog.CatalogMethods.Listing;
 import dev.tidepool.catalog.CatalogMethods.LookUp;
@@ -37,19 +36,11 @@ final class ShardService {
     private final ShardMap map;
     private final PendingMoves pending;
     private final HeldFences fences;
-    private final RecentBurials burials;
 
     private final RandomGenerator random;
     Catalog.View view;
 
-    ShardService(
-            LocalShards shards,
-            ShardMap map,
-            PendingMoves pending,
-            HeldFences fences,
-            RecentBurials burials,
-            RandomGenerator random) {
-        this.burials = burials;
+    ShardService(LocalShards shards, ShardMap map, PendingMoves pending, HeldFences fences, RandomGenerator random) {
         this.fences = fences;
         this.shards = shards;
         this.map = map;
@@ -64,7 +55,6 @@ final class ShardService {
         dispatcher.serve(CatalogMethods.AMEND, this::onAmend);
         dispatcher.serve(CatalogMethods.CLAIM, (request, responder) -> amend(request.action(), responder));
         dispatcher.serve(CatalogMethods.BURY, this::onBury);
-        dispatcher.serve(CatalogMethods.FREE_FOR, this::onFreeFor);
         dispatcher.serve(CatalogMethods.PUBLISH, this::onPublish);
         dispatcher.serve(CatalogMethods.LIST, this::onList);
         dispatcher.serve(FenceHold.METHOD, (hold, responder) -> fences.add(hold));
@@ -174,20 +164,6 @@ final class ShardService {
                                         && answered.state().deleted()
                                 ? new Amend(List.of(Amendment.Bury.of(answered.state())))
                                 : Transaction.READ));
-    }
-
-    private void onFreeFor(LookUp request, Responder<Routed<Age>> responder) {
-        List<String> name = request.names().subList(0, 1);
-        Shard shard = ownShardOf(name, responder);
-        if (shard == null) {
-            return;
-        }
-        CatalogEntry local = localEntries(shard, name).get(0);
-        drive(shard, Transaction.READ, responder, read -> {
-            boolean free =
-                    local.location() == null && entriesAfter(read, name).first().cell() == local.cell();
-            return new Age(free ? burials.ageNs(local.cell()) : 0);
-        });
     }
 
     private void onPublish(Amendments request, Responder<Routed<Entries>> responder) {

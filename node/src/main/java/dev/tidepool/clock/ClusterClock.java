@@ -9,7 +9,6 @@ import dev.tidepool.rpc.Rpc;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +43,6 @@ public final class ClusterClock {
     private long ownOffsetAtPollUs;
     private long polledNs;
     private boolean polling;
-    private boolean lastPollTold;
 
     public ClusterClock(Rpc rpc, Supplier<List<Integer>> nodes, LongSupplier ownClockUs) {
         this(rpc, nodes, ownClockUs, NODE_POLL_NS);
@@ -84,19 +82,6 @@ public final class ClusterClock {
             });
         } else {
             afterPoll(then);
-        }
-    }
-
-    /**
-     * Gives the time from readings that are later than this call, so that no pause of this process can make it earlier
-     * than the call. Gives {@link Long#MAX_VALUE} if too few nodes answer.
-     */
-    public void askAfresh(LongConsumer then) {
-        Runnable ask = () -> afterPoll(() -> then.accept(lastPollTold ? nowUs() : Long.MAX_VALUE));
-        if (polling) {
-            waiting.add(ask);
-        } else {
-            ask.run();
         }
     }
 
@@ -196,7 +181,6 @@ public final class ClusterClock {
                 offsetUs = medianUs();
             }
             polling = false;
-            lastPollTold = told;
             polledNs = rpc.scheduler().nowNs();
             waiting.forEach(rpc.scheduler()::soon);
             waiting.clear();

@@ -4,9 +4,9 @@ import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Receipts.Receipt;
 import dev.tidepool.cell.Result;
 import dev.tidepool.cell.Verdict;
-import dev.tidepool.env.Scheduler;
 import dev.tidepool.member.Replica;
 import dev.tidepool.member.Replicas;
+import dev.tidepool.roster.Protocol;
 import dev.tidepool.rpc.Dispatcher;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
@@ -31,28 +31,22 @@ public final class DroppedReceipts implements Replicas.Listener {
     private static final int HISTORY_BYTES = 256;
 
     private final Replicas replicas;
-    private final Scheduler scheduler;
 
     /** In the order of their last changes. */
     private final Map<Long, History> histories = new LinkedHashMap<>();
 
-    /** A cell with no history here has dropped no receipt, in this node's state of it, since then. */
-    private long quietSinceNs;
-
     private int bytes;
 
-    public DroppedReceipts(Replicas replicas, Scheduler scheduler) {
+    public DroppedReceipts(Replicas replicas) {
         this.replicas = replicas;
-        this.scheduler = scheduler;
-        this.quietSinceNs = scheduler.nowNs();
     }
 
     public void serve(Dispatcher dispatcher) {
         replicas.listen(this);
-        dispatcher.serve(ReceiptReport.DATED, (question, responder) -> responder.answer(report(question)));
-        dispatcher.serve(
-                ReceiptReport.METHOD,
-                (question, responder) -> responder.answer(report(question).undated()));
+        dispatcher.serve(ReceiptReport.METHOD, (question, responder) -> {
+            ReceiptReport report = report(question);
+            responder.answer(responder.callerLevel() >= Protocol.V5 ? report : report.withoutReach());
+        });
     }
 
     @Override
@@ -62,7 +56,6 @@ public final class DroppedReceipts implements Replicas.Listener {
         if (state == null || state.isSystem() || state.receipts().horizon() == 0) {
             return;
         }
-        long nowNs = scheduler.nowNs();
         List<Receipt> dropped = old == null ? null : state.receiptsDroppedSince(old);
         if (dropped != null && dropped.isEmpty()) {
             return;
@@ -70,14 +63,13 @@ public final class DroppedReceipts implements Replicas.Listener {
         History history = histories.remove(state.cell());
         bytes -= history == null ? 0 : history.bytes;
         if (old == null || dropped == null) {
-            history = new History(state.receipts().horizon(), nowNs);
+            history = new History(state);
         } else {
-            history = history != null ? history : new History(old.receipts().horizon(), quietSinceNs);
+            history = history != null ? history : new History(old);
             for (Receipt receipt : dropped) {
-                history.add(receipt, nowNs);
+                history.add(receipt);
             }
         }
-        history.changedNs = nowNs;
         histories.put(state.cell(), history);
         bytes += history.bytes;
         makeRoom();
@@ -85,9 +77,7 @@ public final class DroppedReceipts implements Replicas.Listener {
 
     private void makeRoom() {
         for (var oldestFirst = histories.values().iterator(); bytes > MAX_BYTES; oldestFirst.remove()) {
-            History oldest = oldestFirst.next();
-            bytes -= oldest.bytes;
-            quietSinceNs = oldest.changedNs;
+            bytes -= oldestFirst.next().bytes;
         }
     }
 
@@ -97,17 +87,17 @@ public final class DroppedReceipts implements Replicas.Listener {
             return ReceiptReport.NO_SUCH_CELL;
         }
         History history = histories.get(state.cell());
-        history = history != null ? history : new History(state.receipts().horizon(), quietSinceNs);
+        history = history != null ? history : new History(state);
         Result kept = state.receipts().find(question.id());
         return new ReceiptReport(
                 state,
                 kept != null ? kept : history.find(question.id()),
                 history.horizon,
-                scheduler.nowNs() - history.completeSinceNs,
-                history.refusalHorizonFor(question.id()));
+                history.refusalHorizonFor(question.id()),
+                history.reach);
     }
 
-    private record Dropped(long id, long stamp, Result result, long atNs, int bytes) {}
+    private record Dropped(long id, long stamp, Result result, int bytes) {}
 
     private record Refusal(long id, long stamp) {}
 
@@ -117,17 +107,16 @@ public final class DroppedReceipts implements Replicas.Listener {
         final ArrayDeque<Refusal> olderRefusals = new ArrayDeque<>(0);
         long horizon;
         long refusalHorizon;
-        long completeSinceNs;
-        long changedNs;
+        long reach;
         int bytes = HISTORY_BYTES;
 
-        History(long horizon, long completeSinceNs) {
-            this.horizon = horizon;
-            this.refusalHorizon = horizon;
-            this.completeSinceNs = completeSinceNs;
+        History(CellState first) {
+            horizon = first.receipts().horizon();
+            refusalHorizon = horizon;
+            reach = Math.min(first.receipts().reach(), first.record().epoch() + 1);
         }
 
-        void add(Receipt receipt, long nowNs) {
+        void add(Receipt receipt) {
             Dropped last = dropped.peekLast();
             Result result = receipt.result();
             int size = RECEIPT_BYTES;
@@ -138,16 +127,16 @@ public final class DroppedReceipts implements Replicas.Listener {
                         + result.valueBytes()
                         + VALUE_BYTES * result.values().size();
             }
-            dropped.add(new Dropped(receipt.id(), receipt.stamp(), result, nowNs, size));
+            dropped.add(new Dropped(receipt.id(), receipt.stamp(), result, size));
             bytes += size;
             while (bytes - REFUSAL_ID_BYTES * olderRefusals.size() > MAX_BYTES_PER_CELL) {
                 Dropped oldest = dropped.remove();
                 bytes -= oldest.bytes();
                 horizon = Math.max(horizon, oldest.stamp());
+                reach = oldest.result().record().epoch() + 1;
                 if (oldest.result().verdict() != Verdict.OK) {
                     keepId(oldest);
                 }
-                completeSinceNs = oldest.atNs();
             }
         }
 

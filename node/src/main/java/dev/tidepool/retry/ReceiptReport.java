@@ -1,11 +1,13 @@
 package dev.tidepool.retry;
 
 import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Receipts;
 import dev.tidepool.cell.Result;
 import dev.tidepool.cell.Verdict;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.env.Role;
 import dev.tidepool.rpc.Method;
+import dev.tidepool.wire.Fields;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
@@ -18,21 +20,17 @@ import org.jspecify.annotations.Nullable;
  * @param state its newest decided state, if it has any
  * @param result null if neither that state nor the member's memory has the command's receipt
  * @param horizon no receipt that the member lacks has a higher stamp
- * @param completeForNs no receipt that it lacks was dropped more recently
  * @param refusalHorizon if it lacks a refusal of this command, that has no higher stamp
+ * @param reach it lacks no receipt of this epoch or a later one
  */
-record ReceiptReport(
-        @Nullable CellState state, @Nullable Result result, long horizon, long completeForNs, long refusalHorizon)
+record ReceiptReport(@Nullable CellState state, @Nullable Result result, long horizon, long refusalHorizon, long reach)
         implements Writable {
-    /** Releases before 0.6.0 have only this one, and get an {@link #undated} report. */
     static final Method<Question, ReceiptReport> METHOD =
-            new Method<>(110, "receipt", Question::read, ReceiptReport::read).openTo(Role.SERVER);
+            new Method<>(117, "receipt", Question::read, ReceiptReport::read).openTo(Role.SERVER);
 
-    static final Method<Question, ReceiptReport> DATED =
-            new Method<>(117, "receipt.dated", Question::read, ReceiptReport::read).openTo(Role.SERVER);
+    static final ReceiptReport NO_SUCH_CELL = new ReceiptReport(null, null, 0, 0, Receipts.NO_REACH);
 
-    static final ReceiptReport NO_SUCH_CELL = new ReceiptReport(null, null, 0, 0, 0);
-
+    private static final int REACH_TAG = 1;
     private static final List<Verdict> VERDICTS = List.of(Verdict.values());
 
     /** Names a command of a cell. */
@@ -53,9 +51,9 @@ record ReceiptReport(
         return state == null || state.cell() != cell || state.membership().isSealed() ? null : state;
     }
 
-    /** Those releases go by a key's age even for a put, which can then be applied twice. With 0 they never do. */
-    ReceiptReport undated() {
-        return new ReceiptReport(state, result, horizon, 0, horizon);
+    /** As a caller of level 4 can read it. */
+    ReceiptReport withoutReach() {
+        return new ReceiptReport(state, result, horizon, refusalHorizon, Receipts.NO_REACH);
     }
 
     private static ReceiptReport read(WireReader in) {
@@ -63,7 +61,11 @@ record ReceiptReport(
         Result result = in.optional(
                 each -> new Result(each.oneOf(VERDICTS), VolumeRecord.read(each), each.list(WireReader::bytes)));
         long horizon = in.varint();
-        return new ReceiptReport(state, result, horizon, in.varint(), in.hasMore() ? in.varint() : horizon);
+        in.varint(); // The age of the member's memory.
+        long refusalHorizon = in.hasMore() ? in.varint() : horizon;
+        Long reach = Fields.readTrailing(in).get(REACH_TAG, WireReader::varint);
+        return new ReceiptReport(
+                state, result, horizon, refusalHorizon, reach != null ? reach : horizon == 0 ? 0 : Receipts.NO_REACH);
     }
 
     @Override
@@ -74,9 +76,10 @@ record ReceiptReport(
                 (each, found) -> each.varint(VERDICTS.indexOf(found.verdict()))
                         .value(found.record())
                         .list(found.values(), WireWriter::bytes));
-        out.varint(horizon).varint(completeForNs);
-        if (refusalHorizon != horizon) {
-            out.varint(refusalHorizon);
-        }
+        // Told that the member's memory has no age, a caller of 0.6.0 never goes by a key's age.
+        out.varint(horizon).varint(0).varint(refusalHorizon);
+        Fields.NONE
+                .with(REACH_TAG, reach == Receipts.NO_REACH ? null : field -> field.varint(reach))
+                .writeTrailing(out);
     }
 }

@@ -97,21 +97,6 @@ class ClusterClockTest {
         assertErrorIs(0);
     }
 
-    @Test
-    void aFreshTimeComesFromNewReadingsOrNotAtAll() {
-        scheduler.runFor(SECOND / 2);
-        Arrays.fill(errorUs, 2, errorUs.length, HOUR_US);
-        var timesUs = new ArrayList<Long>();
-        clock.askAfresh(timesUs::add);
-        scheduler.runFor(SECOND / 10);
-        assertThat(timesUs.get(0)).isCloseTo(timeOf(2), within(200_000L));
-
-        network.cut(from -> from == 1, to -> true);
-        clock.askAfresh(timesUs::add);
-        scheduler.runFor(2 * SECOND);
-        assertThat(timesUs.get(1)).isEqualTo(Long.MAX_VALUE);
-    }
-
     private long timeOf(int node) {
         return START_US + scheduler.nowNs() / 1_000 + errorUs[node];
     }

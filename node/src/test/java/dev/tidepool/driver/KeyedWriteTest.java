@@ -76,7 +76,7 @@ class KeyedWriteTest {
     void aDriverThatMissedTheWriteDoesNotRuleItOut() {
         writeMany(3, 0);
         Request.Key key = newKey(0);
-        var tracked = new Request.Key(key.id(), key.stamp(), ((Outcome.Answered) client.run(Transaction.READ)).state());
+        var tracked = key.knownAbsentFrom(((Outcome.Answered) client.run(Transaction.READ)).state());
         assertOk(run(key, "old"));
         writeMany(70, 0);
         assertForgotten(cell.client().run(new Request(put("old"), Priority.CLIENT, OneCell.TIMEOUT_NS, tracked)));
@@ -156,8 +156,7 @@ class KeyedWriteTest {
                 }),
                 route::state);
         Request attach = Request.of(new Action.Attach("east", 1, "north"), OneCell.TIMEOUT_NS);
-        assertOk(client.await(
-                done -> new KeyedWrite(client.rpc, then -> then.accept(nowUs()), target, attach, key, done).start()));
+        assertOk(client.await(done -> new KeyedWrite(client.rpc, target, attach.withKey(key), done).start()));
     }
 
     /** The writes overtake the attach while it is on its way. */
@@ -187,7 +186,7 @@ class KeyedWriteTest {
         cell.clock.runFor(3 * SECOND);
 
         var late = new Request(put("old"), Priority.CLIENT, OneCell.TIMEOUT_NS);
-        assertForgotten(client.await(done -> client.submitKeyed(late, key, key::stamp, done)));
+        assertForgotten(client.await(done -> client.submitKeyed(late, key, done)));
         assertThat(value()).isEqualTo("other");
     }
 
@@ -203,14 +202,17 @@ class KeyedWriteTest {
     @Test
     void aVolumeWhoseHorizonIsHoursAheadStillGetsASecondaryAndOnlyOnce() {
         spoil();
+        assertForgotten(run(newKey(0), new Action.Attach("east", 1, "west")));
+        assertOk(client.run(new Action.Attach("east", 1, "west")));
+
         Request.Key key = newKey(0);
-        var attach = new Action.Attach("east", 1, "north");
+        var attach = new Action.Attach("east", 2, "north");
         assertOk(run(key, attach));
         assertOk(run(key, attach));
-        assertOk(run(newKey(0), new Action.Switchover("east", 2)));
+        assertOk(run(newKey(0), new Action.Switchover("east", 3)));
 
         for (int i = 0; i < 70; i++) {
-            client.run(Transaction.put("north", 4, KEY, KEY));
+            client.run(Transaction.put("north", 5, KEY, KEY));
         }
         cell.reboot(Standing.CURRENT, 1, 2, 3, 4, 5, 6, 7);
         assertForgotten(run(key, attach));
@@ -325,7 +327,7 @@ class KeyedWriteTest {
     }
 
     private void submit(OneCell.Client by, Request.Key key, Action action, Consumer<Outcome> done) {
-        by.submitKeyed(new Request(action, Priority.CLIENT, OneCell.TIMEOUT_NS), key, this::nowUs, done);
+        by.submitKeyed(new Request(action, Priority.CLIENT, OneCell.TIMEOUT_NS), key, done);
     }
 
     private static Action put(String value) {

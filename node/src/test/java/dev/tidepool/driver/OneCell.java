@@ -32,7 +32,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 
 /** A volume with primary "east" and secondary "west", on nodes 1 to 7, with spare nodes 8 to 14. */
@@ -67,7 +66,7 @@ final class OneCell {
         var replicas = new Replicas(node, disk);
         new Acceptor(disk, replicas).serve(dispatcher);
         new Seating(disk, replicas).serve(dispatcher);
-        new DroppedReceipts(replicas, host).serve(dispatcher);
+        new DroppedReceipts(replicas).serve(dispatcher);
         disks.put(node, disk);
         hosts.put(node, host);
     }
@@ -141,9 +140,9 @@ final class OneCell {
             driver.submit(other, Request.of(action, TIMEOUT_NS), done);
         }
 
-        void submitKeyed(Request request, Request.Key key, LongSupplier timeUs, Consumer<Outcome> done) {
+        void submitKeyed(Request request, Request.Key key, Consumer<Outcome> done) {
             var target = new KeyedWrite.Target((next, then) -> driver.submit(route, next, then), route::state);
-            new KeyedWrite(rpc, then -> then.accept(timeUs.getAsLong()), target, request, key, done).start();
+            new KeyedWrite(rpc, target, request.withKey(key), done).start();
         }
 
         Outcome run(Action action) {

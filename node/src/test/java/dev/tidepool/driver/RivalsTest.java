@@ -65,7 +65,7 @@ class RivalsTest {
                     roundTripMs * MS * MOST_ROUND_TRIPS,
                     far,
                     keyed
-                            ? done -> far.submitKeyed(request, new Request.Key(7, 1L << 40), () -> 1L << 40, done)
+                            ? done -> far.submitKeyed(request, new Request.Key(7, 1L << 40), done)
                             : done -> far.submit(action, done));
         }
     }

@@ -22,7 +22,6 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
-import java.util.function.LongConsumer;
 
 /** Asks the catalog, from a client or a node. It keeps no answers between calls. Each callback runs once, later. */
 public final class CatalogClient {
@@ -117,17 +116,6 @@ public final class CatalogClient {
         };
         var request = new LookUp(names, false);
         askPatiently(CatalogMethods.REFRESH, request, 0, Priority.BACKGROUND, timeoutNs, unwrap);
-    }
-
-    /** Gives a time for which the name has had no volume, or 0 if it has one or the catalog does not tell. */
-    public void freeForNs(String name, Priority priority, long timeoutNs, LongConsumer done) {
-        var request = new LookUp(List.of(name), true);
-        var question = new ShardCall.Question<>(
-                CatalogMethods.FREE_FOR, request, Shards.keyOf(name), priority, CLIENT_HEDGE_NS);
-        ask(question, timeoutNs, reply -> {
-            CatalogMethods.Age age = reply.answer();
-            done.accept(age == null ? 0 : age.ns());
-        });
     }
 
     /** Has all later volumes begin at or above this epoch. {@code done} hears how many shards did not confirm it. */

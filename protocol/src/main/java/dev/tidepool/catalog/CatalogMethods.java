@@ -34,11 +34,6 @@ final class CatalogMethods {
     static final Method<LookUp, Routed<Entries>> BURY =
             new Method<>(70, "catalog.bury", LookUp::read, Routed.reader(Entries::read)).openTo(Role.READER);
 
-    /** For how long, at least, the first name has had no volume. */
-    static final Method<LookUp, Routed<Age>> FREE_FOR = new Method<>(
-                    50, "catalog.free-for", LookUp::read, Routed.reader(in -> new Age(in.varint())))
-            .openTo(Role.SERVER);
-
     /** A creator's look-up, which is always fresh. It needs level 4. */
     static final Method<LookUp, Routed<Vacancies>> VACANCIES =
             new Method<>(51, "catalog.vacancies", LookUp::read, Routed.reader(Vacancies::read));
@@ -48,13 +43,6 @@ final class CatalogMethods {
             new Method<>(52, "catalog.claim", Amendments::read, Routed.reader(Entries::read));
 
     private CatalogMethods() {}
-
-    record Age(long ns) implements Writable {
-        @Override
-        public void write(WireWriter out) {
-            out.varint(ns);
-        }
-    }
 
     record LookUp(List<String> names, boolean fresh) implements Writable {
         LookUp {

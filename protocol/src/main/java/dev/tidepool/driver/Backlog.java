@@ -179,7 +179,8 @@ final class Backlog {
             boolean settled = operation.canUse(state)
                     && (settleByReceipt(operation, state)
                             || settleAsRead(operation, state, behindWrite)
-                            || settleAsOutsider(operation, state));
+                            || settleAsOutsider(operation, state)
+                            || (!behindWrite && settleAsWithheld(operation, state)));
             if (!settled) {
                 behindWrite |= !operation.action.readOnly();
                 waiting.set(kept++, operation);
@@ -244,6 +245,16 @@ final class Backlog {
         return true;
     }
 
+    /** It leaves no receipt, so that its key works once its epoch has come or its server is unbarred. */
+    private boolean settleAsWithheld(Operation operation, CellState state) {
+        boolean withheld = !operation.isProposed() && operation.isFresh(state) && operation.isWithheldIn(state);
+        if (withheld) {
+            boolean early = state.record().epoch() < operation.action.lastEpoch();
+            giveUp(operation, early ? Outcome.Reason.EARLY : Outcome.Reason.BARRED);
+        }
+        return withheld;
+    }
+
     private boolean mayChange(Operation operation, VolumeRecord record) {
         Claims own = rpc.claims();
         return own == null ? !operation.isOutsiderTo(record) : !isDeniedBallots(record);
@@ -302,7 +313,7 @@ final class Backlog {
                 break;
             }
             if (!operation.action.readOnly() && !operation.isOutsiderTo(before.record())) {
-                if (!operation.canUse(before)) {
+                if (!operation.canFollow(commands, before, state)) {
                     break;
                 }
                 Effect effect = operation.action.applyTo(state);
@@ -320,7 +331,8 @@ final class Backlog {
     /** Judges by the value, as the operation that members object to may have ended since. */
     void blameVetoOf(Batch value) {
         List<Command> suspects = value.commands().stream()
-                .filter(command -> command.id() != Command.ANONYMOUS && Operation.changesRecord(command.action()))
+                .filter(command ->
+                        command.id() != Command.ANONYMOUS && command.action().endsEpoch())
                 .toList();
         if (suspects.size() == 1) {
             waiting.stream()
@@ -392,7 +404,7 @@ final class Backlog {
 
     private void answer(Operation operation, Result result, CellState state) {
         Effort effort = spent.since(operation.effortAtStart);
-        var answered = new Outcome.Answered(result, state, effort);
+        var answered = new Outcome.Answered(result, state, effort, operation.isFresh(state));
         if (result.verdict() == Verdict.OK || !operation.mayHaveTakenOver(state)) {
             finish(operation, answered);
             return;

@@ -2,8 +2,6 @@ package dev.tidepool.driver;
 
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Result;
-import dev.tidepool.cell.Verdict;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** How a request ended. */
@@ -20,12 +18,9 @@ public sealed interface Outcome {
      *
      * @param state a decided state, from the slot of the answer or a later one. For a promote or an attach
      *     without a key it may be an {@linkplain CellState#outline outline}
+     * @param current the state is known to have been the cell's newest at some moment since this try began
      */
-    record Answered(Result result, CellState state, Effort effort) implements Outcome {
-        public Answered refusedAs(Verdict why) {
-            return new Answered(new Result(why, result.record(), List.of()), state, effort);
-        }
-    }
+    record Answered(Result result, CellState state, Effort effort, boolean current) implements Outcome {}
 
     /**
      * The request changed nothing, and never will.
@@ -60,6 +55,10 @@ public sealed interface Outcome {
         GONE,
         /** The cell has gone on so far that it no longer knows. */
         FORGOTTEN,
+        /** A keyed promote met a bar. That is no refusal, since another try is granted once the bar is lifted. */
+        BARRED,
+        /** A keyed request would end an epoch that is still to come, so another try may be granted. */
+        EARLY,
         /** The party's credential does not allow it. */
         FORBIDDEN,
         CREDENTIAL_EXPIRED,

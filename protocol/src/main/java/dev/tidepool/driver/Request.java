@@ -6,6 +6,7 @@ import dev.tidepool.cell.Command;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.Verdict;
 import dev.tidepool.rpc.Priority;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,19 +80,19 @@ public record Request(
      * @param stamp the time of the first try in microseconds since 1970. A wrong clock can only cause "unknown", but
      *     one that is far ahead causes it for others too, so whoever takes keys from outside must refuse those.
      * @param absentFrom a decided state up to which the request is known not to have been applied
-     * @param text as its caller wrote it, if it came from outside
+     * @param spellings the id of each way in which a try may have written the key, with the usual one first
      */
-    public record Key(
-            long id,
-            long stamp,
-            @Nullable CellState absentFrom,
-            @Nullable String text) {
-        public Key(long id, long stamp, @Nullable CellState absentFrom) {
-            this(id, stamp, absentFrom, null);
+    public record Key(long id, long stamp, @Nullable CellState absentFrom, List<Long> spellings) {
+        public Key(long id, long stamp) {
+            this(id, stamp, null, List.of(id));
         }
 
-        public Key(long id, long stamp) {
-            this(id, stamp, null);
+        public Key withStamp(long other) {
+            return new Key(id, other, absentFrom, spellings);
+        }
+
+        public Key knownAbsentFrom(@Nullable CellState state) {
+            return new Key(id, stamp, state, spellings);
         }
 
         public Key {

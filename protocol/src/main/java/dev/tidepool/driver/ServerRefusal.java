@@ -40,7 +40,7 @@ public final class ServerRefusal {
      * @param found the reason that this try has found for itself, if any
      */
     public static @Nullable Result read(Action action, Result receipt, CellState state, @Nullable Verdict found) {
-        if (receipt.verdict() != Verdict.REFUSED || !Operation.changesRecord(action)) {
+        if (receipt.verdict() != Verdict.REFUSED || !action.endsEpoch()) {
             return receipt;
         }
         CellState then = CellState.first(state.cell(), state.membership().seats(), state.name(), receipt.record());

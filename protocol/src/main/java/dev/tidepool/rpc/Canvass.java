@@ -1,6 +1,5 @@
 package dev.tidepool.rpc;
 
-import dev.tidepool.cell.Seat;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.wire.Writable;
 import java.util.ArrayList;
@@ -20,7 +19,6 @@ public final class Canvass<Q extends Writable, R extends Writable> {
     private final Q question;
     private final @Nullable R ofOlderRelease;
     private final List<R> replies = new ArrayList<>();
-    private long graceNs;
     private int awaited;
     private boolean ended;
 
@@ -47,25 +45,11 @@ public final class Canvass<Q extends Writable, R extends Writable> {
             }
             boolean told = enough.test(replies);
             if (told || --awaited == 0) {
-                end(told, done);
-            } else if (graceNs > 0 && reply != null && replies.size() == Seat.MAJORITY) {
-                rpc.scheduler().after(graceNs, () -> end(true, done));
+                ended = true;
+                done.accept(told ? replies : null);
             }
         };
         nodes.forEach(node -> ask(node, deadlineNs, heard));
-    }
-
-    /** A majority's replies are then enough, once the others, who may be dead, have had this long. */
-    public Canvass<Q, R> withGrace(long ns) {
-        graceNs = ns;
-        return this;
-    }
-
-    private void end(boolean told, Consumer<@Nullable List<R>> done) {
-        if (!ended) {
-            ended = true;
-            done.accept(told ? replies : null);
-        }
     }
 
     private void ask(int node, long deadlineNs, Consumer<@Nullable R> heard) {

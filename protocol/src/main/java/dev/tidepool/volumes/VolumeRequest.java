@@ -196,10 +196,10 @@ final class VolumeRequest {
                     state,
                     buried -> done.accept(
                             buried
-                                    ? new Outcome.Answered(answered.result(), state, total())
+                                    ? new Outcome.Answered(answered.result(), state, total(), answered.current())
                                     : new Outcome.Unknown(Outcome.Reason.NO_MAJORITY, total())));
         } else {
-            done.accept(new Outcome.Answered(answered.result(), state, total()));
+            done.accept(new Outcome.Answered(answered.result(), state, total(), answered.current()));
         }
     }
 
@@ -262,10 +262,9 @@ final class VolumeRequest {
     /** Another try of a keyed write may have reached the name's last volume, or may yet reach its next. */
     private void noSuchVolume(CatalogEntry free) {
         Request.Key key = writeKey();
-        // A promote may have been granted under any stamp, unless its epoch never ended.
-        boolean mayHavePromoted = request.action() instanceof Action.Promote promote && promote.epoch() < free.epoch();
+        // No horizon stops one that ends an epoch.
         boolean inDoubt = key != null
-                && (mayHavePromoted
+                && (request.action().endsEpoch()
                         || free.mayHaveApplied(key.stamp())
                         || request.action().lastEpoch() > free.epoch());
         done.accept(

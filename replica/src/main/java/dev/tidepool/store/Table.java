@@ -16,7 +16,7 @@ public enum Table {
     PROTOCOL(6),
     /** By cell: the hash of its name, once the catalog has named it. It needs level 4. */
     NAMED(7),
-    /** By cell: request keys that the horizon does not cover. It needs level 4. */
+    /** Nothing reads or writes it, but a log of 0.6.0 may have rows. The same goes for row 40 of {@link #NODE}. */
     KEY_MARKS(8),
     /** By node and incarnation: the latest boot that holds its seats. It needs level 5. */
     BOOTS(10),

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -78,7 +79,50 @@ class RetriesTest extends ServedCluster {
                 .isEqualTo("409 refused condition_failed");
 
         first.write("attach", "{'volume':'v','server':'west','epoch':2,'secondary':'spare'}");
-        assertThat(slow.post("promote", PROMOTE).summary()).isEqualTo("504 unknown forgotten");
+        assertThat(slow.post("promote", PROMOTE).summary()).isEqualTo("200 ok");
+    }
+
+    @Test
+    void promoteTakesAnyKeyAndItsRetryFindsTheGrant() {
+        int epoch = 1;
+        for (String key :
+                List.of(UUID.randomUUID().toString(), "\"quoted, with spaces\"", "\"", "1", "", "x".repeat(1_000))) {
+            String promote = "{'volume':'v','server':'west','epoch':" + epoch + "}";
+            assertThat(first.key(key).post("promote", promote).summary()).isEqualTo("200 ok");
+            String attach = "{'volume':'v','server':'west','epoch':" + (epoch + 1) + ",'secondary':'east'}";
+            assertThat(first.post("attach", attach).summary()).isEqualTo("200 ok");
+            Http.Response retry = second.key(key).post("promote", promote);
+            assertThat(retry.summary()).isEqualTo("200 ok");
+            assertThat(retry.at("/record/epoch")).isEqualTo("" + (epoch + 1));
+            epoch += 2;
+        }
+    }
+
+    @Test
+    void everySpellingOfAUuidIsOneKey() {
+        String lower = new UUID(Instant.now().toEpochMilli() << 16 | 0x7abc, Long.MIN_VALUE | 0xdef).toString();
+        List<String> spellings = List.of(lower, lower.toUpperCase(Locale.ROOT), lower.replace("7abc", "7ABC"));
+        for (String firstTry : spellings) {
+            String cas = "{'volume':'v','key':'" + firstTry + "','expected':'','value':'a'}";
+            assertThat(first.key(firstTry).post("cas", cas).summary()).isEqualTo("200 ok");
+            assertThat(spellings)
+                    .map(retry -> second.key(retry).post("cas", cas).summary())
+                    .containsOnly("200 ok");
+        }
+    }
+
+    @Test
+    void aRefusalThatALaterTryCanOverturnIsUnknownAndShowsTheRecord() {
+        cluster.change(new RosterChange().barServer("west", true));
+        Http keyed = first.key(Http.keyAt(Instant.now()));
+        String attach = "{'volume':'v','server':'west','epoch':2,'secondary':'spare'}";
+        List<Http.Response> withheld = List.of(keyed.post("promote", PROMOTE), keyed.post("attach", attach));
+        assertThat(withheld).map(Http.Response::summary).containsExactly("504 unknown barred", "504 unknown forgotten");
+        assertThat(withheld).map(each -> each.at("/record/primary")).containsOnly("east");
+
+        cluster.change(new RosterChange().barServer("west", false));
+        assertThat(keyed.post("promote", PROMOTE).summary()).isEqualTo("200 ok");
+        assertThat(keyed.post("attach", attach).summary()).isEqualTo("200 ok");
     }
 
     @Test
@@ -145,9 +189,9 @@ class RetriesTest extends ServedCluster {
     }
 
     @Test
-    void keyedPromoteOfAMissingVolumeIsRefusedOnlyIfItsEpochCannotComeAgain() {
+    void keyedPromoteOfAMissingVolumeIsUnknown() {
         first.write("delete", "{'volume':'v'}");
-        assertThat(first.write("promote", PROMOTE).summary()).isEqualTo("404 not_applied no_such_volume");
+        assertThat(first.write("promote", PROMOTE).summary()).isEqualTo("504 unknown no_such_volume");
         String unborn = PROMOTE.replace("'v'", "'w'");
         assertThat(first.write("promote", unborn).summary()).isEqualTo("504 unknown no_such_volume");
         assertThat(first.post("promote", unborn).summary()).isEqualTo("404 not_applied no_such_volume");

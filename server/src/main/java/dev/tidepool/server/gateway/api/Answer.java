@@ -28,6 +28,12 @@ record Answer(Code code, Reply reply) {
     private static final String NO_COPY_YET =
             "a server changes only the volumes of which it has a copy, and another try with this key may be applied once it has one";
 
+    private static final String BARRED_FOR_NOW =
+            "the server is barred, and another try with this key may be granted once it is not; see `tidepool servers`";
+
+    private static final String EPOCH_TO_COME =
+            "the volume has not reached this epoch, and another try with this key may be granted once it has";
+
     private static final String TOO_FEW = "too few nodes answered in time";
     private static final String REFUSED = "the nodes refuse the agent's credential, as ";
     private static final String FULL =
@@ -45,7 +51,7 @@ record Answer(Code code, Reply reply) {
                             because(Code.NO_SUCH_VOLUME, failed.reason()).build());
                 case OVERLOADED -> retryable(Code.OVERLOADED, failed.reason(), failed.retryAfterNs());
                 case FULL -> retryable(Code.FULL, failed.reason(), failed.retryAfterNs());
-                case NO_MAJORITY, FORGOTTEN -> retryable(Code.UNAVAILABLE, failed.reason(), 0);
+                case NO_MAJORITY, FORGOTTEN, BARRED, EARLY -> retryable(Code.UNAVAILABLE, failed.reason(), 0);
                 case FORBIDDEN ->
                     new Answer(
                             Code.FORBIDDEN,
@@ -65,7 +71,7 @@ record Answer(Code code, Reply reply) {
         }
         return switch (reason) {
             case OVERLOADED, FULL, NO_MAJORITY -> retryable(Code.TIMED_OUT, reason, 0);
-            case GONE, FORGOTTEN -> unknown(reason);
+            case GONE, FORGOTTEN, BARRED, EARLY -> unknown(reason);
             // Nothing binds the key, and the server may have a copy when another try arrives.
             case FORBIDDEN -> plain(Code.UNKNOWN, "forbidden", NO_COPY_YET);
             case CREDENTIAL_EXPIRED, CREDENTIAL_REVOKED, KEY_UNKNOWN ->
@@ -166,13 +172,6 @@ record Answer(Code code, Reply reply) {
         return new Answer(Code.UNKNOWN, because(Code.UNKNOWN, reason).build());
     }
 
-    static Answer epochToCome() {
-        return plain(
-                Code.UNKNOWN,
-                "forgotten",
-                "the volume has not reached this epoch, and another try with this key may be granted once it has");
-    }
-
     static Answer keyAhead(long byUs) {
         return plain(
                 Code.BAD_INPUT,
@@ -198,6 +197,8 @@ record Answer(Code code, Reply reply) {
             case FULL -> reply(code, "full", FULL);
             case GONE -> reply(code, "no_such_volume", "there is no such volume");
             case FORGOTTEN -> reply(code, "forgotten", FORGOTTEN);
+            case BARRED -> reply(code, "barred", BARRED_FOR_NOW);
+            case EARLY -> reply(code, "forgotten", EPOCH_TO_COME);
             case FORBIDDEN -> reply(code, "forbidden", "a server changes only the volumes of which it has a copy");
             case CREDENTIAL_EXPIRED -> reply(code, "credential_expired", REFUSED + Denial.EXPIRED.because());
             case CREDENTIAL_REVOKED -> reply(code, "credential_revoked", REFUSED + Denial.REVOKED.because());

@@ -2,7 +2,6 @@ package dev.tidepool.server.gateway.api;
 
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Transaction;
-import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.clock.ClusterClock;
 import dev.tidepool.creation.Creation;
 import dev.tidepool.creation.NewVolume;
@@ -10,7 +9,6 @@ import dev.tidepool.creation.Requester;
 import dev.tidepool.driver.Effort;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
-import dev.tidepool.driver.Route;
 import dev.tidepool.inventory.Inventory;
 import dev.tidepool.retry.KeyedRequests;
 import dev.tidepool.rpc.Denial;
@@ -70,7 +68,7 @@ final class Desk {
         if (key == null) {
             backend.submit(volume, request, answer);
         } else if (request.action() instanceof Action.Promote) {
-            keyed.promote(volume, request, answer);
+            keyed.write(volume, request, answer);
         } else {
             unlessAhead(
                     key,
@@ -83,31 +81,25 @@ final class Desk {
     /** A caller whose refusal is withheld is still shown who holds the volume. That takes a read, as the route may lag. */
     private void answer(String volume, Action action, Outcome outcome, long deadlineNs, Consumer<Answer> done) {
         Answer plain = Answer.of(outcome);
-        boolean forbidden = outcome instanceof Outcome.Unknown && outcome.reason() == Outcome.Reason.FORBIDDEN;
-        if (!forbidden && !mayBeEarlyPromote(volume, action, outcome)) {
+        if (!(outcome instanceof Outcome.Unknown unknown) || !mayHideRefusal(action, unknown.reason())) {
             done.accept(plain);
             return;
         }
-        backend.submit(volume, Request.of(Transaction.READ, Math.max(0, deadlineNs - nowNs())), read -> {
-            VolumeRecord record =
-                    read instanceof Outcome.Answered fresh ? fresh.result().record() : null;
-            if (record != null && forbidden) {
-                done.accept(plain.showing(record));
-            } else if (record != null && record.epoch() < action.lastEpoch()) {
-                done.accept(Answer.epochToCome().showing(record));
-            } else {
-                done.accept(plain);
-            }
-        });
+        backend.submit(
+                volume,
+                Request.of(Transaction.READ, Math.max(0, deadlineNs - nowNs())),
+                read -> done.accept(
+                        read instanceof Outcome.Answered fresh
+                                ? plain.showing(fresh.result().record())
+                                : plain));
     }
 
-    private boolean mayBeEarlyPromote(String volume, Action action, Outcome outcome) {
-        if (!(action instanceof Action.Promote) || outcome.reason() != Outcome.Reason.FORGOTTEN) {
-            return false;
-        }
-        Route route = backend.volumes().route(volume);
-        VolumeRecord cached = route == null ? null : route.record();
-        return cached != null && cached.epoch() < action.lastEpoch();
+    private static boolean mayHideRefusal(Action action, Outcome.Reason reason) {
+        return switch (reason) {
+            case FORBIDDEN, BARRED, EARLY -> true;
+            case FORGOTTEN -> action.endsEpoch();
+            default -> false;
+        };
     }
 
     void watch(Order.Watch order, long timeoutNs, CompletionStage<?> hungUp, Consumer<Answer> done) {

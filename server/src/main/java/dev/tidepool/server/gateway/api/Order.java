@@ -5,7 +5,6 @@ import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Condition;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.creation.NewVolume;
-import dev.tidepool.retry.KeyIds;
 import dev.tidepool.server.gateway.access.Caller;
 import dev.tidepool.server.gateway.http.Code;
 import dev.tidepool.server.gateway.http.Problem;
@@ -68,7 +67,7 @@ sealed interface Order permits Order.Create, Order.Act, Order.Watch, InventoryOr
 
         @Override
         public void write(WireWriter out) {
-            out.value(KeyIds.order(volume, action));
+            out.text(volume).value(action);
         }
 
         @Override

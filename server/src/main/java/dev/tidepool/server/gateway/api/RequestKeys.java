@@ -1,17 +1,25 @@
 package dev.tidepool.server.gateway.api;
 
+import dev.tidepool.cell.Action;
 import dev.tidepool.driver.Request;
-import dev.tidepool.retry.KeyIds;
 import dev.tidepool.server.gateway.access.Caller;
 import dev.tidepool.server.gateway.http.Problem;
 import dev.tidepool.wire.Writable;
+import java.nio.ByteBuffer;
+import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
+import java.util.List;
+import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns an {@code Idempotency-Key} into the id and stamp that make a write take effect once, whichever nodes it visits. */
 final class RequestKeys {
     static final String HEADER = "Idempotency-Key";
+
+    private static final Pattern UUID = Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
 
     private static final Pattern UUID_7 =
             Pattern.compile("(\\p{XDigit}{8})-(\\p{XDigit}{4})-7\\p{XDigit}{3}-\\p{XDigit}{4}-\\p{XDigit}{12}");
@@ -30,9 +38,40 @@ final class RequestKeys {
         }
         boolean quoted = header.length() > 1 && header.startsWith("\"") && header.endsWith("\"");
         String key = quoted ? header.substring(1, header.length() - 1) : header;
-        return new Request.Key(KeyIds.of(caller.role().label(), caller.name(), key, order), stampOf(key), null, key);
+        long stamp = stampOf(key);
+        // A promote goes by its epoch alone, so the keys that a library adds by itself stop no failover.
+        if (stamp == 0 && !(order instanceof Order.Act act && act.action() instanceof Action.Promote)) {
+            throw malformed("the " + HEADER + " must hold the time of the first try");
+        }
+        List<String> spellings = spellingsOf(key);
+        List<Long> ids =
+                spellings.stream().map(each -> idOf(each, caller, order)).toList();
+        // Capitals keep their own id, which is the only one that a gateway of 0.6.0 looks for.
+        int stored = key.equals(key.toUpperCase(Locale.ROOT)) ? spellings.indexOf(key) : 0;
+        return new Request.Key(ids.get(stored), Math.max(1, stamp), null, ids);
     }
 
+    private static List<String> spellingsOf(String key) {
+        return UUID.matcher(key).matches()
+                ? Stream.of(key.toLowerCase(Locale.ROOT), key.toUpperCase(Locale.ROOT), key)
+                        .distinct()
+                        .toList()
+                : List.of(key);
+    }
+
+    /** It covers the caller and all of the request, so a key that is used again for something else is another key. */
+    private static long idOf(String key, Caller caller, Writable order) {
+        Writable identity = out ->
+                out.text(caller.role().label()).text(caller.name()).text(key).value(order);
+        try {
+            byte[] hash = MessageDigest.getInstance("SHA-256").digest(identity.encode());
+            return ByteBuffer.wrap(hash).getLong() | 1;
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("every JDK has SHA-256", e);
+        }
+    }
+
+    /** 0 if the key holds no time. */
     private static long stampOf(String key) {
         Matcher uuid = UUID_7.matcher(key);
         Matcher timed = TIME_AND_ID.matcher(key);
@@ -41,9 +80,6 @@ final class RequestKeys {
             stamp = Long.parseLong(uuid.group(1) + uuid.group(2), 16) * MICROS_PER_MS;
         } else if (timed.matches()) {
             stamp = Long.parseLong(timed.group(1) + (timed.group(2) + "000").substring(0, MICROS_DIGITS));
-        }
-        if (stamp == 0) {
-            throw malformed("the " + HEADER + " must hold the time of the first try");
         }
         return stamp;
     }

@@ -190,7 +190,7 @@ public final class VolumeApi {
         }
     }
 
-    /** A promote needs no key, and so no clock: its epoch already lets it take effect only once. */
+    /** A request that ends an epoch needs no key, and so no clock, since an epoch ends only once. */
     private static Request requestOf(Exchange exchange, Order.Act order) {
         Action action = order.action();
         Request plain = Request.of(action, timeoutOf(exchange).toNanos());
@@ -198,7 +198,7 @@ public final class VolumeApi {
             plain = plain.forServer(exchange.caller().name());
         }
         String key = exchange.header(RequestKeys.HEADER);
-        if (action.readOnly() || (key == null && action instanceof Action.Promote)) {
+        if (action.readOnly() || (key == null && action.endsEpoch())) {
             return plain;
         }
         return plain.withKey(RequestKeys.of(key, exchange.caller(), order));

@@ -63,7 +63,7 @@ final class Cell {
         held.bars().follow(server -> bars.contains(Map.entry(port.id, server)));
         new Acceptor(store, held).serve(dispatcher);
         new Seating(store, held).serve(dispatcher);
-        new DroppedReceipts(held, port.loop).serve(dispatcher);
+        new DroppedReceipts(held).serve(dispatcher);
         chronicle.watch(held);
         replicas.put(port.id, held);
         return store;

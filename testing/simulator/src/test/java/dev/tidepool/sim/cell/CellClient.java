@@ -1,13 +1,11 @@
 package dev.tidepool.sim.cell;
 
-import dev.tidepool.cell.Action;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.driver.Driver;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.ProtocolMode;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
-import dev.tidepool.retry.KeyedPromote;
 import dev.tidepool.retry.KeyedWrite;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.sim.check.Traffic;
@@ -65,25 +63,12 @@ final class CellClient implements Traffic.Client {
 
     void submit(Request request, Consumer<Outcome> done) {
         port.loop.after(0, () -> {
-            Request.Key key = request.key();
-            if (key == null) {
+            if (request.key() == null) {
                 driver.submit(route, request, done);
             } else {
-                new KeyedWrite(rpc, then -> then.accept(world.clock.nowNs() / 1_000), target(), request, key, done)
-                        .start();
+                new KeyedWrite(rpc, target(), request, done).start();
             }
         });
-    }
-
-    /** Where a keyed promote goes on though its key is forgotten. */
-    void submitAsGateway(Request request, Consumer<Outcome> done) {
-        Request.Key key = request.key();
-        if (key != null && request.action() instanceof Action.Promote) {
-            port.loop.after(
-                    0, () -> new KeyedPromote(rpc, target().submit(), () -> route, request).start(key.stamp(), done));
-        } else {
-            submit(request, done);
-        }
     }
 
     private KeyedWrite.Target target() {

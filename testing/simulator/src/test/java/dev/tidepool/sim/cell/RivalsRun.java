@@ -126,7 +126,6 @@ public final class RivalsRun {
                 ? new Request.Key(world.random.nextLong() | 1, 1 + world.clock.nowNs() / 1_000)
                 : null;
         Consumer<Outcome> told = testimony.open(Cell.ID, question)::told;
-        client.submitAsGateway(
-                new Request(plain.action(), plain.priority(), plain.timeoutNs(), key), told.andThen(done));
+        client.submit(new Request(plain.action(), plain.priority(), plain.timeoutNs(), key), told.andThen(done));
     }
 }

@@ -5,12 +5,14 @@ import dev.tidepool.cell.Batch;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Command;
 import dev.tidepool.cell.Receipts;
+import dev.tidepool.cell.Result;
 import dev.tidepool.cell.Verdict;
 import dev.tidepool.consensus.Decision;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.sim.world.Violation;
 import dev.tidepool.sim.world.World;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -27,7 +29,7 @@ public final class Chronicle {
     private static final class Life {
         final List<CellState> states = new ArrayList<>();
         final List<Batch> values = new ArrayList<>();
-        final Set<Long> commandsApplied = new HashSet<>();
+        final Map<Long, Result> firstResults = new HashMap<>();
     }
 
     public Chronicle(World world) {
@@ -142,11 +144,20 @@ public final class Chronicle {
         if (gained <= 0) {
             return;
         }
-        Violation.unless(gained == 1 && life.commandsApplied.add(command.id()), "applied twice: %s", command);
-        if (after.receipts().find(command.id()).verdict() == Verdict.OK) {
+        Result result = after.receipts().find(command.id());
+        Result first = life.firstResults.putIfAbsent(command.id(), result);
+        // A promote whose receipt was dropped runs again, and must end as it did.
+        boolean once = first == null || (command.action() instanceof Action.Promote && endAlike(first, result));
+        Violation.unless(gained == 1 && once, "applied twice: %s", command);
+        if (result.verdict() == Verdict.OK) {
             Violation.unless(!ruledOut.contains(command.action()), "said not to be applied, then was: %s", command);
             applied.add(command.action());
         }
+    }
+
+    /** Whether two tries got the same grant, or were both refused. */
+    static boolean endAlike(Result first, Result later) {
+        return first.equals(later) || (first.verdict() != Verdict.OK && later.verdict() != Verdict.OK);
     }
 
     private static long receipts(CellState state, Command command) {

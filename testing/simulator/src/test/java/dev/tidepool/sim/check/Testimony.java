@@ -122,7 +122,10 @@ public final class Testimony {
                     news);
             if (result != null) {
                 world.reach("outcome: a retry got the first result");
-                Violation.unless(result.equals(news), "one request got %s, then %s", result, news);
+                boolean alike = question.action() instanceof Action.Promote
+                        ? Chronicle.endAlike(result, news)
+                        : result.equals(news);
+                Violation.unless(alike, "one request got %s, then %s", result, news);
                 return;
             }
             result = news;

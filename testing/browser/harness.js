@@ -33,7 +33,7 @@ export async function stop(child) {
 
 export class Cluster {
   #folder = mkdtempSync(join(tmpdir(), "tidepool-browser-test-"));
-  #env = { ...process.env, TIDEPOOL_CLUSTER: this.path("cluster") };
+  #env = { ...process.env, TIDEPOOL_CLUSTER: this.path("cluster"), TIDEPOOL_API_SECURITY: "PROXIED" };
 
   /** Nodes are rows of name, zone, rack and machine; servers of name, zone and rack. */
   start(nodes, servers) {

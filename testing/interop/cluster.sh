@@ -23,6 +23,7 @@ openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=supplied -addext "subjectAlt
 
 for n in {1..7}; do
   case $n in
+    1) api=(--api-security PROXIED) ;;
     2) api=(--api-security STRICT) ;;
     3) api=(--tls-cert "$work/supplied.crt" --tls-key "$work/supplied.key") ;;
     *) api=() ;;

@@ -39,6 +39,7 @@ class Cluster:
         self.running: dict[str, subprocess.Popen[bytes]] = {}
         self._images = work / "images"
         self._hung: set[str] = set()
+        os.environ["TIDEPOOL_API_SECURITY"] = "PROXIED"
         os.environ.update(TIDEPOOL_CLUSTER=str(work / "cluster"), TIDEPOOL_JAVA_OPTS="-XX:TieredStopAtLevel=1")
         shell("ip", "link", "set", "lo", "up")
         for folder in (self._images, Path("/dev/shm")):

@@ -74,7 +74,7 @@ public final class ClassTraining {
                 Gateway ignored = new Gateway(node, api);
                 Operator operator = new Operator(cluster)) {
             new Founding(operator).awaitRunning(List.of(config.self()), PATIENCE, running -> {});
-            StatusLink.of(cluster, address);
+            StatusLink.of(cluster, address, 0);
             Agent.start(agent, TidepoolClient.builder().bind(anyPort).rehearse(false))
                     .close();
         }

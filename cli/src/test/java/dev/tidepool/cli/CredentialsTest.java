@@ -2,17 +2,20 @@ package dev.tidepool.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.client.Reply;
 import dev.tidepool.client.TidepoolClient;
 import dev.tidepool.creation.NewVolume;
 import dev.tidepool.env.Role;
+import dev.tidepool.server.gateway.access.Authority;
 import dev.tidepool.transport.ClusterFile;
 import dev.tidepool.transport.Credential;
 import dev.tidepool.transport.CredentialFile;
 import dev.tidepool.wire.Bytes;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
@@ -20,7 +23,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
+import javax.net.ssl.HttpsURLConnection;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -106,7 +111,7 @@ class CredentialsTest {
                 Yard.await("the expiry", () -> as(hosts, "read v0").out().contains("credential-expired"));
 
                 String token = yard.ok("token monitor watcher");
-                assertThat(metrics(cluster, token)).contains("tidepool_access_denied_total{reason=\"expired\"}");
+                assertThat(metrics(yard, token)).contains("tidepool_access_denied_total{reason=\"expired\"}");
                 yard.ok("keys add");
                 yard.ok("keys activate --wait 60");
                 assertThat(volumes.put("v0", "s2", 3, KEY, KEY)).isInstanceOf(Reply.Ok.class);
@@ -118,7 +123,7 @@ class CredentialsTest {
                 as(s1, "read v0").exitsWith(Exit.OK);
                 assertThat(yard.run("keys retire").err()).containsPattern("credential under an old key: .*server s1");
                 yard.ok("credential issue server s2 --days 30 --out", folder);
-                metrics(cluster, yard.ok("token monitor watcher"));
+                metrics(yard, yard.ok("token monitor watcher"));
                 yard.ok("keys retire --quiet 4 --wait 60");
                 yard.ok("keys status --wait 60");
                 assertThat(volumes.put("v0", "s2", 3, KEY, KEY)).isInstanceOf(Reply.Ok.class);
@@ -126,28 +131,37 @@ class CredentialsTest {
                         .contains("key-unknown");
             }
 
-            ClusterFile cluster = ClusterFile.read(yard.file);
             String revoked = yard.ok("token server s2 --days 1");
-            assertThat(get("/v1/whoami", cluster, revoked)).contains("s2");
+            assertThat(get("/v1/whoami", yard, revoked)).contains("s2");
             yard.ok("credential revoke server s2");
-            assertThatThrownBy(() -> get("/v1/whoami", cluster, revoked)).hasMessageContaining("401");
-            assertThat(get("/v1/whoami", cluster, yard.ok("token server s2 --days 1")))
+            assertThatThrownBy(() -> get("/v1/whoami", yard, revoked)).hasMessageContaining("401");
+            assertThat(get("/v1/whoami", yard, yard.ok("token server s2 --days 1")))
                     .contains("s2");
         }
     }
 
     @Test
-    void aMonitorsTokenCanBeRevoked(@TempDir Path folder) throws IOException {
+    void aMonitorsOrOperatorsTokenCanBeRevoked(@TempDir Path folder) throws IOException {
         try (var yard = new Yard(folder)) {
-            ClusterFile cluster = ClusterFile.read(yard.file);
-            String token = yard.ok("token monitor watcher");
-            assertThat(get("/v1/whoami", cluster, token)).contains("watcher");
-            Run revoke = yard.run("credential revoke monitor watcher");
-            assumeTrue(
-                    !revoke.err().contains("but was 'monitor'"),
-                    "known bug operator-token-not-revocable: the command knows no such role");
-            revoke.exitsWith(Exit.OK);
-            assertThatThrownBy(() -> get("/v1/whoami", cluster, token)).hasMessageContaining("401");
+            String server = yard.ok("token server s1 --days 1");
+            Map<String, String> stolen =
+                    Map.of("monitor", yard.ok("token monitor s1"), "operator", yard.ok("token operator s1"));
+            for (String role : List.of("monitor", "operator")) {
+                assertThat(get("/v1/whoami", yard, stolen.get(role))).contains(role);
+                yard.ok("credential revoke " + role + " s1");
+                assertThatThrownBy(() -> get("/v1/whoami", yard, stolen.get(role)))
+                        .hasMessageContaining("401");
+                assertThat(get("/v1/whoami", yard, yard.ok("token " + role + " s1")))
+                        .contains(role);
+            }
+            assertThat(get("/v1/whoami", yard, server))
+                    .as("a server of the same name")
+                    .contains("server");
+
+            yard.ok("down --node n7");
+            assertThat(yard.run("credential revoke operator s1").exitsWith(Exit.UNKNOWN))
+                    .contains("n7");
+            yard.run("credential issue operator s1 --days 1").exitsWith(Exit.BAD_INPUT);
         }
     }
 
@@ -186,14 +200,19 @@ class CredentialsTest {
                 .toArray());
     }
 
-    private static String metrics(ClusterFile cluster, String token) throws IOException {
-        return get("/metrics", cluster, token);
+    private static String metrics(Yard yard, String token) throws IOException {
+        return get("/metrics", yard, token);
     }
 
-    private static String get(String path, ClusterFile cluster, String token) throws IOException {
-        var connection = URI.create("http://" + cluster.seeds().get(0).address() + path)
-                .toURL()
-                .openConnection();
+    private static String get(String path, Yard yard, String token) throws IOException {
+        String address = ClusterFile.read(yard.file).seeds().get(0).address();
+        var connection = (HttpsURLConnection)
+                URI.create("https://" + address + path).toURL().openConnection();
+        var tls = (JdkSslContext) SslContextBuilder.forClient()
+                .sslProvider(SslProvider.JDK)
+                .trustManager(Authority.certificateFile(yard.file).toFile())
+                .build();
+        connection.setSSLSocketFactory(tls.context().getSocketFactory());
         connection.setRequestProperty("Authorization", "Bearer " + token);
         try (var in = connection.getInputStream()) {
             return new String(in.readAllBytes(), StandardCharsets.UTF_8);

@@ -50,6 +50,15 @@ public final class Access implements CredentialCheck, Signer {
         return time.hasPassed(expirySeconds);
     }
 
+    /** The expiry for a credential that is renewed now: a whole minute that has not passed, as claims hold minutes. */
+    public long expiryAfter(long lifeSeconds) {
+        long expiry = nowSeconds() + lifeSeconds;
+        do {
+            expiry = (time.firstToCome(expiry) + 59) / 60 * 60;
+        } while (hasPassed(expiry));
+        return expiry;
+    }
+
     public RefusalLog refusals() {
         return refusals;
     }

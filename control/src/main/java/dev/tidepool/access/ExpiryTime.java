@@ -5,7 +5,12 @@ package dev.tidepool.access;
 public interface ExpiryTime {
     long nowSeconds();
 
+    /** The first second from this one on that has not passed. Clocks that were set back have passed some later ones. */
+    default long firstToCome(long fromSeconds) {
+        return Math.max(fromSeconds, nowSeconds() + 1);
+    }
+
     default boolean hasPassed(long seconds) {
-        return nowSeconds() >= seconds;
+        return firstToCome(seconds) != seconds;
     }
 }

@@ -6,7 +6,9 @@ import dev.tidepool.store.Store;
 import dev.tidepool.store.Table;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
+import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,12 +44,17 @@ public final class ExpiryClock implements ExpiryTime {
     private long agreedNs;
 
     /** Both clocks are in microseconds since 1970. The cluster's is 0 while the nodes have not told their time. */
-    public ExpiryClock(Scheduler scheduler, LongSupplier clusterUs, LongSupplier ownUs, Store store) {
+    public ExpiryClock(
+            Scheduler scheduler,
+            LongSupplier clusterUs,
+            LongSupplier ownUs,
+            Supplier<Set<Integer>> keyIds,
+            Store store) {
         this.scheduler = scheduler;
         this.clusterUs = clusterUs;
         this.ownUs = ownUs;
         this.store = store;
-        elapsed = new ElapsedSpan(store, scheduler.nowNs());
+        elapsed = new ElapsedSpan(store, keyIds, scheduler.nowNs());
         byte[] row = store.get(Table.NODE, ROW);
         var in = new WireReader(row == null ? new byte[1] : row);
         savedSeconds = in.varint();
@@ -75,8 +82,8 @@ public final class ExpiryClock implements ExpiryTime {
     }
 
     @Override
-    public boolean hasPassed(long seconds) {
-        return seconds <= nowSeconds || elapsed.contains(seconds);
+    public long firstToCome(long fromSeconds) {
+        return elapsed.skip(Math.max(fromSeconds, nowSeconds + 1));
     }
 
     /** The jump ahead that this node has yet to believe, if any. */

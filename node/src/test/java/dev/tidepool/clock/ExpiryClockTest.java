@@ -3,10 +3,10 @@ package dev.tidepool.clock;
 import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidepool.testing.KnownBug;
 import dev.tidepool.testing.MemoryStore;
 import dev.tidepool.testing.SimScheduler;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class ExpiryClockTest {
@@ -16,11 +16,13 @@ class ExpiryClockTest {
 
     private final SimScheduler scheduler = new SimScheduler();
     private long offsetSeconds;
+    private Set<Integer> keyIds = Set.of(1);
     private final MemoryStore store = new MemoryStore(1);
     private final ExpiryClock clock = new ExpiryClock(
             scheduler,
             () -> offsetSeconds == 0 ? 0 : offsetSeconds * 1_000_000 + scheduler.nowNs() / 1_000,
             () -> (START - YEAR) * 1_000_000,
+            () -> keyIds,
             store);
 
     @Test
@@ -28,9 +30,10 @@ class ExpiryClockTest {
         assertThat(clock.nowSeconds()).isEqualTo(START - YEAR);
         offsetAfter(START, 5 * SECOND);
 
-        assertThat(new ExpiryClock(scheduler, () -> 0, () -> 0, store).nowSeconds())
+        assertThat(new ExpiryClock(scheduler, () -> 0, () -> 0, () -> keyIds, store).nowSeconds())
                 .isGreaterThanOrEqualTo(START - 1);
-        assertThat(new ExpiryClock(scheduler, () -> 0, () -> (START + YEAR) * 1_000_000, store).nowSeconds())
+        assertThat(new ExpiryClock(scheduler, () -> 0, () -> (START + YEAR) * 1_000_000, () -> keyIds, store)
+                        .nowSeconds())
                 .isEqualTo(START + YEAR);
     }
 
@@ -51,7 +54,7 @@ class ExpiryClockTest {
         offsetAfter(START, 3 * DAY * SECOND);
         offsetAfter(START - YEAR, DAY * SECOND);
 
-        var restarted = new ExpiryClock(scheduler, () -> (START - YEAR) * 1_000_000, () -> 0, store);
+        var restarted = new ExpiryClock(scheduler, () -> (START - YEAR) * 1_000_000, () -> 0, () -> keyIds, store);
         for (ExpiryClock each : List.of(clock, restarted)) {
             assertThat(each.hasPassed(START + DAY)).isTrue();
             assertThat(each.hasPassed(START + 3 * DAY + DAY / 2))
@@ -68,13 +71,17 @@ class ExpiryClockTest {
         offsetAfter(START - YEAR, 6 * DAY * SECOND);
         assertThat(clock.hasPassed(START + DAY)).isTrue();
 
-        scheduler.runFor(2 * DAY * SECOND);
-        KnownBug.expect(
-                "stolen-credential-lives-on",
-                "still expired",
-                () -> assertThat(clock.hasPassed(START + DAY))
-                        .as("still expired")
-                        .isTrue());
+        offsetAfter(START - YEAR, 2 * DAY * SECOND);
+        keyIds = Set.of(1, 2);
+        offsetAfter(START - 2 * YEAR, 8 * DAY * SECOND);
+
+        var restarted = new ExpiryClock(scheduler, () -> 0, () -> 0, () -> keyIds, store);
+        for (ExpiryClock each : List.of(clock, restarted)) {
+            assertThat(each.hasPassed(START + DAY)).isTrue();
+            assertThat(each.hasPassed(START - YEAR + 11 * DAY))
+                    .as("it ran out between the two changes")
+                    .isTrue();
+        }
     }
 
     @Test
@@ -95,7 +102,14 @@ class ExpiryClockTest {
         assertThat(clock.hasPassed(START + 90 * DAY)).isFalse();
 
         offsetAfter(START, 8 * DAY * SECOND);
-        assertThat(clock.hasPassed(START + YEAR + DAY / 2)).isFalse();
+        long goneBy = START + YEAR + DAY / 2;
+        long renewedUntil = clock.firstToCome(goneBy);
+        assertThat(renewedUntil).isBetween(goneBy + DAY, goneBy + 8 * DAY);
+        assertThat(clock.hasPassed(renewedUntil)).isFalse();
+
+        keyIds = Set.of(2);
+        scheduler.runFor(2 * SECOND);
+        assertThat(clock.hasPassed(goneBy)).as("a new key starts afresh").isFalse();
     }
 
     private long offsetAfter(long toldSeconds, long forNs) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.repair.Pool;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class SharedDoubtTest {
@@ -54,7 +55,7 @@ class SharedDoubtTest {
 
     private ExpiryClock equip(int id) {
         Pool.Running running = pool.at(id);
-        var clock = new ExpiryClock(running.host(), this::nowUs, this::nowUs, running.store());
+        var clock = new ExpiryClock(running.host(), this::nowUs, this::nowUs, () -> Set.of(1), running.store());
         List<Integer> others = nodes.stream().filter(node -> node != id).toList();
         new SharedDoubt(clock, running.node().rpc(), running.node().dispatcher(), () -> others).start();
         return clock;

@@ -24,7 +24,11 @@ final class AccessWiring {
         Access access = node.access();
         ClusterClock clock = node.clock();
         var expiry = new ExpiryClock(
-                transport.loop(), () -> clock.isKnown() ? clock.nowUs() : 0, NodeProcess::wallClockUs, store);
+                transport.loop(),
+                () -> clock.isKnown() ? clock.nowUs() : 0,
+                NodeProcess::wallClockUs,
+                () -> keys.get().keys().keySet(),
+                store);
         access.use(expiry, new RingSigner(keys));
         int self = node.roster().self().id();
         Supplier<List<Integer>> others = () ->

@@ -9,6 +9,7 @@ import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
 import java.security.MessageDigest;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,7 +56,13 @@ public final class Renewal {
     }
 
     /** For a credential that the node has found good. It is null if the proof is not of that credential. */
-    public static @Nullable Offer offer(ClusterFile cluster, String server, Claims old, Proof proof, long nowSeconds) {
+    public static @Nullable Offer offer(
+            ClusterFile cluster,
+            String server,
+            Claims old,
+            Proof proof,
+            long nowSeconds,
+            LongUnaryOperator expiryAfter) {
         Bytes key = cluster.keys().keys().get(proof.keyId);
         long id = cluster.clusterId();
         if (key == null || !same(Credential.secretOf(key, id, old), proof.secret)) {
@@ -68,7 +75,8 @@ public final class Renewal {
         if (!same(RenewalPermit.sign(key, id, old, life).signature(), proof.permit.signature())) {
             return null;
         }
-        Claims next = old.expirySeconds() - nowSeconds < life / 2 ? until(nowSeconds + life, server, old) : old;
+        Claims next =
+                old.expirySeconds() - nowSeconds < life / 2 ? until(expiryAfter.applyAsLong(life), server, old) : old;
         return new Offer(
                 next.expirySeconds(), Credential.secretOf(key, id, next), RenewalPermit.sign(key, id, next, life));
     }

@@ -104,6 +104,12 @@ public final class Operator implements AutoCloseable {
         return fromRoster(view -> view.generationOf(holder));
     }
 
+    /** Unlike {@link #generationOf}, it does not wait for a cluster that has no roster yet. */
+    public long generationOrFirst(String holder) {
+        connection.<Boolean>await(done -> editor.reader().fetch(SURVEY_PATIENCE.toNanos(), done));
+        return fromRoster(view -> view.generationOf(holder));
+    }
+
     /** Fetches the roster, and returns whether enough nodes answered to prove that it has every confirmed change. */
     public boolean fetchFreshRoster() {
         fetchRoster();

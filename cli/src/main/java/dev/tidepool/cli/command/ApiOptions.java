@@ -25,9 +25,11 @@ final class ApiOptions {
     @Option(
             names = "--api-security",
             paramLabel = "MODE",
+            defaultValue = "${env:TIDEPOOL_API_SECURITY:-AUTO}",
             description =
-                    "When to use TLS. AUTO (the default): always, but on loopback it also answers without. STRICT: always. "
-                            + "PROXIED: never, as that is a proxy's job. Callers always need a token.")
+                    "When to use TLS. AUTO: always, but on loopback it also answers probes without. STRICT: always. "
+                            + "PROXIED: never, as that is a proxy's job. Only PROXIED takes a token without TLS. "
+                            + "Default: $TIDEPOOL_API_SECURITY, or AUTO.")
     private Gateway.Security security = Gateway.Security.AUTO;
 
     @Option(

@@ -98,6 +98,7 @@ public final class UpCommand extends ClusterCommand {
         local.requireOwnCluster();
         int started =
                 local.start(nodes, new NodeJvm(NodeJvm.forReplicas(replicas).heapMiB(), !noRehearsal), !noApi);
+        long viewersGeneration;
         try (Operator operator = cluster.operator()) {
             var founder = new Founding(operator);
             founder.awaitRunning(
@@ -109,6 +110,7 @@ public final class UpCommand extends ClusterCommand {
                 Topology.noteSitesWithoutNodes(
                         nodes.stream().map(Topology::infoOf).toList(), servers, console);
             }
+            viewersGeneration = founds || noApi ? 0 : operator.generationOrFirst(StatusLink.VIEWER.holder());
         }
         List<String> apis =
                 noApi ? List.of() : nodes.stream().map(Node::address).toList();
@@ -123,7 +125,7 @@ public final class UpCommand extends ClusterCommand {
                                 : "\nHTTP and gRPC: " + nodes.get(0).address() + ", and every other node's address"
                                         + "\nstatus page:   "
                                         + StatusLink.of(
-                                                cluster.read(), nodes.get(0).address())),
+                                                cluster.read(), nodes.get(0).address(), viewersGeneration)),
                 Map.of(
                         "running",
                         nodes.size(),

@@ -10,19 +10,20 @@ import java.time.Instant;
 
 /** The address of the status page of a node that was started with the default options. It uses TLS on loopback too. */
 public final class StatusLink {
+    public static final Caller VIEWER = new Caller(Caller.Role.MONITOR, "page");
+
     private static final Duration TOKEN_LIFE = Duration.ofDays(1);
 
     private StatusLink() {}
 
     /** On loopback it holds a monitor's token. Elsewhere it does not, as that output tends to end up in logs. */
-    public static String of(ClusterFile cluster, String address) {
+    public static String of(ClusterFile cluster, String address, long generation) {
         String page = "https://" + address + "/";
         if (!Gateway.isLoopback(AddressBook.parse(address).getHostString())) {
             return page;
         }
-        var viewer = new Caller(Caller.Role.MONITOR, "page");
         String token = new Tokens(cluster.clusterId(), cluster::keys)
-                .mint(viewer, Instant.now().plus(TOKEN_LIFE));
+                .mint(VIEWER, Instant.now().plus(TOKEN_LIFE), generation);
         return page + "#token=" + token;
     }
 }

@@ -111,7 +111,7 @@ final class FormsOf05 {
 
         Files.setPosixFilePermissions(folder.resolve(RENEWABLE), PosixFilePermissions.fromString("rw-------"));
         Credential old = ((CredentialFile) AccessFile.read(folder.resolve(RENEWABLE))).credential();
-        Renewal.Offer offer = Renewal.offer(file, "s1", old.claims(), Renewal.Proof.of(old), 0);
+        Renewal.Offer offer = Renewal.offer(file, "s1", old.claims(), Renewal.Proof.of(old), 0, life -> life);
         assertThat(Objects.requireNonNull(offer).expirySeconds()).isEqualTo(LIFE.toSeconds());
 
         Files.setPosixFilePermissions(Authority.keyFile(cluster), PosixFilePermissions.fromString("rw-------"));

@@ -27,7 +27,7 @@ public final class CredentialService {
         long nowSeconds = node.access().nowSeconds();
         String server = claims == null ? null : node.roster().view().serverWithHash(claims.holder());
         if (claims != null && server != null && node.roster().view().server(server) != null && nowSeconds > 0) {
-            Renewal.Offer offer = Renewal.offer(cluster, server, claims, proof, nowSeconds);
+            Renewal.Offer offer = Renewal.offer(cluster, server, claims, proof, nowSeconds, node.access()::expiryAfter);
             if (offer == null) {
                 responder.deny(Denial.FORBIDDEN);
             } else {

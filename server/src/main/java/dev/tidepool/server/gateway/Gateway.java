@@ -32,9 +32,9 @@ public final class Gateway implements AutoCloseable {
     private final HttpServer server;
     private final String url;
 
-    /** When the port uses TLS. Callers always need a token. */
+    /** When the port uses TLS. */
     public enum Security {
-        /** Always, but callers may do without if both the port and the node's address are on loopback. */
+        /** Always, but probes and other calls with no token may do without if both the port and the node's address are on loopback. */
         AUTO,
         /** Always, for every caller. */
         STRICT,
@@ -82,9 +82,10 @@ public final class Gateway implements AutoCloseable {
         new VolumeApi(backend, Quota.forMany()).addTo(routes);
         new MonitorApi(process).addTo(routes);
         var tokens = new Tokens(process.cluster().clusterId(), process::keys, process.tokens());
-        server = new HttpServer(
-                config.bind(), tls, new TokenDoorman(tokens, access::hasPassed, access::objectionToToken), routes);
-        url = (config.needsTls() ? "https://" : "http://") + NetUtil.toSocketAddressString(host, server.port());
+        var doorman = new TokenDoorman(
+                tokens, access::hasPassed, access::objectionToToken, config.security() == Security.PROXIED);
+        server = new HttpServer(config.bind(), tls, doorman, routes);
+        url = (tls == null ? "http://" : "https://") + NetUtil.toSocketAddressString(host, server.port());
         boolean moved = !config.isForwardedTo() && (!host.equals(config.host()) || server.port() != udp.getPort());
         process.loop().runAndWait(() -> {
             Roster roster = process.node().roster();
@@ -94,7 +95,7 @@ public final class Gateway implements AutoCloseable {
                                     ? NetUtil.toSocketAddressString(host, server.port())
                                     : roster.self().address());
         });
-        LOG.info("Serving HTTP and gRPC at {}", tls == null ? url : url.replace("http://", "https://"));
+        LOG.info("Serving HTTP and gRPC at {}", url);
     }
 
     private static @Nullable Tls tlsFor(Config config, String host, long clusterId) throws IOException {
@@ -106,6 +107,11 @@ public final class Gateway implements AutoCloseable {
         // token.
         boolean offered = config.security() == Security.AUTO && Authority.isBeside(config.clusterFile());
         if (!config.needsTls() && !offered) {
+            if (config.security() == Security.AUTO) {
+                LOG.error(
+                        "The port answers only probes, as tokens need TLS and no authority is beside {}",
+                        config.clusterFile());
+            }
             return null;
         }
         Authority authority = Authority.read(config.clusterFile());

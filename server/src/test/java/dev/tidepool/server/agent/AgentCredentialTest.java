@@ -243,10 +243,16 @@ class AgentCredentialTest extends AgentRig {
         Credential old = issue(Role.SERVER, "west", HOUR);
         long now = Instant.now().getEpochSecond();
 
-        assertThat(Renewal.offer(both, "west", old.claims(), new Renewal.Proof(2, old.secret(), old.permit()), now))
+        assertThat(Renewal.offer(
+                        both,
+                        "west",
+                        old.claims(),
+                        new Renewal.Proof(2, old.secret(), old.permit()),
+                        now,
+                        lifeSeconds -> now + lifeSeconds))
                 .isNull();
-        Credential renewed = Objects.requireNonNull(
-                        Renewal.offer(both, "west", old.claims(), Renewal.Proof.of(old), now))
+        Credential renewed = Objects.requireNonNull(Renewal.offer(
+                        both, "west", old.claims(), Renewal.Proof.of(old), now, lifeSeconds -> now + lifeSeconds))
                 .appliedTo(old);
         assertThat(renewed)
                 .isEqualTo(Credential.issue(cluster.cluster, Role.SERVER, "west", 0, renewed.expiry())
@@ -300,7 +306,12 @@ class AgentCredentialTest extends AgentRig {
         long now = Instant.now().getEpochSecond();
         Credential old = issue(Role.SERVER, "west", HOUR).renewableFor(Duration.ofDays(2), cluster.cluster);
         Function<RenewalPermit, Renewal.@Nullable Offer> offer = permit -> Renewal.offer(
-                cluster.cluster, "west", old.claims(), new Renewal.Proof(old.keyId(), old.secret(), permit), now);
+                cluster.cluster,
+                "west",
+                old.claims(),
+                new Renewal.Proof(old.keyId(), old.secret(), permit),
+                now,
+                lifeSeconds -> now + lifeSeconds);
 
         assertThat(Objects.requireNonNull(offer.apply(old.permit())).expirySeconds() - now)
                 .isBetween(48 * HOUR.toSeconds(), 48 * HOUR.toSeconds() + 60);

@@ -2,7 +2,6 @@ package dev.tidepool.server.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.tidepool.access.Revocations;
 import dev.tidepool.env.Scheduler;
@@ -177,7 +176,7 @@ class AccessTest extends ServedCluster {
     }
 
     @Test
-    void onLoopbackTheDefaultServesCallersWithTlsAndWithout() throws IOException, GeneralSecurityException {
+    void onLoopbackTheDefaultTakesTokensOnlyWithTls() throws IOException, GeneralSecurityException {
         Authority.create(cluster.file, cluster.cluster.clusterId(), List.of("127.0.0.1"), null);
         String url = serve(2, Gateway.Security.AUTO).url();
         for (HttpClient.Version version : HttpClient.Version.values()) {
@@ -185,24 +184,15 @@ class AccessTest extends ServedCluster {
                     .version(version)
                     .sslContext(Http.trusting(Authority.certificateFile(cluster.file)))
                     .build();
-            var secure = new Http(client, url.replace("http:", "https:"), List.of());
+            var secure = new Http(client, url, List.of());
             assertThat(secure.token(operatorToken).post("promote", PROMOTE).summary())
                     .isEqualTo("200 ok");
-        }
-        assertThat(Http.to(url).token(operatorToken).post("promote", PROMOTE).summary())
-                .isEqualTo("200 ok");
-    }
 
-    /** Callers of 0.5.0 rely on the opposite, which the test above keeps. */
-    @Test
-    void aTokenInTheClearIsRefusedByDefault() throws IOException, GeneralSecurityException {
-        Authority.create(cluster.file, cluster.cluster.clusterId(), List.of("127.0.0.1"), null);
-        String summary = Http.to(serve(2, Gateway.Security.AUTO).url())
-                .token(operatorToken)
-                .post("promote", PROMOTE)
-                .summary();
-        assumeTrue(!summary.equals("200 ok"), "known bug plain-link-with-token: it is taken on loopback");
-        assertThat(summary).isEqualTo(STRANGER);
+            Http plain = new Http(client, url.replace("https:", "http:"), List.of()).token(operatorToken);
+            assertThat(plain.post("promote", PROMOTE).summary()).isEqualTo(STRANGER);
+            assertThat(plain.get("/metrics").message()).contains("use https");
+            assertThat(plain.get("/healthz").status()).isEqualTo(200);
+        }
     }
 
     @Test
@@ -263,7 +253,7 @@ class AccessTest extends ServedCluster {
         gateways.clear();
         cluster.nodes.subList(0, 6).forEach(cluster::stop);
         cluster.start(cluster.nodes.get(6));
-        Http returned = Http.to(serve(6, Gateway.Security.AUTO).url());
+        Http returned = Http.to(serve(6, Gateway.Security.PROXIED).url());
         assertThat(returned.token(stolen).get("/v1/whoami").status()).isEqualTo(503);
     }
 

@@ -81,7 +81,7 @@ class MonitoringTest extends ServedCluster {
         other.write(folder.resolve("other"));
         cluster.stop(cluster.nodes.get(2));
         cluster.start(cluster.nodes.get(2), folder.resolve("other"));
-        Http outcast = Http.to(serve(2, Gateway.Security.AUTO).url()).token(operatorToken);
+        Http outcast = Http.to(serve(2, Gateway.Security.PROXIED).url()).token(operatorToken);
         assertThat(outcast.get("/readyz").status()).isEqualTo(503);
         while (!outcast.get("/readyz").at("/message").contains("refuse this node's key")) {
             LockSupport.parkNanos(100 * Scheduler.MS);

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 class OwnCellsTest extends ServedCluster {
     @Test
     void aMemberThatHasNeverServedAVolumePromotesItWithNoCatalog() throws IOException, InterruptedException {
-        Gateway gateway = serve(2, Gateway.Security.AUTO);
+        Gateway gateway = serve(2, Gateway.Security.PROXIED);
         while (gateway.indexedCells() == 0) {
             Thread.sleep(20);
         }

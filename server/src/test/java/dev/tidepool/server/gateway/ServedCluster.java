@@ -39,8 +39,8 @@ abstract class ServedCluster {
     void start() throws IOException {
         cluster = new InProcessCluster(folder);
         operatorToken = mint(Caller.Role.OPERATOR, "ops");
-        first = Http.to(serve(0, Gateway.Security.AUTO).url()).token(operatorToken);
-        second = Http.to(serve(1, Gateway.Security.AUTO).url()).token(operatorToken);
+        first = Http.to(serve(0, Gateway.Security.PROXIED).url()).token(operatorToken);
+        second = Http.to(serve(1, Gateway.Security.PROXIED).url()).token(operatorToken);
         // The founding reaches a node by gossip, and until then that node says "come back".
         while (first.post("create", "{'volume':'v','primary':'east','secondary':'west'}")
                         .json()

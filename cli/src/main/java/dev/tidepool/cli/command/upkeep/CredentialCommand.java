@@ -10,6 +10,7 @@ import dev.tidepool.cli.console.Exit;
 import dev.tidepool.csv.BadInputException;
 import dev.tidepool.env.Role;
 import dev.tidepool.server.credential.HolderLog;
+import dev.tidepool.server.gateway.access.Caller;
 import dev.tidepool.topology.Names;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.topology.Words;
@@ -36,13 +37,14 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "credential",
-        header = "Issue, list or revoke the credentials of storage servers and hosts.",
+        header = "Issue, list or revoke the credentials of storage servers and hosts, or revoke tokens.",
         description = {
             "A credential is a file that a Java client, an agent or a volume command takes in place of the cluster file. "
                     + "A server's reads any volume, and changes those of which that server has a copy. A reader's only reads.",
             "`list` shows those that nodes have lately heard, the first to expire first.",
             "An agent renews its own, if `--renew` applies. To renew any other, issue it again and replace the file, which is reread within 2 s. "
                     + "Revoking ends all that were issued under a name so far, and no later ones. For a server it ends its tokens too.",
+            "`revoke operator NAME` and `revoke monitor NAME` end the tokens of that label. They exit with 4 until every node has saved that.",
             "`issue` exits with 4 if too many nodes are silent to rule out a revocation that it has not heard of."
         })
 public final class CredentialCommand extends ClusterCommand {
@@ -55,10 +57,17 @@ public final class CredentialCommand extends ClusterCommand {
     @Parameters(index = "0", paramLabel = "issue|list|revoke", description = "What to do.")
     private Verb verb = Verb.ISSUE;
 
-    @Parameters(index = "1", arity = "0..1", paramLabel = "server|reader", description = "Whose credential it is.")
-    private @Nullable Role chosenRole;
+    @Parameters(
+            index = "1",
+            arity = "0..1",
+            paramLabel = "ROLE",
+            description = "server or reader. For `revoke`, also operator or monitor.")
+    private @Nullable Whose whose;
 
-    @Parameters(index = "2..*", paramLabel = "NAME", description = "A storage server's name, or a label for a reader.")
+    @Parameters(
+            index = "2..*",
+            paramLabel = "NAME",
+            description = "A storage server's name, or the label of any other holder.")
     private List<String> names = List.of();
 
     @Option(names = "--all", description = "Issue one for every storage server of the cluster.")
@@ -87,12 +96,22 @@ public final class CredentialCommand extends ClusterCommand {
         REVOKE
     }
 
+    enum Whose {
+        SERVER,
+        READER,
+        OPERATOR,
+        MONITOR
+    }
+
     @Override
     public Integer call() throws IOException {
-        if (verb == Verb.LIST) {
-            return list();
+        if (whose == Whose.OPERATOR || whose == Whose.MONITOR) {
+            return revokeTokens(whose == Whose.OPERATOR ? Caller.Role.OPERATOR : Caller.Role.MONITOR);
         }
-        Role role = chosenRole;
+        Role role = whose == null ? null : Role.valueOf(whose.name());
+        if (verb == Verb.LIST) {
+            return list(role);
+        }
         if (role == null) {
             throw new BadInputException("say whose credential it is: server or reader");
         }
@@ -155,6 +174,34 @@ public final class CredentialCommand extends ClusterCommand {
                         "tokens_may_work",
                         tokensMayWork));
         return doubt.isEmpty() ? Exit.OK : Exit.UNKNOWN;
+    }
+
+    /** Each node judges these tokens by its own roster, so every node must have saved the revocation. */
+    private int revokeTokens(Caller.Role role) throws IOException {
+        if (verb != Verb.REVOKE) {
+            throw new BadInputException("operators and monitors have tokens, which `tidepool token` makes");
+        }
+        if (all || names.isEmpty()) {
+            throw new BadInputException("give the labels whose tokens are to end");
+        }
+        List<String> holders = names.stream()
+                .map(name -> BadInput.guard(() -> new Caller(role, name).holder()))
+                .toList();
+        try (Operator operator = cluster.operator()) {
+            List<String> unreached = new Issuer(operator).revoke(holders);
+            String doubt = "";
+            if (!unreached.isEmpty()) {
+                doubt =
+                        "; these nodes did not answer and may still take the tokens, so revoke again when they are back or removed: "
+                                + Words.some(unreached);
+            } else if (operator.protocol() < Protocol.V5) {
+                doubt = "; a node takes the tokens until it is upgraded, so finish the upgrade";
+            }
+            console.result(
+                    "revoked " + String.join(", ", names) + doubt,
+                    Map.of("revoked", names, "unreached", unreached, "tokens_may_work", !doubt.isEmpty()));
+            return doubt.isEmpty() ? Exit.OK : Exit.UNKNOWN;
+        }
     }
 
     private Duration life() {
@@ -221,7 +268,7 @@ public final class CredentialCommand extends ClusterCommand {
         return whole.substring(0, MAX_FILE_NAME - end.length()) + end;
     }
 
-    private int list() throws IOException {
+    private int list(@Nullable Role chosenRole) throws IOException {
         Instant until = days == null ? Instant.MAX : Instant.now().plus(life());
         try (Operator operator = cluster.operator()) {
             Holders seen = Holders.seenBy(operator.members().nodes(), operator);

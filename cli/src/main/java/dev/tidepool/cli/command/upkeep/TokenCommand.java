@@ -27,9 +27,9 @@ import picocli.CommandLine.Parameters;
         description = {
             "An operator's token allows everything. A server's reads any volume, and changes one only as that server. "
                     + "A monitor's sees status and metrics.",
-            "The token lasts until it expires, or until the key that is active now leaves the ring. "
-                    + "A server's also ends with `credential revoke`, so for one of those the nodes are asked about earlier revocations. "
-                    + "If too few answer, the token is printed and the exit code is 4."
+            "The token lasts until it expires, until `credential revoke` ends it, or until the key that is active now leaves the ring. "
+                    + "The nodes are asked about earlier revocations. If too few answer, the token is printed with a note, "
+                    + "and for a server's token the exit code is 4."
         })
 public final class TokenCommand extends ClusterCommand {
     private static final List<Caller.Role> ROLES =
@@ -62,23 +62,23 @@ public final class TokenCommand extends ClusterCommand {
         ClusterFile file = cluster.read();
         Instant expiry = Instant.now().plus(Duration.ofDays(lifeDays)).truncatedTo(ChronoUnit.SECONDS);
         Caller caller = BadInput.guard(() -> new Caller(chosen, name));
-        Generation generation = chosen == Caller.Role.SERVER ? generationOfServer(file) : new Generation(0, true);
+        Generation generation = generationOf(caller, file);
         String token = new Tokens(file.clusterId(), file::keys).mint(caller, expiry, generation.number());
         console.note("it expires at " + expiry);
         console.result(token, Map.of("token", token, "key", file.keys().activeId(), "expires", expiry.toString()));
         if (!generation.proven()) {
             console.note(Issuer.MAY_BE_REVOKED);
         }
-        return generation.proven() ? Exit.OK : Exit.UNKNOWN;
+        return generation.proven() || chosen != Caller.Role.SERVER ? Exit.OK : Exit.UNKNOWN;
     }
 
     private record Generation(long number, boolean proven) {}
 
     /** Any revocation ends generation 0, so it is safe to give out unasked. */
-    private Generation generationOfServer(ClusterFile file) throws IOException {
+    private static Generation generationOf(Caller caller, ClusterFile file) throws IOException {
         try (var operator = new Operator(file)) {
             boolean fresh = operator.fetchFreshRoster();
-            return new Generation(operator.generationOf(name), fresh);
+            return new Generation(operator.generationOf(caller.holder()), fresh);
         } catch (CommandFailure silence) {
             return new Generation(0, false);
         }

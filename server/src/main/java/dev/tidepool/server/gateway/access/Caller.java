@@ -29,4 +29,9 @@ public record Caller(Role role, String name) {
     public Caller {
         Names.check(role.label(), name);
     }
+
+    /** The name under which its tokens are revoked. No server's name has a tab, so roles never revoke each other. */
+    public String holder() {
+        return role == Role.SERVER ? name : role.label() + "\t" + name;
+    }
 }

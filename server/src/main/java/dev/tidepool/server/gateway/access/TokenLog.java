@@ -51,14 +51,13 @@ public final class TokenLog implements Tokens.Observer {
     }
 
     /** A token that is refused anyway must not hold up the retiring of its key. */
-    public synchronized TokenUse underOtherKeys(KeyRing ring, Instant now, Tokens.ServerCheck servers) {
+    public synchronized TokenUse underOtherKeys(KeyRing ring, Instant now, Tokens.HolderCheck holders) {
         var newestFirst = new ArrayDeque<TokenUse.Holder>();
         latest.forEach((caller, use) -> {
             if (use.keyId != ring.activeId()
                     && ring.keys().containsKey(use.keyId)
                     && use.expiry.isAfter(now)
-                    && !(caller.role() == Caller.Role.SERVER
-                            && servers.objectionTo(caller.name(), use.generation) == Denial.REVOKED)) {
+                    && holders.objectionTo(caller.holder(), use.generation) != Denial.REVOKED) {
                 newestFirst.addFirst(new TokenUse.Holder(describe(caller), (loop.nowNs() - use.atNs) / Scheduler.MS));
             }
         });

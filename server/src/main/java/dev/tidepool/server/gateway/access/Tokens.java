@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Bearer tokens: {@code tp1.ROLE.NAME.EXPIRY.KEY[.GENERATION].SIGNATURE}. Any node can check one with no look-up, also in
- * a partition. Removing a key from the ring ends every token made under it, and revoking a server ends those of its
- * earlier generations. Generation 0 is left out, as in 0.4.0.
+ * a partition. Removing a key from the ring ends every token made under it, and revoking a holder ends those of its
+ * earlier generations. Generation 0 is left out.
  */
 public final class Tokens {
     public static final String REVOKED = "the token has been revoked; `tidepool token` makes a new one";
@@ -41,10 +41,10 @@ public final class Tokens {
         default void refused(Caller.Role role, @Nullable String name, Denial why) {}
     }
 
-    /** Says why a generation of a server's tokens is not good, or gives null. */
-    public interface ServerCheck {
+    /** Says why a generation of a {@linkplain Caller#holder holder's} tokens is not good, or gives null. */
+    public interface HolderCheck {
         @Nullable
-        Denial objectionTo(String server, long generation);
+        Denial objectionTo(String holder, long generation);
     }
 
     /** The node cannot tell yet whether a token is revoked. */
@@ -81,7 +81,7 @@ public final class Tokens {
     }
 
     /** Returns the token's owner, or throws {@link IllegalArgumentException} to say why it has none. */
-    public Caller verify(String token, LongPredicate hasPassed, ServerCheck servers) throws UndecidedException {
+    public Caller verify(String token, LongPredicate hasPassed, HolderCheck holders) throws UndecidedException {
         Matcher parts = FORM.matcher(token);
         if (!parts.matches()) {
             throw new IllegalArgumentException("this is not a token; `tidepool token` makes one");
@@ -102,12 +102,13 @@ public final class Tokens {
             throw new IllegalArgumentException("the token expired at " + expiry);
         }
         long generation = generationOf(parts);
-        Denial objection = caller.role() == Caller.Role.SERVER ? servers.objectionTo(caller.name(), generation) : null;
+        Denial objection = holders.objectionTo(caller.holder(), generation);
         if (objection == Denial.REVOKED) {
             observer.refused(role, caller.name(), objection);
             throw new IllegalArgumentException(REVOKED);
         }
-        if (objection != null) {
+        // Revoking another role waits for every node's disk, and an isolated node must still show its status.
+        if (objection != null && role == Caller.Role.SERVER) {
             throw new UndecidedException();
         }
         observer.accepted(caller, keyId, expiry, generation);

@@ -7,4 +7,9 @@ import io.netty.handler.codec.http.HttpHeaders;
 public interface Doorman {
     /** Throws a {@link Problem} if it speaks for nobody. */
     Caller identify(HttpHeaders headers);
+
+    /** The doorman for a connection without TLS. */
+    default Doorman inTheClear() {
+        return this;
+    }
 }

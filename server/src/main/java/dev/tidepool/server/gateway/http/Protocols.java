@@ -14,6 +14,7 @@ import io.netty.handler.codec.http2.Http2MultiplexHandler;
 import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.handler.codec.http2.Http2StreamFrameToHttpObjectCodec;
 import io.netty.handler.flow.FlowControlHandler;
+import io.netty.handler.ssl.SslHandler;
 import java.util.List;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -28,11 +29,13 @@ final class Protocols extends ByteToMessageDecoder {
 
     private static final int PREFACE_BYTES = 3;
 
-    private final Supplier<Intake> intakes;
+    private final Routes routes;
+    private final Doorman doorman;
     private final Room room;
 
     Protocols(Routes routes, Doorman doorman, Room room) {
-        this.intakes = () -> new Intake(routes, doorman, room);
+        this.routes = routes;
+        this.doorman = doorman;
         this.room = room;
     }
 
@@ -47,8 +50,10 @@ final class Protocols extends ByteToMessageDecoder {
         if (in.readableBytes() < PREFACE_BYTES) {
             return;
         }
+        Doorman own = context.pipeline().get(SslHandler.class) == null ? doorman.inTheClear() : doorman;
+        Supplier<Intake> intakes = () -> new Intake(routes, own, room);
         if (in.getMedium(in.readerIndex()) == PREFACE) {
-            speakHttp2(context.pipeline());
+            speakHttp2(context.pipeline(), intakes);
         } else {
             context.pipeline()
                     .addLast(
@@ -65,7 +70,7 @@ final class Protocols extends ByteToMessageDecoder {
         drop(context, cause);
     }
 
-    private void speakHttp2(ChannelPipeline pipeline) {
+    private void speakHttp2(ChannelPipeline pipeline, Supplier<Intake> intakes) {
         // With a window as large as a body, no request waits a round trip for leave to go on.
         // A client queues calls beyond the limit of streams, and a promote would wait there behind slow reads.
         Http2Settings settings = Http2Settings.defaultSettings()

@@ -15,12 +15,27 @@ public final class TokenDoorman implements Doorman {
 
     private final Tokens tokens;
     private final LongPredicate hasPassed;
-    private final Tokens.ServerCheck servers;
+    private final Tokens.HolderCheck holders;
+    private final boolean proxied;
 
-    public TokenDoorman(Tokens tokens, LongPredicate hasPassed, Tokens.ServerCheck servers) {
-        this.servers = servers;
+    /** @param proxied whether the operator has declared that a proxy does the TLS */
+    public TokenDoorman(Tokens tokens, LongPredicate hasPassed, Tokens.HolderCheck holders, boolean proxied) {
+        this.holders = holders;
+        this.proxied = proxied;
         this.hasPassed = hasPassed;
         this.tokens = tokens;
+    }
+
+    @Override
+    public Doorman inTheClear() {
+        if (proxied) {
+            return this;
+        }
+        return headers -> {
+            throw new Problem(
+                    Code.UNAUTHENTICATED,
+                    "this node takes no token over plain HTTP; use https, or start it with `--api-security PROXIED` if a proxy does the TLS");
+        };
     }
 
     @Override
@@ -30,7 +45,7 @@ public final class TokenDoorman implements Doorman {
             throw new Problem(Code.UNAUTHENTICATED, "send `Authorization: Bearer TOKEN`; `tidepool token` makes one");
         }
         try {
-            return tokens.verify(authorization.substring(BEARER.length()).strip(), hasPassed, servers);
+            return tokens.verify(authorization.substring(BEARER.length()).strip(), hasPassed, holders);
         } catch (Tokens.UndecidedException e) {
             throw new Problem(Code.UNAVAILABLE, NOT_CAUGHT_UP);
         } catch (IllegalArgumentException e) {

@@ -98,7 +98,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} is down or not ready"
-          action: Its /readyz or its log gives the reason. Its cells are repaired without it.
+          action: Its /servingz or its log gives the reason. Its cells are repaired without it.
       - alert: TidepoolNodeCutOff
         expr: tidepool_cut_off == 1
         for: 5m

@@ -71,6 +71,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | [agent-readiness](agent-readiness.md) | An agent's readiness is a real read of one of its volumes | Current. It now [sees a bar](false-alarms.md#a-barred-server) too |
 | [agent-warm-up](agent-warm-up.md) | An agent warms up briefly, with the quick compiler alone | Current |
 | [server-credentials](server-credentials.md) | Each server has a credential that members enforce, with no handshake | Current, but agents now [renew theirs](credential-renewal.md) |
+| [ending-tokens](ending-tokens.md) | Any token can be revoked, what has expired stays so, and tokens need TLS | Current |
 | [credential-renewal](credential-renewal.md) | Agents renew their own credentials, and keep what works | Current |
 | [switchover-and-bars](switchover-and-bars.md) | Both are made of promotes and attaches, which old clients can read | Current for switchovers. Bars are replaced by [bars](bars.md) |
 | [bars](bars.md) | Members veto any value that gives a barred server a copy, unless it may have been decided | Current |
@@ -84,6 +85,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | page | decision | status |
 | --- | --- | --- |
 | [status](status.md) | A survey has the nodes count their cells against one picture of who is up | Current. The metrics now count by its rule too ([status-advice](status-advice.md)) |
+| [ready-for-the-next](ready-for-the-next.md) | A node is ready only when the next may stop, and no advice gives up a disk without a forecast | Current |
 | [status-advice](status-advice.md) | One list of advice serves the terminal and the page | Current |
 | [false-alarms](false-alarms.md) | A survey carries its age, a loss is confirmed by the members, and only a lockout pages | Current |
 | [recovery](recovery.md) | A lost cell is replaced, in an epoch from the clock | Current, with the corrections in [operator-mistakes](operator-mistakes.md) and [clocks](clocks.md) |

@@ -1,6 +1,6 @@
 # Expiry does not always end a stolen credential
 
-**Found by** models that designed [renewal](../credential-renewal.md) and [the clocks](../clocks.md). It is open.
+**Found by** models that designed [renewal](../credential-renewal.md) and [the clocks](../clocks.md). The clocks' part is [fixed in 0.7.0](../ending-tokens.md).
 
 **How it shows.** A credential of 30 days or more renews itself for whoever uses it, a thief too. And one that has expired works again once most nodes' clocks have been behind its expiry for a week.
 

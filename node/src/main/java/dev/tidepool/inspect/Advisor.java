@@ -35,6 +35,7 @@ final class Advisor {
 
     static List<Advice> on(
             List<NodeStatus> nodes,
+            boolean everyCellWhole,
             Stuck stuck,
             UnprovenDisks unproven,
             RepairProgress repair,
@@ -50,7 +51,7 @@ final class Advisor {
         }
         advisor.repair(repair);
         advisor.disks(unproven);
-        advisor.nodes(!stuck.awaitedNodes().isEmpty());
+        advisor.nodes(!stuck.awaitedNodes().isEmpty(), everyCellWhole);
         if (!upgrade.advice().isEmpty()) {
             advisor.advice.add(Advice.warning("Upgrade.", String.join(" ", upgrade.advice())));
         }
@@ -163,8 +164,8 @@ final class Advisor {
         warn(
                 unsaid.and(node -> node.disk() == Finding.COPY),
                 "Running on a copied folder that no witness confirms",
-                "It does not vote. " + repairTakesOver + " Do not restore data folders: an empty one is as good."
-                        + " A chown or chmod of their files makes a copy too.");
+                "It does not vote. " + repairTakesOver + " Keep the folder, which a recovery may need."
+                        + " A restore makes such a copy, and so does a chown or chmod of the files.");
         warn(
                 node -> node.disk() == Finding.OLD,
                 "Started on an old disk",
@@ -172,7 +173,7 @@ final class Advisor {
                         + " If nobody restored it, check the disk's write cache. This notice ends at the node's next start.");
     }
 
-    private void nodes(boolean cellsWait) {
+    private void nodes(boolean cellsWait, boolean everyCellWhole) {
         List<String> twins = nodes.stream()
                 .filter(node -> node.twin() != null)
                 .map(node -> node.node() + " from " + node.twin())
@@ -194,15 +195,30 @@ final class Advisor {
                 Condition.CUT_OFF,
                 "Out of touch with most nodes",
                 "`tidepool status --from NODE` shows that side of the cut.");
-        warn(
-                Condition.DISK_FAULT,
-                "The disk is failing",
-                "Free some space, or restart the node on an empty folder of a new disk.");
+        failingDisks();
         warn(
                 node -> node.setAsideBytes() > 0,
                 "Void data is kept in set-aside folders",
-                "Delete them once every cell is whole.");
+                everyCellWhole
+                        ? "Every cell is whole, so they can be deleted."
+                        : "Keep them, as a recovery may need them. This notice says when they can go.");
         warn(Condition.FULL, "Refusing growth", "Give the node more of what it lacks, or add nodes. Failovers go on.");
+    }
+
+    /** A slow disk still votes, and many fail together if they share a cause. So only a forecast can let one go. */
+    private void failingDisks() {
+        List<String> names = named(node -> node.condition() == Condition.DISK_FAULT);
+        if (!names.isEmpty()) {
+            advice.add(Advice.warning(
+                            "The disk is failing: " + Words.some(names) + ".",
+                            "Free some space, or find what slows it. Replacing several disks at once can lose volumes, so"
+                                    + " replace one at a time, wait for that node's /readyz, and stop each only if this calls it safe:")
+                    .run(Words.whatIfCommand(names.get(0))));
+        }
+    }
+
+    private List<String> named(Predicate<NodeStatus> concerned) {
+        return nodes.stream().filter(concerned).map(NodeStatus::node).sorted().toList();
     }
 
     private void warn(Condition condition, String title, String text) {
@@ -210,8 +226,7 @@ final class Advisor {
     }
 
     private void warn(Predicate<NodeStatus> concerned, String title, String text) {
-        List<String> names =
-                nodes.stream().filter(concerned).map(NodeStatus::node).sorted().toList();
+        List<String> names = named(concerned);
         if (!names.isEmpty()) {
             advice.add(Advice.warning(title + ": " + Words.some(names) + ".", text));
         }

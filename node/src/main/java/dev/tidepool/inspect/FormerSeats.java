@@ -13,6 +13,7 @@ import dev.tidepool.rpc.MethodCode;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Responder;
 import dev.tidepool.rpc.Rpc;
+import dev.tidepool.wire.Fields;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
@@ -41,13 +42,21 @@ public final class FormerSeats {
     private final Scheduler scheduler;
     private boolean passing;
 
-    /** By node, the incarnation that runs. */
-    private record Running(Map<Integer, Integer> incarnations) implements Writable {
+    /**
+     * The seats that are not looked for.
+     *
+     * @param incarnations by node, the one that runs
+     * @param kept earlier incarnations whose seats count in full
+     */
+    private record Running(Map<Integer, Integer> incarnations, List<Integer> kept) implements Writable {
+        private static final int KEPT = 1;
+
         static Running read(WireReader in) {
             var incarnations = new HashMap<Integer, Integer>();
             in.list(each -> Map.entry(each.int32(), each.int32()))
                     .forEach(node -> incarnations.put(node.getKey(), node.getValue()));
-            return new Running(incarnations);
+            List<Integer> kept = Fields.readTrailing(in).get(KEPT, field -> field.list(WireReader::int32));
+            return new Running(incarnations, kept == null ? List.of() : kept);
         }
 
         @Override
@@ -55,6 +64,9 @@ public final class FormerSeats {
             out.list(
                     incarnations.entrySet(),
                     (each, node) -> each.int32(node.getKey()).int32(node.getValue()));
+            Fields.NONE
+                    .with(KEPT, kept.isEmpty() ? null : field -> field.list(kept, WireWriter::int32))
+                    .writeTrailing(out);
         }
     }
 
@@ -81,12 +93,30 @@ public final class FormerSeats {
             var incarnations = new HashMap<Integer, Integer>();
             vitals.forEach((node, own) ->
                     incarnations.put(node, (int) own.facts().number(Fact.INCARNATION, own.incarnation())));
-            FanOut.ask(rpc, all, METHOD, Priority.CLIENT, new Running(incarnations), PATIENCE_NS, answers -> {
-                var doubted = new TreeSet<>(nodes);
-                doubted.removeAll(vitals.keySet());
-                answers.values().forEach(named -> doubted.addAll(named.nodes()));
-                done.accept(doubted);
-            });
+            FanOut.ask(
+                    rpc, all, METHOD, Priority.CLIENT, new Running(incarnations, List.of()), PATIENCE_NS, answers -> {
+                        var doubted = new TreeSet<>(nodes);
+                        doubted.removeAll(vitals.keySet());
+                        answers.values().forEach(named -> doubted.addAll(named.nodes()));
+                        done.accept(doubted);
+                    });
+        });
+    }
+
+    /** Gives, for each node that answers, whether one of its cells names a seat that {@code node} no longer has. */
+    static void askWhoMisses(
+            Rpc rpc,
+            int node,
+            int incarnation,
+            List<Integer> kept,
+            List<Integer> all,
+            Consumer<Map<Integer, Boolean>> done) {
+        var running = new Running(Map.of(node, incarnation), kept);
+        // Half, so that a probe gets its answer in time although a node is silent.
+        FanOut.ask(rpc, all, METHOD, Priority.CLIENT, running, PATIENCE_NS / 2, answers -> {
+            var misses = new HashMap<Integer, Boolean>();
+            answers.forEach((member, named) -> misses.put(member, !named.nodes().isEmpty()));
+            done.accept(misses);
         });
     }
 
@@ -113,7 +143,8 @@ public final class FormerSeats {
             return;
         }
         for (Seat seat : row.seats()) {
-            if (running.incarnations().getOrDefault(seat.node(), seat.incarnation()) != seat.incarnation()) {
+            if (running.incarnations().getOrDefault(seat.node(), seat.incarnation()) != seat.incarnation()
+                    && !running.kept().contains(seat.incarnation())) {
                 named.add(seat.node());
             }
         }

@@ -200,13 +200,13 @@ public record StatusReport(
         RepairProgress repair = repair(roll, sighting, nodes, total - impact.get(Count.SLACK_3));
         UpgradeStatus upgrade = UpgradeStatus.of(roll, sighting);
         RefusedCallers refused = RefusedCallers.of(sighting);
-        List<Advice> advice = Advisor.on(nodes, stuck, unproven, repair, upgrade, obstacles, refused);
         var cells = new Cells(total, sighting.volumes(), canLose, withoutQuorum);
         List<String> cannotSee = roll.blindSpots(sighting);
+        boolean whole = cannotSee.isEmpty() && repair.cellsShort() == 0;
+        List<Advice> advice = Advisor.on(nodes, whole, stuck, unproven, repair, upgrade, obstacles, refused);
         long quarantined = nodes.stream().mapToLong(NodeStatus::quarantined).sum();
-        boolean healthy = cannotSee.isEmpty()
+        boolean healthy = whole
                 && quarantined == 0
-                && repair.cellsShort() == 0
                 && repair.divergent() == 0
                 && nodes.stream().allMatch(node -> node.narrowPathTo() == null)
                 && nodes.stream()

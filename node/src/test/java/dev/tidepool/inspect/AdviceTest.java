@@ -9,6 +9,7 @@ import dev.tidepool.inspect.StatusReport.NodeStatus;
 import dev.tidepool.inspect.StatusReport.RepairState;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.roster.RosterChange;
+import dev.tidepool.testing.SimDisk;
 import dev.tidepool.topology.Words;
 import dev.tidepool.witness.DiskCheck.Finding;
 import java.util.List;
@@ -187,6 +188,21 @@ class AdviceTest {
         pool.clock.runFor(520 * SECOND);
         assertThat(status().repair().state()).isEqualTo(RepairState.NEEDS_MORE_NODES);
         assertThat(titles()).contains("Repair cannot finish: a cell needs 7 nodes, and only 6 can take seats.");
+    }
+
+    @Test
+    void failingDisksAreGivenUpOnlyAfterAForecast() {
+        pool = new Pool(1, 9, 3, 1, 20);
+        ids(4, 9).forEach(node -> pool.storage(node).disk().setFault(SimDisk.Fault.SYNCS_FAIL));
+        pool.clock.runFor(10 * SECOND);
+
+        assertThat(status().advice())
+                .filteredOn(advice -> advice.title().startsWith("The disk is failing"))
+                .singleElement()
+                .satisfies(advice -> assertThat(advice.text()).contains("one at a time"))
+                .extracting(Advice::command)
+                .isEqualTo("tidepool what-if --keep-slack node:n4");
+        assertThat(InspectTest.whatIf(pool, "node:n4").safe()).isFalse();
     }
 
     @Test

@@ -40,6 +40,11 @@ public final class Words {
                 + String.join(" ", nodes.stream().map(Words::quoted).toList());
     }
 
+    /** The forecast that must come before a node's disk is given up. */
+    public static String whatIfCommand(String node) {
+        return "tidepool what-if --keep-slack " + quoted("node:" + node);
+    }
+
     private static String quoted(String name) {
         return name.matches("[\\w.:-]+") ? name : "'" + name.replace("'", "'\\''") + "'";
     }

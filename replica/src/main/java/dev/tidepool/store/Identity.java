@@ -52,7 +52,7 @@ record Identity(long cluster, int node, long logId) {
         if (cluster != ownCluster || node != ownNode) {
             throw new DiskException(String.format(
                     "the data folder belongs to node %s of cluster %016x, but this is node %s of cluster %016x:"
-                            + " use this node's own folder, or an empty one",
+                            + " use this node's own folder, or a new one. Do not empty this one",
                     node, cluster, ownNode, ownCluster));
         }
     }

@@ -132,9 +132,10 @@ public final class DiskStore implements AutoCloseable {
         if (last.isPresent()
                 && !isEmpty(last.get().folder())
                 && !isSame(last.get().folder(), dataDir)) {
-            throw new DiskException(dataDir + (isEmpty(dataDir) ? " is empty" : " lacks this node's last run")
-                    + ", but this node's data is in " + last.get().folder()
-                    + ": start it there, or remove that folder to give its data up");
+            throw new DiskException(
+                    dataDir + (isEmpty(dataDir) ? " is empty" : " lacks this node's last run")
+                            + ", but this node's data is in " + last.get().folder()
+                            + ": start it there. Remove that folder to give its data up only if `tidepool what-if` calls this node safe to stop");
         }
     }
 

@@ -58,7 +58,7 @@ final class Metrics {
                                 "machine",
                                 self.machine()),
                         1));
-        out.flag("ready", "Whether /readyz says yes.", reading.notReady() == null);
+        out.flag("ready", "Whether /servingz says yes.", reading.notServing() == null);
         out.flag(
                 "cut_off",
                 "Whether this node cannot reach most of the others.",

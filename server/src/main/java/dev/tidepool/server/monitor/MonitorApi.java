@@ -33,7 +33,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The routes for operators and their tools. Its own state belongs to the server's thread. */
@@ -89,8 +88,12 @@ public final class MonitorApi {
     }
 
     public void addTo(Routes routes) {
-        routes.get("/healthz", Caller.Role.NONE, exchange -> probe(exchange, () -> null));
-        routes.get("/readyz", Caller.Role.NONE, exchange -> probe(exchange, () -> Reading.whyNotReady(process)));
+        routes.get("/healthz", Caller.Role.NONE, exchange -> probe(exchange, done -> done.accept(null)));
+        routes.get(
+                "/servingz",
+                Caller.Role.NONE,
+                exchange -> probe(exchange, done -> done.accept(Reading.whyNotServing(process))));
+        routes.get("/readyz", Caller.Role.NONE, exchange -> probe(exchange, this::whyNextMustWait));
         routes.post(GrpcHealth.PATH, Caller.Role.NONE, this::checkHealth);
         routes.get("/metrics", Caller.Role.MONITOR, exchange -> metrics(exchange, routes.metrics()));
         routes.get("/v1/status", Caller.Role.MONITOR, this::status);
@@ -99,9 +102,18 @@ public final class MonitorApi {
         StatusPage.addTo(routes);
     }
 
-    private void probe(Exchange exchange, Supplier<@Nullable String> objection) {
+    private void whyNextMustWait(Consumer<@Nullable String> done) {
+        String notServing = Reading.whyNotServing(process);
+        if (notServing != null) {
+            done.accept(notServing);
+        } else {
+            process.node().comeback().check(done);
+        }
+    }
+
+    private void probe(Exchange exchange, Consumer<Consumer<@Nullable String>> objection) {
         CompletableFuture<Optional<String>> found =
-                onLoop(PROBE_PATIENCE, done -> done.accept(Optional.ofNullable(objection.get())));
+                onLoop(PROBE_PATIENCE, done -> objection.accept(why -> done.accept(Optional.ofNullable(why))));
         whenDone(exchange, found, why -> {
             if (why.isPresent()) {
                 throw new Problem(Code.UNAVAILABLE, why.get());
@@ -113,7 +125,7 @@ public final class MonitorApi {
     private void checkHealth(Exchange exchange) {
         GrpcHealth.requireKnownService(exchange);
         CompletableFuture<Boolean> ready =
-                onLoop(PROBE_PATIENCE, done -> done.accept(Reading.whyNotReady(process) == null));
+                onLoop(PROBE_PATIENCE, done -> done.accept(Reading.whyNotServing(process) == null));
         whenDone(exchange, ready, serving -> exchange.send(GrpcHealth.response(serving)));
     }
 

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** A copy of one node's counts, taken on its loop. */
 record Reading(
         NodeInfo self,
-        @Nullable String notReady,
+        @Nullable String notServing,
         Vitals vitals,
         Impact unseated,
         int nodes,
@@ -55,7 +55,7 @@ record Reading(
         node.inspection()
                 .vitals(vitals -> done.accept(new Reading(
                         node.roster().self(),
-                        whyNotReady(process),
+                        whyNotServing(process),
                         vitals,
                         node.inspection().unseatedCells(),
                         node.roster().view().nodeIds().size(),
@@ -77,7 +77,7 @@ record Reading(
     }
 
     /** Being cut off is no reason: the volumes on its side of the cut need this node more than ever. */
-    static @Nullable String whyNotReady(NodeProcess process) {
+    static @Nullable String whyNotServing(NodeProcess process) {
         Roster roster = process.node().roster();
         if (roster.refusal() != null) {
             return roster.refusal();

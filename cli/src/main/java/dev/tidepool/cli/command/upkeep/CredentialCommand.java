@@ -9,6 +9,7 @@ import dev.tidepool.cli.console.BadInput;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.csv.BadInputException;
 import dev.tidepool.env.Role;
+import dev.tidepool.roster.Protocol;
 import dev.tidepool.server.credential.HolderLog;
 import dev.tidepool.server.gateway.access.Caller;
 import dev.tidepool.topology.Names;

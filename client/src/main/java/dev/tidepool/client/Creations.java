@@ -3,7 +3,6 @@ package dev.tidepool.client;
 import dev.tidepool.creation.Creation;
 import dev.tidepool.creation.Creator;
 import dev.tidepool.creation.NewVolume;
-import dev.tidepool.creation.Requester;
 import dev.tidepool.env.Deadline;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.roster.RosterReader;
@@ -14,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
@@ -51,7 +51,7 @@ final class Creations {
         creator = new Creator(rpc, roster.view());
     }
 
-    void create(NewVolume volume, Requester requester, long timeoutNs, Consumer<Creation> done) {
+    void create(NewVolume volume, BooleanSupplier mayReuseName, long timeoutNs, Consumer<Creation> done) {
         if (!allowed) {
             done.accept(NOT_ALLOWED);
             return;
@@ -63,7 +63,7 @@ final class Creations {
             if (fetched) {
                 roster.seekServers(volume.servers(), sure -> {
                     if (sure) {
-                        creator.create(volume, null, requester, explain.leftNs(), explain);
+                        creator.create(volume, null, mayReuseName, explain.leftNs(), explain);
                     } else {
                         explain.accept(Creation.SERVER_IN_DOUBT);
                     }

@@ -4,7 +4,6 @@ import dev.tidepool.catalog.Contacts;
 import dev.tidepool.cell.Action;
 import dev.tidepool.creation.Creation;
 import dev.tidepool.creation.NewVolume;
-import dev.tidepool.creation.Requester;
 import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
 import dev.tidepool.rpc.Priority;
@@ -127,9 +126,8 @@ public final class TidepoolClient implements Operations<CompletableFuture<Reply>
     public CompletableFuture<Creation> create(NewVolume volume) {
         checkPresent(volume, "the volume");
         var givenUp = new AtomicBoolean();
-        Requester requester = stillWaits -> stillWaits.accept(!givenUp.get());
-        CompletableFuture<Creation> creation =
-                creating(unanswered -> unanswered, done -> creations().create(volume, requester, timeoutNs, done));
+        CompletableFuture<Creation> creation = creating(
+                unanswered -> unanswered, done -> creations().create(volume, () -> !givenUp.get(), timeoutNs, done));
         var unused = creation.whenComplete((result, cancellation) -> givenUp.set(true));
         return creation;
     }

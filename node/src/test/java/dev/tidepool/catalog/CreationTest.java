@@ -296,7 +296,7 @@ class CreationTest {
         world.drive(world.created("v"), new Action.Delete());
 
         Creation late = world.await(done -> world.creator(world.client())
-                .create(new NewVolume("v", "s0", "s1"), null, waits -> waits.accept(false), World.TIMEOUT_NS, done));
+                .create(new NewVolume("v", "s0", "s1"), null, () -> false, World.TIMEOUT_NS, done));
 
         assertEquals(Status.FAILED, late.status());
         assertNull(world.entry("v").location());

@@ -17,7 +17,7 @@ public record Creation(Status status, @Nullable Route route, String problem) {
             "the name's history no longer tells what became of a request this old; this try created nothing");
 
     /** For a creation with no key. */
-    static final Creation OVERTAKEN = without(
+    public static final Creation OVERTAKEN = without(
             Status.FAILED,
             "a volume of this name was deleted, perhaps after this request was sent; send it again to use the name again");
 

@@ -23,6 +23,7 @@ import dev.tidepool.topology.Site;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -71,7 +72,7 @@ final class ShardJob {
         final @Nullable Site primary;
         final @Nullable Site secondary;
         final Request.@Nullable Key key;
-        final Requester requester;
+        final BooleanSupplier mayReuseName;
         final Consumer<Creation> done;
 
         /** The cell that had the name, or had it last, when this order first looked. */
@@ -87,9 +88,9 @@ final class ShardJob {
                 @Nullable Site primary,
                 @Nullable Site secondary,
                 Request.@Nullable Key key,
-                Requester requester,
+                BooleanSupplier mayReuseName,
                 Consumer<Creation> done) {
-            this.requester = requester;
+            this.mayReuseName = mayReuseName;
             this.key = key;
             this.volume = volume;
             this.leastEpoch = leastEpoch;
@@ -235,19 +236,11 @@ final class ShardJob {
 
     /** The claim holds only for this version of the entry, so no delay after this can revive a later volume. */
     private void reuseUnlessLate(Order order, CatalogEntry entry) {
-        if (!Objects.equals(order.firstSeenCell, entry.cell())) {
+        if (Objects.equals(order.firstSeenCell, entry.cell()) && order.mayReuseName.getAsBoolean()) {
+            makeCell(order, entry);
+        } else {
             order.done.accept(Creation.OVERTAKEN);
-            return;
         }
-        building++;
-        order.requester.confirm(stillWaits -> {
-            if (stillWaits) {
-                makeCell(order, entry);
-            } else {
-                order.done.accept(Creation.OVERTAKEN);
-            }
-            built();
-        });
     }
 
     private void makeCell(Order order, CatalogEntry entry) {

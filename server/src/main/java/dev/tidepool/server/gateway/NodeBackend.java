@@ -5,7 +5,6 @@ import dev.tidepool.clock.ClusterClock;
 import dev.tidepool.creation.Creation;
 import dev.tidepool.creation.Creator;
 import dev.tidepool.creation.NewVolume;
-import dev.tidepool.creation.Requester;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.env.Deadline;
@@ -74,20 +73,11 @@ final class NodeBackend implements Backend {
 
     @Override
     public void create(NewVolume volume, Request.@Nullable Key key, long timeoutNs, Consumer<Creation> done) {
-        create(volume, key, Requester.PRESENT, timeoutNs, done);
-    }
-
-    @Override
-    public void createFor(NewVolume volume, Requester requester, long timeoutNs, Consumer<Creation> done) {
-        create(volume, null, requester, timeoutNs, done);
-    }
-
-    private void create(
-            NewVolume volume, Request.@Nullable Key key, Requester requester, long timeoutNs, Consumer<Creation> done) {
+        // With no key, a try that a proxy delivers late looks just like a new request for a deleted name.
         var deadline = new Deadline<>(loop, timeoutNs, Creation.LATE, done);
         node.roster().servers().learn(volume.servers(), sure -> {
             if (sure) {
-                creator.create(volume, key, requester, deadline.leftNs(), deadline);
+                creator.create(volume, key, () -> false, deadline.leftNs(), deadline);
             } else {
                 deadline.accept(Creation.SERVER_IN_DOUBT);
             }

@@ -130,7 +130,7 @@ class RetriesTest extends ServedCluster {
         String key = Http.keyAt(Instant.now());
         assertThat(first.key(key).post("delete", "{'volume':'v'}").summary()).isEqualTo("200 ok");
         assertThat(second.get("/v1/read?volume=v").summary()).isEqualTo("404 not_applied no_such_volume");
-        assertThat(first.post("create", "{'volume':'v','primary':'spare'}").at("/record/epoch"))
+        assertThat(first.write("create", "{'volume':'v','primary':'spare'}").at("/record/epoch"))
                 .isEqualTo("3");
 
         assertThat(second.key(key).post("delete", "{'volume':'v'}").at("/outcome"))
@@ -155,6 +155,19 @@ class RetriesTest extends ServedCluster {
                         .post("create", create)
                         .at("/record/epoch"))
                 .isEqualTo("3");
+    }
+
+    @Test
+    void norDoesOneWithNoKey() {
+        String create = "{'volume':'w','primary':'east'}";
+        assertThat(first.post("create", create).summary()).isEqualTo("200 ok");
+        assertThat(first.write("delete", "{'volume':'w'}").summary()).isEqualTo("200 ok");
+
+        Http.Response late = second.post("create", create);
+        assertThat(late.summary()).isEqualTo("400 not_applied bad_input");
+        assertThat(late.message()).contains("was deleted", "Idempotency-Key");
+        assertThat(first.get("/v1/read?volume=w").status()).isEqualTo(404);
+        assertThat(first.write("create", create).at("/record/epoch")).isEqualTo("3");
     }
 
     // A try that was abandoned and arrives late looks just like a further retry.

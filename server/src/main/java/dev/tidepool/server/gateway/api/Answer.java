@@ -34,6 +34,9 @@ record Answer(Code code, Reply reply) {
     private static final String EPOCH_TO_COME =
             "the volume has not reached this epoch, and another try with this key may be granted once it has";
 
+    private static final String REUSE_NEEDS_KEY = "a volume of this name was deleted, so using the name again needs an "
+            + RequestKeys.HEADER + " header: " + RequestKeys.FORMS;
+
     private static final String TOO_FEW = "too few nodes answered in time";
     private static final String REFUSED = "the nodes refuse the agent's credential, as ";
     private static final String FULL =
@@ -81,6 +84,9 @@ record Answer(Code code, Reply reply) {
 
     /** {@code record} is that of a volume just created. */
     static Answer of(Creation creation, @Nullable VolumeRecord record) {
+        if (creation.equals(Creation.OVERTAKEN)) {
+            return plain(Code.BAD_INPUT, "bad_input", REUSE_NEEDS_KEY);
+        }
         return switch (creation.status()) {
             case CREATED -> of(new Result(Verdict.OK, Objects.requireNonNull(record), List.of()));
             case EXISTS -> plain(Code.EXISTS, "exists", "a volume of this name exists, and is left as it is");

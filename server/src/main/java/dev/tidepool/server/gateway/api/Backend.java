@@ -1,8 +1,5 @@
 package dev.tidepool.server.gateway.api;
 
-import dev.tidepool.creation.Creation;
-import dev.tidepool.creation.NewVolume;
-import dev.tidepool.creation.Requester;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.inventory.Inventory;
 import dev.tidepool.node.TokenCheck;
@@ -20,11 +17,6 @@ public interface Backend extends KeyedRequests.Means {
     boolean isGateway();
 
     Inventory newInventory();
-
-    /** For a request with no key. */
-    default void createFor(NewVolume volume, Requester requester, long timeoutNs, Consumer<Creation> done) {
-        create(volume, null, timeoutNs, done);
-    }
 
     /** Runs a {@link TokenCheck}. An agent has no need, as members judge the credential that its requests carry. */
     default void check(

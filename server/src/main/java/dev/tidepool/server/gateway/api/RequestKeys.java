@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Turns an {@code Idempotency-Key} into the id and stamp that make a write take effect once, whichever nodes it visits. */
 final class RequestKeys {
     static final String HEADER = "Idempotency-Key";
+    static final String FORMS = "a UUIDv7, or SECONDS.FRACTION-ID, as from `echo $(date +%s.%N)-$RANDOM`";
 
     private static final Pattern UUID = Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
 
@@ -85,6 +86,6 @@ final class RequestKeys {
     }
 
     private static Problem malformed(String what) {
-        return Problem.badInput(what + ": a UUIDv7, or SECONDS.FRACTION-ID, as from `echo $(date +%s.%N)-$RANDOM`");
+        return Problem.badInput(what + ": " + FORMS);
     }
 }

@@ -137,8 +137,7 @@ public final class VolumeApi {
             Request.Key key = header == null ? null : RequestKeys.of(header, exchange.caller(), create);
             long timeoutNs = timeoutOf(exchange).toNanos();
             Runnable leave = quota.take(exchange.caller(), false, exchange.body().length);
-            var requester = new RemoteRequester(exchange, loop);
-            onLoop(loop, exchange, leave, done -> desk.create(create.volume(), key, requester, timeoutNs, done), reply);
+            onLoop(loop, exchange, leave, done -> desk.create(create.volume(), key, timeoutNs, done), reply);
         } else if (order instanceof Order.Watch watch) {
             long timeoutNs = timeoutOf(exchange).toNanos();
             Runnable leave = quota.takeWatch(exchange.caller());

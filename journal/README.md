@@ -16,7 +16,8 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | [one-round](one-round.md) | Clients and repair share one pure round of Paxos, and members lead none | Current |
 | [who-drives](who-drives.md) | The client drives a round, and not a member | Current |
 | [reused-names](reused-names.md) | A deletion takes effect in the catalog, and a reused name skips an epoch | Current |
-| [keyed-refusals](keyed-refusals.md) | A refusal binds every try of a request key | Current |
+| [keyed-refusals](keyed-refusals.md) | A refusal binds every try of a request key | Current, but [request-keys](request-keys.md) has the rule for requests that end an epoch |
+| [request-keys](request-keys.md) | Nothing is kept beside the state, and a retried refusal shows the current record | Current |
 | [clocks](clocks.md) | Keys and tokens are judged by the median of the nodes' clocks | Current |
 | [memory-snapshots](memory-snapshots.md) | Ids, ballots and nonces come from the kernel at each use | Current |
 | [protocol-level](protocol-level.md) | New messages and stored forms go on for the whole cluster at once | Current |

@@ -21,7 +21,7 @@ const newKey = () => `${(Date.now() / 1000).toFixed(3)}-${randomUUID()}`;
 
 function call(client, method, request, { token = OPERATOR_TOKEN, requestKey = newKey(), waitMs = 30_000 } = {}) {
   const metadata = new grpc.Metadata();
-  metadata.set("idempotency-key", requestKey);
+  if (requestKey) metadata.set("idempotency-key", requestKey);
   if (token) metadata.set("authorization", `Bearer ${token}`);
   return new Promise((resolve, reject) =>
     client[method]({ volume, ...request }, metadata, { deadline: Date.now() + waitMs }, (error, reply) =>
@@ -83,6 +83,16 @@ test("a deleted volume is not found", async () => {
   await call(plain, "Create", { volume: "brief", primary: "east" });
   await call(plain, "Delete", { volume: "brief" });
   await fails(call(plain, "Read", { volume: "brief" }), "NOT_FOUND", "not_applied");
+});
+
+test("its name is used again only with a key, and a promote takes any key", async () => {
+  const again = { volume: "brief", primary: "east" };
+  await fails(call(plain, "Create", again, { requestKey: null }), "INVALID_ARGUMENT", "not_applied");
+  let { epoch } = (await call(plain, "Create", again)).record;
+  for (const requestKey of ["8e03978e-40d5-43e8-bc93-6894a57f9324", '"quoted"', "any text"]) {
+    const { record } = await call(plain, "Promote", { volume: "brief", server: "east", epoch }, { requestKey });
+    assert.equal(record.epoch, ++epoch);
+  }
 });
 
 test("without a majority, not applied, unknown and overloaded stay apart", async () => {

@@ -32,7 +32,7 @@ class Judge:
             "Every volume's calls and lists are linearizable, and no acknowledged write is lost": self.order(),
             "An epoch has one record": self.epochs(),
             "A watch shows only granted records, and a later call never shows an earlier one": self.watches(),
-            "A retry gets the first answer": self.retries(),
+            "A retried grant gets its first answer, and a retried refusal is refused": self.retries(),
             "A barred server is granted nothing": self.bars(),
             "A revoked credential or token is granted nothing": (
                 brief(e) for e in self.of["revoked"] if e["reply"]["outcome"] == "ok"
@@ -86,16 +86,14 @@ class Judge:
             if again and again["outcome"] in ANSWERED:
                 earlier, later = record_of(first), record_of(again)
                 same = (earlier, first.get("values")) == (later, again.get("values"))
-                # An agent whose server has no copy cannot store a refusal, so each try gets the current record.
-                unstored = (
-                    entry["interface"].startswith("agent")
-                    and first["outcome"] == "refused"
+                # A server with no copy leaves no receipt, so each try reads anew. `order` checks what such a retry shows.
+                renewed = (
+                    first["outcome"] == "refused"
                     and earlier
                     and later
-                    and entry["caller"] not in earlier[1:]
-                    and later[0] >= earlier[0]
+                    and (later[0] > earlier[0] or entry["caller"] not in ("operator", *earlier[1:]))
                 )
-                if first["outcome"] != again["outcome"] or not (same or unstored):
+                if first["outcome"] != again["outcome"] or not (same or renewed):
                     yield brief(entry)
 
     def bars(self) -> Iterator[str]:
@@ -112,10 +110,10 @@ class Judge:
         for entry in self.calls:
             direct = entry["interface"] in DIRECT and entry["call"]["volume"].startswith(("hot-", "cold-"))
             answered = entry["reply"]["outcome"] in ANSWERED or entry["reply"].get("reason") == "forbidden"
-            # A barred server's promote ends at once, but cannot be refused while its claim of a takeover may be on the way.
+            # A barred server's promote ends at once. It is not refused if it has a key, or its takeover may be on the way.
             answered |= self._during_bar(entry) and (
                 (entry["call"]["op"], entry["call"].get("server"), entry["reply"].get("reason"))
-                == ("promote", BARRED, "forgotten")
+                in (("promote", BARRED, "forgotten"), ("promote", BARRED, "barred"))
             )
             if direct and entry["seconds"] >= 1 and not answered and entry["call"]["op"] != "watch":
                 spans = (
@@ -144,6 +142,12 @@ class Judge:
                     volumes[call["volume"]].append(
                         Operation(call | {"op": "read"}, start - 30, end, reply, entry["interface"])
                     )
+            elif self._refused_before_its_server_took_over(entry):
+                shown = {"outcome": "ok", "record": reply["record"]}
+                volumes[call["volume"]] += [
+                    Operation(call, start, end, reply, entry["interface"], record_is_later=True),
+                    Operation({"op": "read"}, start, end, shown, entry["interface"]),
+                ]
             elif known or (reply["outcome"] == "unknown" and call["op"] not in READS):
                 volumes[call["volume"]].append(
                     Operation(call, start, end, reply if known else None, entry["interface"], self._during_bar(entry))
@@ -151,6 +155,12 @@ class Judge:
                 if not known and reply.get("reason") == "forbidden":
                     # A later try may apply it, but this one must have found its server without a copy.
                     volumes[call["volume"]].append(Operation(call, start, end, reply, entry["interface"]))
+            if (again := entry.get("again")) and again["outcome"] == "refused" and record_of(again):
+                # It shows the current record, and either the first values or the current ones.
+                values = again.get("values") if again.get("values") != reply.get("values") else None
+                read = {"op": "read-both" if values else "read"}
+                shown = {"outcome": "ok", "record": again["record"], "values": values}
+                volumes[call["volume"]].append(Operation(read, again["start"], again["end"], shown, entry["interface"]))
         for page in self.of["list"]:
             listed = {entry["volume"]: entry for entry in page["entries"]}
             for volume in page["among"]:
@@ -160,6 +170,13 @@ class Judge:
                         Operation(call, page["start"], page["end"], {"outcome": "ok", **listed.get(volume, {})}, "list")
                     )
         return volumes
+
+    @staticmethod
+    def _refused_before_its_server_took_over(entry: Entry) -> bool:
+        """Whether the answer may join an unanswered try's refusal, of a write with no epoch, to a record that allows it."""
+        call, record = entry["call"], record_of(entry["reply"])
+        retried = entry.get("retried", False) and entry["reply"]["outcome"] == "refused"
+        return bool(retried and call["op"] in ("cas", "write-both") and record and record[1] == call["server"])
 
     def _during_bar(self, call: Entry) -> bool:
         return any(since < call["end"] and call["start"] < until for since, until in self._maybe_barred)

@@ -51,10 +51,16 @@ BAR_OF_SECONDARY = [call(1.6, "attach", "ok", MIRRORED, server="s1", epoch=1, se
 BAR_OF_PRIMARY = [*BAR_OF_SECONDARY, call(1.8, "switchover", "ok", HANDED, server="s1", epoch=2, lasts=0.1)]
 
 
-def retried_at_agent(server: str, first: Record, again: Record) -> Entry:
-    reply = call(3, "put", "refused", again)["reply"]
-    entry = call(3, "put", "refused", first, server=server, epoch=1, key="a", value="y", again=reply)
+def retried(server: str, first: Record, again: Record) -> Entry:
+    """The first try is before PROMOTE, and its retry after."""
+    reply = call(3, "put", "refused", again)["reply"] | {"start": 3, "end": 3.5}
+    entry = call(1.6, "put", "refused", first, server=server, epoch=1, key="a", value="y", again=reply, lasts=0.1)
     return entry | {"interface": "agent", "caller": server}
+
+
+def swap_refused_across_the_promote(was_retried: bool) -> list[Entry]:
+    swap = call(1.6, "cas", "refused", ALONE, server="s2", key="a", expected="x", value="y", lasts=2)
+    return [PROMOTE, swap | {"retried": was_retried}]
 
 
 def doubted_promote(server: str) -> list[Entry]:
@@ -70,7 +76,9 @@ RIGHT = {
     ],
     "a barred server's promote in doubt": [*BAR_OF_SECONDARY, *doubted_promote("s5")],
     "a vetoed promote": [*BAR_OF_SECONDARY, call(3, "promote", "refused", MIRRORED, server="s5", epoch=2)],
-    "a later record for an agent with no copy": [retried_at_agent("s3", PAIR, ALONE)],
+    "the current record for a retry with no copy": [PROMOTE, retried("s3", PAIR, ALONE)],
+    "the current record for a retry with a copy": [PROMOTE, retried("s2", PAIR, ALONE)],
+    "an earlier try's refusal with the current record": swap_refused_across_the_promote(True),
     "an unanswered write that lands late": [put(2, "unknown", "y"), get(3, "x"), get(4, "y")],
     "a repeated promote": [PROMOTE, call(3, "promote", "ok", ALONE, server="s2", epoch=1)],
     "a slow read": [PROMOTE, call(1.9, "read", "ok", PAIR, lasts=5)],
@@ -124,8 +132,11 @@ WRONG = {
         *UNBAR,
         call(56, "attach", "refused", PAIR, server="s1", epoch=1, secondary="s5"),
     ],
-    "a later record for an agent with a copy": [retried_at_agent("s2", PAIR, ALONE)],
-    "an earlier record for an agent with no copy": [PROMOTE, retried_at_agent("s1", ALONE, PAIR)],
+    "the first record for a retried refusal": [PROMOTE, retried("s2", PAIR, PAIR)],
+    "a record that never was for a retried refusal": [retried("s3", PAIR, ALONE)],
+    "a first try that is refused with a record that allows it": swap_refused_across_the_promote(False),
+    "a retried refusal that is granted": [retried("s2", PAIR, PAIR) | {"again": PROMOTE["reply"]}],
+    "a retried grant with another record": [PROMOTE | {"again": call(3, "promote", "ok", PAIR)["reply"]}],
     "a grant to a revoked credential": [{"kind": "revoked", "reply": {"outcome": "ok"}}],
     "a stall": [{"kind": "harmless", "what": "one node is down", "start": 1, "end": 9}, put(2, "unknown", "y")],
     "another server's promote in doubt": [*BAR_OF_SECONDARY, *doubted_promote("s1")],

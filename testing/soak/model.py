@@ -29,6 +29,7 @@ class Operation:
     reply: Entry | None
     interface: str = ""
     during_bar: bool = False
+    record_is_later: bool = False
 
 
 def record_of(reply: Entry | None) -> Record | None:
@@ -106,7 +107,8 @@ def answered(state: State, operation: Operation) -> State | None:
     after = apply(state, call)
     if reply["outcome"] == "refused":
         # A retry finds the refusal that a veto left, but not its reason.
-        return state if (after is None or vetoed(state, operation)) and record == state[:3] else None
+        shown = record == state[:3] or bool(operation.record_is_later and record and record[0] > state.epoch)
+        return state if (after is None or vetoed(state, operation)) and shown else None
     return after if after and record == (state if call["op"] == "delete" else after)[:3] else None
 
 

@@ -109,7 +109,8 @@ class Workload:
         again = None
         if keyed and reply["outcome"] in ANSWERED and chance.random() < 0.15:
             time.sleep(chance.choice([0, 0.05, 0.3, 1]))
-            again = self._try(chance, interface, caller, call, headers, 4)
+            sent = self.history.now()
+            again = self._try(chance, interface, caller, call, headers, 4) | {"start": sent, "end": self.history.now()}
         self.history.add(
             "call",
             interface=interface,
@@ -119,6 +120,7 @@ class Workload:
             end=end,
             reply=reply,
             again=again,
+            retried=doubtful,
             seconds=seconds,
         )
         return reply

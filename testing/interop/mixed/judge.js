@@ -6,16 +6,21 @@ export const answered = ({ outcome }) => outcome === "ok" || outcome === "refuse
 export function* findings(rows) {
   for (const volume of new Set(rows.map((row) => row.request.volume))) {
     const answers = rows.filter((row) => row.request.volume === volume && answered(row) && row.record);
-    yield* oneRecordForEachEpoch(answers);
-    yield* epochsNeverGoBack(answers);
+    const shown = [...answers, ...answers.filter(hasCurrentRepeat).map(({ repeat }) => repeat)];
+    yield* oneRecordForEachEpoch(shown);
+    yield* epochsNeverGoBack(shown);
     yield* grantsAreForTheCurrentEpoch(answers);
     yield* eachValueIsSwappedOnce(answers);
-    yield* repeatsGetTheFirstAnswer(answers);
+    yield* repeatsEndAsTheirFirstTries(answers);
     yield* transactionsAreWhole(answers);
     yield* eachCreationHasANewEpoch(answers);
     yield* onlyADeletedVolumeIsMissing(rows.filter((row) => row.request.volume === volume));
   }
 }
+
+/** The repeat of a refusal shows the current record, though a node of 0.6.0 shows the first. */
+const hasCurrentRepeat = ({ record, repeat }) =>
+  repeat?.outcome === "refused" && repeat.record && !(repeat.mayBeOld && isDeepStrictEqual(repeat.record, record));
 
 function* oneRecordForEachEpoch(answers) {
   const first = new Map();
@@ -56,9 +61,10 @@ function* eachValueIsSwappedOnce(answers) {
   }
 }
 
-function* repeatsGetTheFirstAnswer(answers) {
+function* repeatsEndAsTheirFirstTries(answers) {
   for (const row of answers.filter(({ repeat }) => repeat && answered(repeat))) {
-    if (row.repeat.outcome !== row.outcome || !isDeepStrictEqual(row.repeat.record, row.record)) {
+    const { outcome, record } = row.repeat;
+    if (outcome !== row.outcome || !record || (outcome === "ok" && !isDeepStrictEqual(record, row.record))) {
       yield ["a repeat with the same key got another answer", row];
     }
   }

@@ -89,7 +89,8 @@ async function throughGateways(request, random) {
   if (!answered(reply)) return { ...ending, outcome: inDoubt ? "unknown" : "not_applied" };
   if (requestKey && VOLUMES.includes(request.volume) && random.below(4) === 0) {
     await sleep(random.below(300));
-    ending.repeat = await random.of(gateways)(request, requestKey, 1000);
+    const sent = { request, startUs: nowUs(), mayBeOld: cluster.hasOldNodes };
+    ending.repeat = { ...(await random.of(gateways)(request, requestKey, 1000)), ...sent, endUs: nowUs() };
   }
   return ending;
 }

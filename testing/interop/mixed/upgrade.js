@@ -124,6 +124,7 @@ export async function start(work, old, manner) {
 
   return {
     api: cluster.api,
+    hasOldNodes: true,
     nodesFile,
     clientCheckouts: [old, root],
     agents,
@@ -132,6 +133,7 @@ export async function start(work, old, manner) {
       assertAllRun(old, cluster);
       await (manner === "rolling" ? oneAtATime(random) : allAtOnce());
       await until("the level has risen", async () => (await status()).upgrade.advice.length === 0);
+      this.hasOldNodes = false;
       risenUs = performance.now() * 1000;
       await barAndRevoke();
       await tooLateToGoBack(random.of(nodes));

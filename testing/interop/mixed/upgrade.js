@@ -11,8 +11,11 @@ const IDLE_VOLUMES = Array.from({ length: 3000 }, (_, index) => `idle-${index}`)
 const AGENTS = ["s1", "s2", "s3"];
 const MAX_POLLS = 120;
 const NODES_GOING_BACK = 4;
-/** Longer than the level takes to rise when nothing holds it. */
+/** Longer than the level takes to rise after `upgrade finish`, and with nobody asking. */
 const RISE_MS = 15_000;
+const UNASKED_RISE_MS = 75_000;
+/** Its agent is not running while the nodes are upgraded, so no node knows that it is old. */
+const OVERLOOKED = "s5";
 
 /** Nothing here is timed, and two dozen warm-ups would take most of the run. */
 const up = (checkout) => upWith(checkout, "--no-rehearsal");
@@ -26,8 +29,9 @@ export async function start(work, old, manner) {
     .slice(1)
     .map((line) => line.split(",")[0]);
   await writeIdleVolumes(work, old);
-  const agents = await startAgents(work, old);
+  const agents = await startAgents(work, old, AGENTS);
   const barAndRevoke = await prepareBarring(work, old, cluster.api);
+  const failOverWhenOverlooked = await prepareOverlooked(work, old);
   let risenUs;
 
   async function restart(node, checkout, random) {
@@ -60,7 +64,31 @@ export async function start(work, old, manner) {
     }
     await sleep(RISE_MS);
     await backAndForth(nodes.slice(0, NODES_GOING_BACK), random);
-    await tidepool("upgrade", "finish");
+  }
+
+  /** The Java client has the cluster file. A command has used the stolen credential, perhaps too long ago to be named. */
+  async function finishWithOldCallers() {
+    const expected = ["a program with the cluster file", ...AGENTS.map((server) => `server ${server}`)];
+    function assertNamed(callers) {
+      const names = new Set(callers.map((name) => name.match(/(.*) at 127\./)[1]));
+      names.delete("server stolen");
+      assert.deepEqual([...names].sort(), expected);
+    }
+    const { upgrade } = await status();
+    assert(upgrade.protocol < upgrade.latest_protocol);
+    assertNamed(upgrade.old_callers);
+    assertNamed([...(await metrics()).matchAll(/^tidepool_old_caller\{caller="(.*)"\} 1/gm)].map(([, name]) => name));
+    await assert.rejects(tidepool("upgrade", "callers"), ({ code, stdout }) => {
+      assertNamed(JSON.parse(stdout).old_callers);
+      return code === 5;
+    });
+    assertNamed((await tidepool("upgrade", "finish")).old_callers);
+  }
+
+  async function metrics() {
+    const headers = { authorization: `Bearer ${(await tidepool("token", "monitor", "upgrade")).token}` };
+    const pages = cluster.api.map(async (api) => (await fetch(`http://${api}/metrics`, { headers })).text());
+    return (await Promise.all(pages)).join("");
   }
 
   /** With the hold lifted while they are back, so that only their own answers keep the level down. */
@@ -69,6 +97,7 @@ export async function start(work, old, manner) {
     await assert.rejects(tidepool("upgrade", "finish"), { code: 5 });
     await sleep(RISE_MS);
     await assertOld(some);
+    await tidepool("upgrade", "hold");
     for (const node of some) await restart(node, root, random);
   }
 
@@ -76,13 +105,9 @@ export async function start(work, old, manner) {
     const { upgrade } = await status();
     assert.deepEqual(upgrade.old_nodes, [...some].sort());
     assert(upgrade.protocol < upgrade.latest_protocol);
-    const headers = { authorization: `Bearer ${(await tidepool("token", "monitor", "upgrade")).token}` };
     const oldSeries = new RegExp(`^tidepool_node_version\\{node="(\\w+)",protocol="${upgrade.protocol}"`, "gm");
     await until(`the metrics name ${some} as old`, async () => {
-      const pages = await Promise.all(
-        cluster.api.map(async (api) => (await fetch(`http://${api}/metrics`, { headers })).text()),
-      );
-      const series = pages.join("").matchAll(oldSeries);
+      const series = (await metrics()).matchAll(oldSeries);
       return String([...series].map(([, node]) => node).sort()) === String(upgrade.old_nodes);
     });
   }
@@ -117,9 +142,11 @@ export async function start(work, old, manner) {
     });
   }
 
+  /** Nobody holds the upgrade, so only the old callers keep the level down. */
   async function allAtOnce() {
     await tidepoolOf(old, "down");
     await up();
+    await sleep(UNASKED_RISE_MS);
   }
 
   return {
@@ -132,12 +159,13 @@ export async function start(work, old, manner) {
       await drainAndBack(old, random.of(nodes));
       assertAllRun(old, cluster);
       await (manner === "rolling" ? oneAtATime(random) : allAtOnce());
-      await until("the level has risen", async () => (await status()).upgrade.advice.length === 0);
+      await finishWithOldCallers();
       this.hasOldNodes = false;
       risenUs = performance.now() * 1000;
       await barAndRevoke();
       await tooLateToGoBack(random.of(nodes));
       assertAllRun(root, cluster);
+      await failOverWhenOverlooked();
       await drainAndBack(root, random.of(nodes));
       return [`${manner} upgrade`];
     },
@@ -214,10 +242,26 @@ async function writeIdleVolumes(work, old) {
   }
 }
 
-async function startAgents(work, old) {
-  const { files } = await tidepoolOf(old, "credential", "issue", "server", ...AGENTS, "--days=1", `--out=${work}`);
+/** Returns a step in which an agent and a Java client of the earlier version start for the first time, and fail over. */
+async function prepareOverlooked(work, old) {
+  for (const volume of ["late-agent", "late-java"]) await tidepoolOf(old, "create", volume, "s1", OVERLOOKED);
+  return async () => {
+    const agents = await startAgents(work, old, [OVERLOOKED]);
+    for (const [volume, call] of Object.entries({ "late-agent": agents[OVERLOOKED], "late-java": javaCaller(old) })) {
+      const { outcome, record } = await call({ op: "promote", volume, server: OVERLOOKED, epoch: 1 });
+      assert.deepEqual(
+        { outcome, record },
+        { outcome: "ok", record: { epoch: 2, primary: OVERLOOKED, secondary: "" } },
+      );
+    }
+    console.log("an overlooked agent and Java client of the earlier version failed over at the new level");
+  };
+}
+
+async function startAgents(work, old, servers) {
+  const { files } = await tidepoolOf(old, "credential", "issue", "server", ...servers, "--days=1", `--out=${work}`);
   const agents = Object.fromEntries(
-    AGENTS.map((server) => [server, agentCaller(old, server, files[server], `${work}/${server}`)]),
+    servers.map((server) => [server, agentCaller(old, server, files[server], `${work}/${server}`)]),
   );
   for (const [server, agent] of Object.entries(agents)) {
     await until(`the agent of ${server} answers`, async () =>

@@ -107,6 +107,15 @@ public final class Access implements CredentialCheck, Signer {
         refusals.add(why, 1, () -> describe(claims));
     }
 
+    /** Names a client so that an operator can find it. */
+    public String nameOf(@Nullable Claims claims, @Nullable String host) {
+        String server = claims != null && claims.role() == Role.SERVER ? view.serverWithHash(claims.holder()) : null;
+        String unnamed = claims == null
+                ? "a program with the cluster file"
+                : "a " + claims.role().label();
+        return (server == null ? unnamed : "server " + server) + (host == null ? "" : " at " + host);
+    }
+
     /** The roster has no names of readers. */
     public String describe(Claims claims) {
         String server = claims.role() == Role.SERVER ? view.serverWithHash(claims.holder()) : null;

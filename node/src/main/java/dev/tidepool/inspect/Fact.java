@@ -4,6 +4,8 @@ package dev.tidepool.inspect;
 public enum Fact {
     /** As {@link dev.tidepool.roster.NodeVersion#toString} gives it. */
     VERSION(1),
+    /** Some of the callers lately heard that lack the latest level, one to a line. */
+    OLD_CALLERS(2),
     /** What the node is short of, in words. */
     SHORTAGE(20),
     /** 1 if it refuses growth for that. */

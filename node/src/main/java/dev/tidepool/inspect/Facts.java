@@ -3,6 +3,7 @@ package dev.tidepool.inspect;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,10 @@ public record Facts(Map<Integer, String> byTag) implements Writable {
     /** Null if the node has nothing to say of it, or runs a release that does not know it. */
     public @Nullable String text(Fact fact) {
         return byTag.get(fact.tag);
+    }
+
+    public List<String> lines(Fact fact) {
+        return byTag.getOrDefault(fact.tag, "").lines().toList();
     }
 
     public long number(Fact fact, long otherwise) {

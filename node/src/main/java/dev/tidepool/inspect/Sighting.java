@@ -27,6 +27,18 @@ public record Sighting(
         long outOfReach,
         long ageMs)
         implements Writable {
+    private static final int MAX_LINES = 20;
+
+    /** The examples that the nodes give of a fact with several lines, each once and in order. */
+    List<String> lines(Fact fact) {
+        return vitals.stream()
+                .flatMap(node -> node.facts().lines(fact).stream())
+                .distinct()
+                .sorted()
+                .limit(MAX_LINES)
+                .toList();
+    }
+
     long volumes() {
         return listedVolumes == null ? impact.get(Count.VOLUMES) : listedVolumes;
     }
@@ -69,6 +81,14 @@ public record Sighting(
     @Override
     public void write(WireWriter out) {
         var dated = new ArrayList<>(vitals);
+        // Thousands of nodes' examples would not fit a message, so the first node carries those of all.
+        for (Fact fact : List.of(Fact.OLD_CALLERS)) {
+            List<String> lines = lines(fact);
+            if (!lines.isEmpty()) {
+                dated.replaceAll(node -> node.with(fact, ""));
+                dated.set(0, dated.get(0).with(fact, String.join("\n", lines)));
+            }
+        }
         if (!dated.isEmpty()) {
             dated.set(0, dated.get(0).with(Fact.SURVEY_AGE_MS, ageMs));
         }

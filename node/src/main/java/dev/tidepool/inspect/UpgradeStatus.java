@@ -1,5 +1,6 @@
 package dev.tidepool.inspect;
 
+import dev.tidepool.access.RecentLines;
 import dev.tidepool.roster.NodeVersion;
 import dev.tidepool.roster.Protocol;
 import dev.tidepool.topology.NodeInfo;
@@ -19,6 +20,7 @@ import java.util.TreeMap;
  * @param releases how many nodes run each
  * @param oldNodes those that lack the latest level
  * @param awaitedNodes others that keep the level from rising, since they do not answer
+ * @param oldCallers some of the agents, Java clients and commands that were lately heard, and lack the latest level
  * @param advice what stands in the way and what to do, in sentences; empty if nothing is left to do
  */
 public record UpgradeStatus(
@@ -28,7 +30,13 @@ public record UpgradeStatus(
         Map<String, Integer> releases,
         List<String> oldNodes,
         List<String> awaitedNodes,
+        List<String> oldCallers,
         List<String> advice) {
+
+    /** Whether the latest level is on, and every node has it. Callers may lack it even so. */
+    public boolean finished() {
+        return protocol >= latestProtocol && oldNodes.isEmpty();
+    }
 
     /** Each node's own answer, or else what was last gossiped of it. A node that has never run has none. */
     static Map<Integer, NodeVersion> versions(Roll roll, Sighting sighting) {
@@ -62,14 +70,17 @@ public record UpgradeStatus(
         List<String> oldNodes = roll.names(old);
         List<String> awaitedNodes = roll.names(awaited);
         boolean held = pending && roll.upgradeHeld();
+        List<String> callers = sighting.lines(Fact.OLD_CALLERS);
+        var advice = new ArrayList<>(pending ? whilePending(held, oldNodes, awaitedNodes) : onceOn(oldNodes));
+        if (!callers.isEmpty()) {
+            advice.add(
+                    "Callers of an earlier release, heard in the last " + RecentLines.KEPT_MINUTES
+                            + " minutes, include: " + String.join(", ", callers) + ". Upgrade them, since at level "
+                            + Protocol.LATEST
+                            + " a cell can turn them away for a while after it has lost a disk. `tidepool upgrade callers` lists them all.");
+        }
         return new UpgradeStatus(
-                roll.protocol(),
-                Protocol.LATEST,
-                held,
-                releases,
-                oldNodes,
-                awaitedNodes,
-                pending ? whilePending(held, oldNodes, awaitedNodes) : onceOn(oldNodes));
+                roll.protocol(), Protocol.LATEST, held, releases, oldNodes, awaitedNodes, callers, advice);
     }
 
     private static List<String> whilePending(boolean held, List<String> old, List<String> awaited) {
@@ -86,9 +97,10 @@ public record UpgradeStatus(
         if (held) {
             advice.add("An operator holds the upgrade: `tidepool upgrade finish` lets it go on.");
         } else if (old.isEmpty() && awaited.isEmpty()) {
-            advice.add("Every node has them, so they go on within seconds.");
+            advice.add(
+                    "Every node has them, so they go on once no older caller is heard, or with `tidepool upgrade finish`.");
         } else {
-            advice.add("They then go on by themselves, unless `tidepool upgrade hold` is run first.");
+            advice.add("They then go on once no older caller is heard, unless `tidepool upgrade hold` is run first.");
         }
         return advice;
     }

@@ -7,6 +7,7 @@ import dev.tidepool.cell.Verdict;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.env.Role;
 import dev.tidepool.rpc.Method;
+import dev.tidepool.rpc.MethodCode;
 import dev.tidepool.wire.Fields;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 record ReceiptReport(@Nullable CellState state, @Nullable Result result, long horizon, long refusalHorizon, long reach)
         implements Writable {
     static final Method<Question, ReceiptReport> METHOD =
-            new Method<>(117, "receipt", Question::read, ReceiptReport::read).openTo(Role.SERVER);
+            new Method<>(MethodCode.RECEIPT, Question::read, ReceiptReport::read).openTo(Role.SERVER);
 
     static final ReceiptReport NO_SUCH_CELL = new ReceiptReport(null, null, 0, 0, Receipts.NO_REACH);
 

@@ -1,5 +1,6 @@
 package dev.tidepool.upgrade;
 
+import dev.tidepool.access.RecentLines;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.roster.NodeVersion;
 import dev.tidepool.roster.Protocol;
@@ -18,16 +19,24 @@ public final class Upgrader {
     private static final long ROUND_NS = 5 * Scheduler.SECOND;
     private static final long PATIENCE_NS = 2 * Scheduler.SECOND;
 
+    /** Two rounds in a row, so that a last node which fails at its start leaves the way back open. */
+    private static final int ROUNDS_IF_ASKED = 2;
+
+    /** An idle client asks some node every 45 s, so by then the nodes have heard every client that can reach them. */
+    private static final int ROUNDS_IF_UNASKED = 12;
+
     private final Roster roster;
     private final RosterView view;
     private final Rpc rpc;
-    private boolean wasDue;
+    private final RecentLines oldCallers;
+    private int dueRounds;
 
     /** {@code refuse} hears why this node must not run. */
-    public Upgrader(Roster roster, Rpc rpc, Dispatcher dispatcher, Consumer<String> refuse) {
+    public Upgrader(Roster roster, Rpc rpc, Dispatcher dispatcher, RecentLines oldCallers, Consumer<String> refuse) {
         this.roster = roster;
         this.view = roster.view();
         this.rpc = rpc;
+        this.oldCallers = oldCallers;
         dispatcher.serve(
                 VersionReply.METHOD,
                 (nothing, responder) -> responder.answer(new VersionReply(NodeVersion.OWN, view.upgradeHeld())));
@@ -53,12 +62,23 @@ public final class Upgrader {
         if (!roster.ready() || view.nodeIds().isEmpty()) {
             return;
         }
-        // Two rounds in a row, so that a last node which fails at its start leaves the way back open.
-        boolean due = isDue();
-        if (due && wasDue) {
+        dueRounds = isDue() ? dueRounds + 1 : 0;
+        if (view.upgradeAsked() && dueRounds >= ROUNDS_IF_ASKED) {
             askEveryNode();
+        } else if (dueRounds >= ROUNDS_IF_UNASKED && oldCallers.all().isEmpty()) {
+            dueRounds = 0;
+            askForOldCallers();
         }
-        wasDue = due;
+    }
+
+    /** Some cells turn an old caller away at the new level, so only an operator may leave a known one behind. */
+    private void askForOldCallers() {
+        FanOut.ask(rpc, view.nodeIds(), OldCallers.METHOD, Priority.CLIENT, Nothing.NOTHING, PATIENCE_NS, replies -> {
+            if (replies.keySet().containsAll(view.nodeIds())
+                    && replies.values().stream().allMatch(heard -> heard.names().isEmpty())) {
+                askEveryNode();
+            }
+        });
     }
 
     /** The level waits for every node to be up, so the first by id can always be the one to raise it. */

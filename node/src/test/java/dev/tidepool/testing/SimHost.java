@@ -189,6 +189,11 @@ public final class SimHost implements Network, Scheduler {
         }
 
         @Override
+        public @Nullable String clientHost() {
+            return asker.id < 0 ? "127.0.1." + -asker.id : null;
+        }
+
+        @Override
         public void reply(byte[] reply) {
             answerer.transmit(asker.id, reply, host -> host.replies.heard(answerer.id, reply));
         }

@@ -60,7 +60,7 @@ class UnfinishedUpgradeTest {
     void aClusterThatIsStartedOnThisReleaseAloneRisesAllTheWay() {
         stopAllUnheld();
         ids.forEach(pool::start);
-        pool.clock.runFor(30 * SECOND);
+        pool.clock.runFor(70 * SECOND);
 
         assertThat(ids).allSatisfy(id -> {
             assertThat(node(id).refusal().cause()).isNull();

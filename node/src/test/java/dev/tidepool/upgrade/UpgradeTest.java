@@ -134,7 +134,7 @@ class UpgradeTest {
     }
 
     private void release() {
-        pool.change(new RosterChange().holdUpgrade(false));
+        pool.change(new RosterChange().finishUpgrade());
         pool.clock.runFor(30 * SECOND);
     }
 

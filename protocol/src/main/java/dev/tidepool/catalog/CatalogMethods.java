@@ -5,6 +5,7 @@ import dev.tidepool.cell.Location;
 import dev.tidepool.env.Role;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Method;
+import dev.tidepool.rpc.MethodCode;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
@@ -15,32 +16,32 @@ import org.jspecify.annotations.Nullable;
 /** The requests about the catalog. All names of one request belong to one shard, except in {@link #REFRESH}. */
 final class CatalogMethods {
     static final Method<LookUp, Routed<Entries>> LOOK_UP =
-            new Method<>(40, "catalog.look-up", LookUp::read, Routed.reader(Entries::read)).openTo(Role.READER);
+            new Method<>(MethodCode.CATALOG_LOOK_UP, LookUp::read, Routed.reader(Entries::read)).openTo(Role.READER);
     static final Method<Amendments, Routed<Entries>> AMEND =
-            new Method<>(41, "catalog.amend", Amendments::read, Routed.reader(Entries::read));
+            new Method<>(MethodCode.CATALOG_AMEND, Amendments::read, Routed.reader(Entries::read));
 
     /** Hands over moves, to be written when the budget allows. The answer shows what has been written so far. */
     static final Method<Amendments, Routed<Entries>> PUBLISH =
-            new Method<>(42, "catalog.publish", Amendments::read, Routed.reader(Entries::read));
+            new Method<>(MethodCode.CATALOG_PUBLISH, Amendments::read, Routed.reader(Entries::read));
 
     static final Method<Listing, Routed<Page>> LIST =
-            new Method<>(43, "catalog.list", Listing::read, Routed.reader(Page::read));
+            new Method<>(MethodCode.CATALOG_LIST, Listing::read, Routed.reader(Page::read));
 
     /** Any node looks the names up on the asker's behalf. */
     static final Method<LookUp, Routed<Found>> REFRESH =
-            new Method<>(44, "catalog.refresh", LookUp::read, Routed.reader(Found::read)).openTo(Role.READER);
+            new Method<>(MethodCode.CATALOG_REFRESH, LookUp::read, Routed.reader(Found::read)).openTo(Role.READER);
 
     /** Frees the first name if its cell is deleted. The shard's member reads that for itself, so any caller may ask. */
     static final Method<LookUp, Routed<Entries>> BURY =
-            new Method<>(70, "catalog.bury", LookUp::read, Routed.reader(Entries::read)).openTo(Role.READER);
+            new Method<>(MethodCode.CATALOG_BURY, LookUp::read, Routed.reader(Entries::read)).openTo(Role.READER);
 
     /** A creator's look-up, which is always fresh. It needs level 4. */
     static final Method<LookUp, Routed<Vacancies>> VACANCIES =
-            new Method<>(51, "catalog.vacancies", LookUp::read, Routed.reader(Vacancies::read));
+            new Method<>(MethodCode.CATALOG_VACANCIES, LookUp::read, Routed.reader(Vacancies::read));
 
     /** {@link #AMEND} by a creator that has heard the shard's era from {@link #VACANCIES}. */
     static final Method<Amendments, Routed<Entries>> CLAIM =
-            new Method<>(52, "catalog.claim", Amendments::read, Routed.reader(Entries::read));
+            new Method<>(MethodCode.CATALOG_CLAIM, Amendments::read, Routed.reader(Entries::read));
 
     private CatalogMethods() {}
 

@@ -47,6 +47,11 @@ public interface Network {
             return null;
         }
 
+        /** The IP address that a client's request came from, for an operator to read. Null if the caller is a node. */
+        default @Nullable String clientHost() {
+            return null;
+        }
+
         void reply(byte[] reply);
     }
 }

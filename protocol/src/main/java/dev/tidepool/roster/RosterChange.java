@@ -150,6 +150,11 @@ public final class RosterChange {
         return set(RosterView.UPGRADE_HELD, Boolean.toString(held));
     }
 
+    /** Ends a hold, and asks for this program's level even if some callers lack it. */
+    public RosterChange finishUpgrade() {
+        return set(RosterView.UPGRADE_HELD, RosterView.FINISH);
+    }
+
     /** The caller must know that every node has this level. It has no effect if a higher one is on. */
     public RosterChange raiseProtocol(int level) {
         protocol = level;

@@ -52,6 +52,9 @@ public final class RosterView {
 
     static final String UNCONFIRMED = "unconfirmed";
 
+    /** It names the level, so that it says nothing of the next upgrade. Level 4 takes it for no hold. */
+    static final String FINISH = "finish " + Protocol.LATEST;
+
     /** Starts the setting that is {@code true} while a server is barred. */
     public static final String BAR_PREFIX = "server.barred.";
 
@@ -141,6 +144,11 @@ public final class RosterView {
 
     public boolean upgradeHeld() {
         return upgradeHoldConfirmed() || UNCONFIRMED.equals(setting(UPGRADE_HELD));
+    }
+
+    /** Whether an operator has asked for this program's level. */
+    public boolean upgradeAsked() {
+        return FINISH.equals(setting(UPGRADE_HELD));
     }
 
     /** Whether the hold is known to have come before any rise of the level. */

@@ -5,6 +5,7 @@ import dev.tidepool.env.FaultHandler;
 import dev.tidepool.env.Invariant;
 import dev.tidepool.env.Network;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.roster.Protocol;
 import dev.tidepool.wire.MalformedException;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
@@ -13,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -77,6 +79,7 @@ public final class Dispatcher {
     CredentialCheck credentials = claims -> null;
     private FaultHandler faults = FaultHandler.RETHROW;
     private LongSupplier socketWaitNs = () -> 0;
+    private Consumer<Network.Caller> oldCallers = caller -> {};
     private boolean draining;
     private int heardSinceTurn;
     private int backgroundBytesLeft;
@@ -113,6 +116,11 @@ public final class Dispatcher {
     /** No lane sees the wait for a core. Callers that are not told of it repeat their requests, and so keep it up. */
     public void reportWaitInSocket(LongSupplier waitNs) {
         socketWaitNs = waitNs;
+    }
+
+    /** The listener hears of each admitted request whose caller lacks the latest level, so it must be cheap. */
+    public void onOldCaller(Consumer<Network.Caller> listener) {
+        oldCallers = listener;
     }
 
     public void checkCredentialsWith(CredentialCheck check) {
@@ -164,6 +172,9 @@ public final class Dispatcher {
             Denial denial = objectionTo(caller.claims(), service, priority);
             RequestCount.Counter counter = (service == null ? unknownMethods : service.counters()).of(priority);
             counter.received++;
+            if (head.level() < Protocol.LATEST && denial == null) {
+                oldCallers.accept(caller);
+            }
             if (priority == Priority.FAILOVER && denial == null) {
                 waves.heardFailover();
             }

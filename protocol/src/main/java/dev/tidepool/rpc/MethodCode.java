@@ -43,7 +43,6 @@ public enum MethodCode {
     INVENTORY_FIND(47, "inventory.find"),
     INVENTORY_HELD(48, "inventory.held"),
     WATCH_ERA(49, "watch.era"),
-    CATALOG_FREE_FOR(50, "catalog.free-for"),
     CATALOG_VACANCIES(51, "catalog.vacancies"),
     CATALOG_CLAIM(52, "catalog.claim"),
     WATCH_LEVEL(53, "watch.level"),
@@ -75,21 +74,18 @@ public enum MethodCode {
     RECOVERY_BY_CELL_OR_HEAD(97, "recovery.by-cell-or-head"),
     INSPECT_TIME(99, "inspect.time"),
     INSPECT_OUT_OF_REACH(100, "inspect.out-of-reach"),
-    RECEIPT(110, "receipt"),
+    UPGRADE_OLD_CALLERS(104, "upgrade.old-callers"),
     ATTEST(111, "attest"),
     RELAY(112, "relay"),
     INSPECT_TOKENS(113, "inspect.tokens"),
     CREDENTIAL_RENEW(114, "credential.renew"),
     CREDENTIAL_HOLDERS(115, "credential.holders"),
-    KEY_REFUSAL(116, "key.refusal"),
-    RECEIPT_DATED(117, "receipt.dated"),
+    RECEIPT(117, "receipt"),
     CLAIM(118, "claim"),
-    INVENTORY_STANDING(119, "inventory.standing"),
-    KEY_MARK(120, "key.mark"),
-    KEY_PROXY(124, "key.proxy");
+    INVENTORY_STANDING(119, "inventory.standing");
 
     /** Programs of earlier releases may still send these, so they never get another meaning. */
-    static final Set<Integer> RETIRED = Set.of(61, 80, 84, 121, 122, 123);
+    static final Set<Integer> RETIRED = Set.of(50, 61, 80, 84, 110, 116, 120, 121, 122, 123, 124);
 
     final int code;
     final String label;

@@ -35,6 +35,11 @@ record Addressee(Party from, Header header, SessionKey key, Endpoint to) impleme
     }
 
     @Override
+    public @Nullable String clientHost() {
+        return header.destination() == 0 ? to.toSocketAddress().getAddress().getHostAddress() : null;
+    }
+
+    @Override
     public void reply(byte[] reply) {
         from.transport.send(this, reply);
     }

@@ -100,6 +100,12 @@ final class Metrics {
                 "upgrade_pending",
                 "Whether this node's release has a higher level than is on.",
                 roll.protocol() < Protocol.LATEST);
+        var oldCallers = new HashMap<Labels, Integer>();
+        reading.vitals().facts().lines(Fact.OLD_CALLERS).forEach(name -> oldCallers.put(Labels.of("caller", name), 1));
+        out.gauge(
+                "old_caller",
+                "Always 1. Names up to five callers of an earlier release that this node has lately heard.",
+                oldCallers);
     }
 
     private static Labels versionLabels(NodeInfo node, NodeVersion version) {

@@ -1,5 +1,6 @@
 package dev.tidepool.cli.command.upkeep;
 
+import dev.tidepool.access.RecentLines;
 import dev.tidepool.cli.admin.Lookout;
 import dev.tidepool.cli.admin.Operator;
 import dev.tidepool.cli.admin.UpgradeHold;
@@ -10,19 +11,27 @@ import dev.tidepool.inspect.UpgradeStatus;
 import dev.tidepool.roster.NodeVersion;
 import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.RosterChange;
+import dev.tidepool.topology.NodeInfo;
+import dev.tidepool.topology.Words;
+import dev.tidepool.upgrade.OldCallers;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
 @Command(
         name = "upgrade",
-        header = "Keep the way back to the earlier release open, or close it.",
+        header = "Keep the way back to the earlier release open, close it, or list the callers left to upgrade.",
         description = {
-            "Once every node runs a release, its new messages and stored forms go on by themselves, and no node can go back.",
+            "Once every node runs a release and no older caller is heard, its new messages and stored forms go on"
+                    + " by themselves, and no node can go back.",
             "`hold` keeps them off; run it with the new program, before the last node is upgraded. `finish` ends the hold and"
-                    + " waits until they are on, or exits with 5 and names the nodes that they wait for."
+                    + " waits until they are on, or exits with 5 and names the nodes that they wait for. Older callers do not stop it.",
+            "`callers` lists the agents, Java clients and commands of an earlier release that nodes have lately heard."
+                    + " It exits with 5 if there are any, or if a node is silent."
         })
 public final class UpgradeCommand extends ClusterCommand {
     /** Several of the rounds in which nodes look whether the level can rise. */
@@ -30,18 +39,23 @@ public final class UpgradeCommand extends ClusterCommand {
 
     private static final long POLL_MS = 500;
 
-    @Parameters(paramLabel = "hold|finish", description = "What to do.")
+    @Parameters(paramLabel = "hold|finish|callers", description = "What to do.")
     private Step step = Step.HOLD;
 
     enum Step {
         HOLD,
-        FINISH
+        FINISH,
+        CALLERS
     }
 
     @Override
     public Integer call() throws IOException, InterruptedException {
         try (Operator operator = cluster.operator()) {
-            return step == Step.HOLD ? hold(operator) : finish(operator);
+            return switch (step) {
+                case HOLD -> hold(operator);
+                case FINISH -> finish(operator);
+                case CALLERS -> callers(operator);
+            };
         }
     }
 
@@ -57,7 +71,7 @@ public final class UpgradeCommand extends ClusterCommand {
     }
 
     private int finish(Operator operator) throws InterruptedException {
-        operator.change(new RosterChange().holdUpgrade(false));
+        operator.change(new RosterChange().finishUpgrade());
         UpgradeStatus status = new Lookout(operator).status().upgrade();
         if (status.oldNodes().isEmpty() && status.awaitedNodes().isEmpty()) {
             long deadlineNs = System.nanoTime() + PATIENCE.toNanos();
@@ -66,12 +80,34 @@ public final class UpgradeCommand extends ClusterCommand {
             }
             status = new Lookout(operator).status().upgrade();
         }
-        boolean finished = status.advice().isEmpty();
-        console.result(
-                finished
-                        ? "the upgrade is finished: protocol level " + status.protocol() + " is on"
-                        : String.join("\n", status.advice()),
-                status);
-        return finished ? Exit.OK : Exit.UNHEALTHY;
+        var lines = new ArrayList<>(status.advice());
+        if (status.finished()) {
+            lines.add(0, "the upgrade is finished: protocol level " + status.protocol() + " is on");
+        }
+        console.lines(lines, status);
+        return status.finished() ? Exit.OK : Exit.UNHEALTHY;
+    }
+
+    private int callers(Operator operator) {
+        List<NodeInfo> nodes = operator.members().nodes();
+        Map<String, OldCallers> byNode = operator.askAll(nodes, OldCallers.METHOD, Operator.SURVEY_PATIENCE);
+        List<String> callers = byNode.values().stream()
+                .flatMap(heard -> heard.names().stream())
+                .distinct()
+                .sorted()
+                .toList();
+        List<String> silent = nodes.stream()
+                .map(NodeInfo::name)
+                .filter(name -> !byNode.containsKey(name))
+                .sorted()
+                .toList();
+        console.lines(callers, Map.of("old_callers", callers, "silent_nodes", silent));
+        console.note(
+                "the nodes have heard " + Words.count(callers.size(), "caller") + " of an earlier release in the last "
+                        + RecentLines.KEPT_MINUTES + " minutes; one that is stopped or cut off is not heard");
+        if (!silent.isEmpty()) {
+            console.note("some may be missing, as these nodes are silent or not upgraded: " + Words.some(silent));
+        }
+        return callers.isEmpty() && silent.isEmpty() ? Exit.OK : Exit.UNHEALTHY;
     }
 }

@@ -1,0 +1,91 @@
+package dev.tidepool.upgrade;
+
+import static dev.tidepool.env.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidepool.inspect.Roll;
+import dev.tidepool.inspect.Sighting;
+import dev.tidepool.inspect.StatusReport;
+import dev.tidepool.inspect.UpgradeStatus;
+import dev.tidepool.repair.Pool;
+import dev.tidepool.roster.Protocol;
+import dev.tidepool.roster.RosterChange;
+import dev.tidepool.testing.SimHost;
+import dev.tidepool.wire.WireWriter;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class OldCallersTest {
+    private static final String OLD = "a program with the cluster file at 127.0.1.7";
+
+    private final Pool pool = Pool.heldAt(Protocol.V4, 1, 9, 3, 1);
+    private final List<Integer> ids = pool.at(pool.id(0)).node().roster().view().nodeIds();
+    private final SimHost oldClient = pool.network.start(-7);
+
+    @Test
+    void theLevelRisesUnaskedOnlyOnceTheOldCallerHasGone() {
+        pool.change(new RosterChange().holdUpgrade(false));
+        callEvery45Seconds(10);
+        assertThat(status().protocol()).isEqualTo(Protocol.V4);
+        assertThat(status().oldCallers()).containsExactly(OLD);
+
+        pool.clock.runFor(300 * SECOND);
+        assertThat(status().protocol()).isEqualTo(Protocol.V5);
+        assertThat(status().advice()).isEmpty();
+    }
+
+    @Test
+    void aColdStartWaitsUntilAnIdleCallerIsHeard() {
+        pool.change(new RosterChange().holdUpgrade(false));
+        pool.clock.runFor(5 * SECOND);
+        ids.forEach(pool::kill);
+        ids.forEach(pool::start);
+        callEvery45Seconds(4);
+
+        assertThat(status().protocol()).isEqualTo(Protocol.V4);
+    }
+
+    @Test
+    void finishRaisesItAndTheCallerIsStillNamed() {
+        callEvery45Seconds(1);
+        pool.change(new RosterChange().finishUpgrade());
+        pool.clock.runFor(15 * SECOND);
+
+        assertThat(status().finished()).isTrue();
+        assertThat(status().advice()).singleElement().asString().contains(OLD);
+    }
+
+    @Test
+    void aFinishThatWasFollowedByAHoldRaisesNothing() {
+        pool.kill(ids.get(1));
+        pool.change(new RosterChange().finishUpgrade());
+        pool.change(new RosterChange().holdUpgrade(true));
+        pool.start(ids.get(1));
+        pool.clock.runFor(200 * SECOND);
+
+        assertThat(status().protocol()).isEqualTo(Protocol.V4);
+    }
+
+    /** In the envelope of level 4, and not to the node that raises the level. */
+    private void callEvery45Seconds(int times) {
+        for (int i = 0; i < times; i++) {
+            pool.clock.runFor(44 * SECOND);
+            oldClient.send(
+                    ids.get(5),
+                    new WireWriter()
+                            .int8(VersionReply.METHOD.code())
+                            .varint(2)
+                            .int64(1)
+                            .toArray());
+            pool.clock.runFor(SECOND);
+        }
+    }
+
+    /** Through a message, as for `status --from`. */
+    private UpgradeStatus status() {
+        Sighting sighting = pool.await(
+                done -> pool.at(ids.get(0)).node().inspection().inspector().surveyFrom(ids.get(2), done));
+        Roll roll = Roll.of(pool.at(ids.get(0)).node().roster().view());
+        return StatusReport.of(null, roll, sighting, List.of(), 0).upgrade();
+    }
+}

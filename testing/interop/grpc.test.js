@@ -64,7 +64,7 @@ test("the secondary takes over, and the old primary is told who did", async () =
   assert.equal((await call(secure, "Promote", { server: "west", epoch: 1 }, west)).record.epoch, 2);
   const mistyped = call(secure, "Attach", { server: "west", epoch: 2, secondary: "sapre" }, west);
   assert.equal(
-    (await fails(mistyped, "FAILED_PRECONDITION", "refused")).metadata.get("tidepool-reason")[0],
+    (await fails(mistyped, "UNAVAILABLE", "not_applied")).metadata.get("tidepool-reason")[0],
     "no_such_server",
   );
   await call(secure, "Attach", { server: "west", epoch: 2, secondary: "spare" }, west);

@@ -61,13 +61,8 @@ final class Creations {
                 rpc.scheduler(), timeoutNs, Creation.LATE, creation -> done.accept(explained(creation, startNs)));
         afterFetch(fetched -> {
             if (fetched) {
-                roster.seekServers(volume.servers(), sure -> {
-                    if (sure) {
-                        creator.create(volume, null, mayReuseName, explain.leftNs(), explain);
-                    } else {
-                        explain.accept(Creation.SERVER_IN_DOUBT);
-                    }
-                });
+                roster.seekServers(
+                        volume.servers(), () -> creator.create(volume, null, mayReuseName, explain.leftNs(), explain));
             } else {
                 explain.accept(NO_ROSTER);
             }
@@ -97,19 +92,7 @@ final class Creations {
             if (fetched) {
                 roster.seekServers(
                         servers,
-                        sure -> creator.createAll(
-                                volumes,
-                                Creator.Share.ALL,
-                                (position, creation) -> {
-                                    boolean inDoubt = !sure
-                                            && creation.status() == Creation.Status.BAD_INPUT
-                                            && !roster.view()
-                                                    .missingServers(volumes.get(position)
-                                                            .servers())
-                                                    .isEmpty();
-                                    listener.ended(position, inDoubt ? Creation.SERVER_IN_DOUBT : creation);
-                                },
-                                () -> done.accept(results)));
+                        () -> creator.createAll(volumes, Creator.Share.ALL, listener, () -> done.accept(results)));
             } else {
                 done.accept(Collections.nCopies(volumes.size(), explained(NO_ROSTER, startNs)));
             }

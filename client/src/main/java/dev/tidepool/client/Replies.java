@@ -34,6 +34,7 @@ final class Replies {
         return switch (reason) {
             case NO_MAJORITY -> Reply.Reason.NO_MAJORITY;
             case OVERLOADED -> Reply.Reason.OVERLOADED;
+            case NO_SUCH_SERVER -> Reply.Reason.NO_SUCH_SERVER;
             case FULL -> Reply.Reason.FULL;
             case GONE -> Reply.Reason.NO_SUCH_VOLUME;
             case FORGOTTEN, BARRED, EARLY -> Reply.Reason.FORGOTTEN;

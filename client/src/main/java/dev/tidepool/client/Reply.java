@@ -55,6 +55,8 @@ public sealed interface Reply {
         CREDENTIAL_EXPIRED,
         CREDENTIAL_REVOKED,
         /** The key of the client's credential or cluster file has been retired, or is of another cluster. */
-        KEY_UNKNOWN
+        KEY_UNKNOWN,
+        /** No node in reach knows the server to attach. It is mistyped, was never added, or was added beyond a cut. */
+        NO_SUCH_SERVER
     }
 }

@@ -6,11 +6,10 @@ import dev.tidepool.roster.RosterMethods.ServerReply;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Rpc;
 import java.util.List;
-import java.util.function.Consumer;
 
 /** A node's side of {@link ServerSearch}: it answers others, and asks them about servers that its own copy lacks. */
 public final class ServerLookUp {
-    /** The first nodes that a change is sent to. A search adds the later ones from its own list. */
+    /** The first nodes that a change is sent to. */
     private static final int HOLDERS = 2 * Upload.COPIES - 1;
 
     private static final long TIMEOUT_NS = Scheduler.SECOND;
@@ -23,43 +22,30 @@ public final class ServerLookUp {
         this.roster = roster;
         this.seeds = seeds;
         this.rpc = rpc;
-        dispatcher.serve(RosterMethods.FIND_SERVER, (server, responder) -> responder.answer(reply(server.name())));
-        dispatcher.serve(RosterMethods.DENY_SERVER, (server, responder) -> responder.answer(denial(server.name())));
+        dispatcher.serve(RosterMethods.FIND_SERVER, (server, responder) -> {
+            RosterView view = roster.view();
+            if (view.hasHeardOf(server.name())) {
+                responder.answer(new ServerReply(view.ledger.get(Kind.SERVER.key(server.name())), List.of()));
+            } else if (roster.ready()) {
+                // A caller of 0.6.0 would take the holders' denials for proof that there is no such server.
+                responder.answer(new ServerReply(null, responder.callerLevel() < Protocol.V5 ? List.of() : holders()));
+            }
+        });
     }
 
-    /**
-     * Brings each of the servers that others are found to have into this copy. {@code sure} hears false if too few nodes
-     * answered to tell of one, and runs at once if the copy has all.
-     */
-    public void learn(List<String> servers, Consumer<Boolean> sure) {
+    /** Brings each of the servers that others are found to have into this copy. {@code done} runs at once if it has all. */
+    public void learn(List<String> servers, Runnable done) {
         List<String> missing = roster.view().missingServers(servers);
         if (missing.isEmpty()) {
-            sure.accept(true);
+            done.run();
             return;
         }
         new ServerSearch(rpc, missing.get(0), this::holders, roster.view()::nodes, node -> {}, finding -> {
                     Entry entry = finding.entry();
                     roster.view().ledger.merge(entry == null ? List.of() : List.of(entry));
-                    boolean told = entry != null || finding.absent();
-                    learn(missing.subList(1, missing.size()), rest -> sure.accept(told && rest));
+                    learn(missing.subList(1, missing.size()), done);
                 })
                 .start(TIMEOUT_NS);
-    }
-
-    private ServerReply reply(String server) {
-        RosterView view = roster.view();
-        return view.takesCopies(server)
-                ? new ServerReply(view.ledger.get(Kind.SERVER.key(server)), List.of())
-                : new ServerReply(null, roster.ready() ? holders() : List.of());
-    }
-
-    private ServerReply denial(String server) {
-        RosterView view = roster.view();
-        if (view.takesCopies(server) || !roster.ready()) {
-            return reply(server);
-        }
-        Entry barred = view.server(server) == null ? null : view.ledger.get(Kind.SERVER.key(server));
-        return new ServerReply(barred, Keepers.of(view.nodes()));
     }
 
     private List<Integer> holders() {

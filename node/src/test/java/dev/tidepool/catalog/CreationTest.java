@@ -71,9 +71,9 @@ class CreationTest {
             world.creator(world.client()).createAll(volumes, new Creator.Share(part, 3), listener, () -> {});
         }
         assertTrue(world.clock.runUntil(() -> results.size() == 203, World.TIMEOUT_NS));
-        results.forEach(
-                (at, creation) -> assertEquals(at < 200 ? Status.CREATED : Status.BAD_INPUT, creation.status()));
-        assertTrue(Objects.requireNonNull(results.get(200)).problem().contains("no storage server named nowhere"));
+        results.forEach((at, creation) -> assertEquals(
+                at < 200 ? Status.CREATED : at == 200 ? Status.FAILED : Status.BAD_INPUT, creation.status()));
+        assertTrue(Objects.requireNonNull(results.get(200)).problem().contains("knows the storage server 'nowhere'"));
     }
 
     @Test

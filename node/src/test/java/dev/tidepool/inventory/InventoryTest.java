@@ -119,7 +119,7 @@ class InventoryTest {
                 .isEqualTo(Verdict.BARRED);
         Volumes caller = pool.at(pool.id(0)).node().volumes();
         Outcome told = pool.await(done -> caller.submit("v0", Request.of(lateAttach, 5 * SECOND), done));
-        assertThat(((Outcome.Answered) told).result().verdict()).isEqualTo(Verdict.NO_SUCH_SERVER);
+        assertThat(((Outcome.Answered) told).result().verdict()).isEqualTo(Verdict.BARRED);
         pool.change(new RosterChange().addServer("s1", new Site("z0", "r1")));
         assertThat(pool.answer(0, lateAttach).result().verdict())
                 .as("an old list of servers lifts no bar")

@@ -15,6 +15,9 @@ import dev.tidepool.consensus.Accept;
 import dev.tidepool.consensus.Ballot;
 import dev.tidepool.consensus.Consensus;
 import dev.tidepool.consensus.Vote;
+import dev.tidepool.creation.Creation;
+import dev.tidepool.creation.Creator;
+import dev.tidepool.creation.NewVolume;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.node.Node;
@@ -26,7 +29,6 @@ import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.RequestCount;
 import dev.tidepool.rpc.Rpc;
-import dev.tidepool.testing.KnownBug;
 import dev.tidepool.testing.SimHost;
 import dev.tidepool.topology.Site;
 import java.util.ArrayList;
@@ -48,13 +50,21 @@ class AttachGuardTest {
     private final Volumes client = new Volumes(rpc, Contacts.among(roster::nodeIds, roster::node, null));
 
     @Test
-    void aMistypedServerIsRefusedByAClientAndByANode() {
-        var refusal = new Result(Verdict.NO_SUCH_SERVER, FIRST, List.of());
-        assertThat(run(client, attach("s22"))).isEqualTo(refusal);
-        assertThat(run(pool.at(pool.id(20)).node().volumes(), attach("s22"))).isEqualTo(refusal);
+    void aMistypedServerIsNotAttachedByAClientOrByANode() {
+        assertUnknownTo(client, attach("s22"));
+        assertUnknownTo(pool.at(pool.id(20)).node().volumes(), attach("s22"));
         seeds.forEach(pool::kill);
-        assertThat(run(client, attach("s22"))).isEqualTo(refusal);
+        assertUnknownTo(client, attach("s22"));
         assertThat(run(client, attach("s2")).record()).isEqualTo(new VolumeRecord(2, "s0", "s2"));
+    }
+
+    @Test
+    void aKeyThatNamedAnUnknownServerWorksOnceThatIsAdded() {
+        Request attach = keyed(attach("new"));
+        Outcome first = pool.await(done -> client.submit("v0", attach, done));
+        assertThat(first.reason()).isEqualTo(Outcome.Reason.NO_SUCH_SERVER);
+        assertThat(add(pool, seeds, "new")).isTrue();
+        assertThat(run(client, attach).record()).isEqualTo(new VolumeRecord(2, "s0", "new"));
     }
 
     @Test
@@ -74,7 +84,7 @@ class AttachGuardTest {
         pool.network.cut(from -> from >= 0, to -> to >= 0);
         all.forEach(pool::start);
         assertThat(run(client, attach("s2")).verdict()).isEqualTo(Verdict.BARRED);
-        assertThat(run(client, attach("s22")).verdict()).isEqualTo(Verdict.NO_SUCH_SERVER);
+        assertUnknownTo(client, attach("s22"));
     }
 
     /** The client loses its network at each point in turn. */
@@ -94,7 +104,7 @@ class AttachGuardTest {
     void aMistypedServerDoesNotSlipThroughWhileTheClientIsCutOff() {
         pool.network.isolate(party -> party == CLIENT);
         pool.clock.after(5 * SECOND, pool.network::heal);
-        assertThat(run(client, attach("s22")).verdict()).isEqualTo(Verdict.NO_SUCH_SERVER);
+        assertUnknownTo(client, attach("s22"));
     }
 
     @Test
@@ -123,12 +133,12 @@ class AttachGuardTest {
         var reader = new RosterReader(rpc, seeds);
         pool.await(done -> reader.fetchFrom(stale, done::accept));
         assertThat(reader.view().server("new")).isNull();
-        pool.await(done -> reader.seekServers(List.of("s0", "new"), done::accept));
+        pool.await(done -> reader.seekServers(List.of("s0", "new"), () -> done.accept(true)));
         assertThat(reader.view().server("new")).isNotNull();
 
         Node node = pool.at(stale).node();
         pool.network.heal();
-        pool.await(done -> node.roster().servers().learn(List.of("new", "mistyped"), done::accept));
+        pool.await(done -> node.roster().servers().learn(List.of("new", "mistyped"), () -> done.accept(true)));
         assertThat(node.roster().view().missingServers(List.of("new", "mistyped")))
                 .containsExactly("mistyped");
     }
@@ -198,7 +208,7 @@ class AttachGuardTest {
             large.network.heal();
             large.clock.runFor(30 * SECOND);
         }
-        assertThat(confirmed).as("the additions that were confirmed").isBetween(1, 3);
+        assertThat(confirmed).as("the additions that were confirmed").isEqualTo(4);
     }
 
     @Test
@@ -218,7 +228,7 @@ class AttachGuardTest {
                 .isFalse();
     }
 
-    /** Beyond the cut are the three seeds, and one node that keeps no servers but completes each introduction. */
+    /** Beyond the cut are the three seeds, and one node that completes each introduction. */
     @Test
     void norDoNodesThatJoinedALargeClusterBeyondACut() {
         var large = new Pool(1, 84, 7, 1, 1);
@@ -235,23 +245,8 @@ class AttachGuardTest {
         large.clock.runFor(30 * SECOND);
         boolean confirmed = add(large, beyond, "new");
         Outcome outcome = large.await(done -> large.at(near).node().volumes().submit("v0", keyed(attach("new")), done));
-        KnownBug.expect(
-                "added-server-refused-across-cut",
-                "verdict=NO_SUCH_SERVER",
-                () -> assertThat(confirmed && outcome instanceof Outcome.Answered)
-                        .as("confirmed, and then %s", outcome)
-                        .isFalse());
-    }
-
-    @Test
-    void aNodeThatJoinedBeyondACutDoesNotConfirmAServer() {
-        List<Integer> beyond = new ArrayList<>(seeds);
-        List<Integer> before = roster.nodeIds();
-        pool.network.isolate(party -> seeds.contains(party) || !before.contains(party));
-        beyond.add(pool.addNode());
-        pool.clock.runFor(10 * SECOND);
-        assertThat(roster.nodeIds()).containsAll(beyond);
-        assertThat(add(pool, beyond, "new")).isFalse();
+        assertThat(confirmed).isTrue();
+        assertThat(outcome).isNotInstanceOf(Outcome.Answered.class);
     }
 
     @Test
@@ -279,17 +274,18 @@ class AttachGuardTest {
         List<Integer> beyond = IntStream.range(20, 24).mapToObj(pool::id).toList();
         pool.network.isolate(party -> beyond.contains(party) || (party < 0 && party != CLIENT));
         assertThat(add(pool, beyond, "new")).isTrue();
-        var reader = new RosterReader(rpc, seeds);
         Node node = pool.at(pool.id(0)).node();
-        pool.<Boolean>await(done -> reader.fetch(SECOND, done));
-        assertThat(pool.<Boolean>await(done -> reader.seekServers(List.of("new"), done)))
-                .isFalse();
-        assertThat(pool.<Boolean>await(done -> node.roster().servers().learn(List.of("new"), done)))
-                .isFalse();
+        pool.await(done -> node.roster().servers().learn(List.of("new"), () -> done.accept(true)));
+        Creation creation = pool.await(
+                done -> new Creator(node.rpc(), node.roster().view()).create(new NewVolume("late", "new", null), done));
+        assertThat(creation.status()).isEqualTo(Creation.Status.FAILED);
+        assertThat(creation.problem()).contains("no node in reach knows the storage server 'new'");
         pool.network.heal();
         List<String> names = List.of("new", "mistyped");
-        assertThat(pool.<Boolean>await(done -> reader.seekServers(names, done))).isTrue();
-        assertThat(reader.view().missingServers(names)).containsExactly("mistyped");
+        var nearer = new RosterReader(rpc, beyond);
+        pool.await(done -> nearer.fetchFrom(pool.id(0), done::accept));
+        pool.await(done -> nearer.seekServers(names, () -> done.accept(true)));
+        assertThat(nearer.view().missingServers(names)).containsExactly("mistyped");
     }
 
     private static boolean add(Pool to, List<Integer> through, String server) {
@@ -307,19 +303,18 @@ class AttachGuardTest {
 
     @Test
     void aPrimaryCannotAttachItsOwnStandIn() {
-        assertThat(run(client, attach("barred:s0"))).isEqualTo(new Result(Verdict.NO_SUCH_SERVER, FIRST, List.of()));
+        assertUnknownTo(client, attach("barred:s0"));
     }
 
-    /** A client of 0.5.0 goes ahead when in doubt, as a bare driver does. */
     @Test
-    void aRetryOfAnAttachThatWentAheadGetsItsFirstAnswer() {
-        var keyed = new Request(new Action.Attach("s0", 1, "s22"), Priority.CLIENT, 10 * SECOND, new Request.Key(7, 7));
-        run(client, Transaction.READ);
-        Outcome sent = pool.await(done -> client.driver().submit(pool.routes.get(0), keyed, done));
-        Result first = ((Outcome.Answered) sent).result();
+    void aRetryOfAnAttachGetsItsFirstAnswerThoughItsServerWasRemoved() {
+        Result first = run(client, keyed(attach("s2")));
+        run(client, new Action.Promote("s0", 2));
+        pool.change(new RosterChange().removeServer("s2"));
 
         assertThat(first.verdict()).isEqualTo(Verdict.OK);
-        assertThat(run(client, keyed)).isEqualTo(first);
+        assertThat(run(client, keyed(attach("s2")))).isEqualTo(first);
+        assertThat(run(client, new Action.Attach("s0", 3, "s2")).verdict()).isEqualTo(Verdict.BARRED);
     }
 
     @Test
@@ -332,10 +327,10 @@ class AttachGuardTest {
     }
 
     @Test
-    void theAttachAfterAFailoverIsRefusedAMistypedServerThoughAnotherPartyTookASlot() {
+    void theAttachAfterAFailoverGetsNoMistypedServerThoughAnotherPartyTookASlot() {
         run(client, new Action.Promote("s0", 1));
         run(pool.at(pool.id(20)).node().volumes(), keyed(new Action.Promote("s1", 1)));
-        assertThat(run(client, new Action.Attach("s0", 2, "s22")).verdict()).isEqualTo(Verdict.NO_SUCH_SERVER);
+        assertUnknownTo(client, new Action.Attach("s0", 2, "s22"));
     }
 
     @Test
@@ -347,10 +342,9 @@ class AttachGuardTest {
     }
 
     @Test
-    void theAttachAfterAFailoverIsStillRefusedAMistypedServerAndGrantedANewOne() {
+    void theAttachAfterAFailoverGetsNoMistypedServerButIsGrantedANewOne() {
         run(client, new Action.Promote("s0", 1));
-        assertThat(run(client, new Action.Attach("s0", 2, "s22")))
-                .isEqualTo(new Result(Verdict.NO_SUCH_SERVER, new VolumeRecord(2, "s0", null), List.of()));
+        assertUnknownTo(client, new Action.Attach("s0", 2, "s22"));
 
         run(client, new Action.Promote("s0", 2));
         assertThat(addServerUnheard("new")).filteredOn(members::contains).hasSizeGreaterThan(3);
@@ -359,11 +353,12 @@ class AttachGuardTest {
 
     @Test
     void aRefusalSettlesAnEarlierTryThatSomeMembersVotedFor() {
-        var earlier = new Batch(List.of(new Command(1, 1, attach("s22"))));
+        var earlier = new Batch(List.of(new Command(1, 1, attach("s2"))));
         var accept = new Accept(pool.routes.get(0).cell(), 1, new Vote(new Ballot(1, 2), earlier), null);
         pool.ask(members.get(0), Consensus.ACCEPT, accept);
         pool.network.isolate(members.subList(0, 1)::contains);
-        assertThat(run(client, attach("s22")).verdict()).isEqualTo(Verdict.NO_SUCH_SERVER);
+        pool.change(new RosterChange().barServer("s2", true).stopRepair(true));
+        assertThat(run(client, attach("s2")).verdict()).isEqualTo(Verdict.BARRED);
 
         pool.network.heal();
         members.subList(4, 7).forEach(pool::kill);
@@ -380,6 +375,14 @@ class AttachGuardTest {
         var stale = new ArrayList<>(roster.nodeIds());
         stale.removeIf(node -> pool.at(node).node().roster().view().server(server) != null);
         return stale;
+    }
+
+    private void assertUnknownTo(Volumes party, Action attach) {
+
+        Outcome outcome = pool.await(done -> party.submit("v0", Request.of(attach, 10 * SECOND), done));
+        assertThat(outcome).isInstanceOf(Outcome.NotApplied.class);
+        assertThat(outcome.reason()).isEqualTo(Outcome.Reason.NO_SUCH_SERVER);
+        assertThat(run(party, Transaction.READ).record().epoch()).isEqualTo(attach.lastEpoch());
     }
 
     private long questions() {

@@ -25,7 +25,7 @@ public interface Contacts {
     /** Hears that a cell is not found where its route says, so its nodes may have new addresses. */
     default void doubtAddresses() {}
 
-    /** Whether the party has a roster of its own that lets this storage server take copies. */
+    /** Whether the party has a roster of its own that has heard of this storage server. */
     default boolean hasServer(String server) {
         return false;
     }

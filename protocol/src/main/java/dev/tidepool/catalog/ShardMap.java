@@ -56,7 +56,7 @@ public final class ShardMap implements Contacts {
 
     @Override
     public boolean hasServer(String server) {
-        return roster.takesCopies(server);
+        return roster.hasHeardOf(server);
     }
 
     List<Integer> inOrder(Location shard, RandomGenerator random) {

@@ -2,6 +2,7 @@ package dev.tidepool.creation;
 
 import dev.tidepool.cell.Location;
 import dev.tidepool.driver.Route;
+import dev.tidepool.roster.ServerSearch;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,9 +24,7 @@ public record Creation(Status status, @Nullable Route route, String problem) {
 
     public static final Creation LATE = without(Status.UNKNOWN, "its time ran out");
 
-    public static final Creation SERVER_IN_DOUBT = without(
-            Status.FAILED,
-            "no node that answers knows one of its storage servers, and too few answer to tell whether it exists");
+    private static final String UNKNOWN_SERVER = "no node in reach knows the storage server ";
 
     public static final Creation FULL = without(
             Status.FAILED,
@@ -37,10 +36,19 @@ public record Creation(Status status, @Nullable Route route, String problem) {
         /** The name has a volume already, which is left as it is, whatever its servers. */
         EXISTS,
         BAD_INPUT,
-        /** It was not created and will not be: too few nodes answered, the name's shard is full, or a deletion overtook it. */
+        /** It was not created and will not be: too few nodes answered, none knows one of its servers, the name's shard is full, or a deletion overtook it. */
         FAILED,
         /** It may have been created, or may still be. */
         UNKNOWN
+    }
+
+    public static Creation lacking(String server) {
+        return without(Status.FAILED, UNKNOWN_SERVER + "'" + server + "'; " + ServerSearch.ADVICE);
+    }
+
+    /** Whether it failed because no node in reach knows one of its storage servers. */
+    public boolean lacksServer() {
+        return problem.startsWith(UNKNOWN_SERVER);
     }
 
     static Creation without(Status status, String problem) {

@@ -154,6 +154,10 @@ public final class Creator {
                 if (roster.barred(server)) {
                     throw new IllegalArgumentException("the storage server " + server + " is barred");
                 }
+                if (!roster.hasHeardOf(Names.check("server", server)) && !Names.isStandIn(server)) {
+                    done.accept(Creation.lacking(server));
+                    return null;
+                }
             }
             long leastEpoch = Math.max(volume.leastEpoch(), roster.number(RosterView.FIRST_EPOCH, 1));
             return new ShardJob.Order(

@@ -53,6 +53,8 @@ public sealed interface Outcome {
         FULL,
         /** The catalog no longer names this cell. */
         GONE,
+        /** No node in reach knows the server that an attach names. */
+        NO_SUCH_SERVER,
         /** The cell has gone on so far that it no longer knows. */
         FORGOTTEN,
         /** A keyed promote met a bar. That is no refusal, since another try is granted once the bar is lifted. */

@@ -5,8 +5,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 
 /**
- * The nodes on which a new server is confirmed, and which must deny one before it is called unknown. They depend on
- * nobody's seeds. See journal/bugs/added-server-refused-across-cut.md.
+ * A list of up to 64 nodes that depends on nobody's seeds. A {@link Reservation} is saved on four of them, so that
+ * whoever reads all but three finds it.
  */
 public final class Keepers {
     private Keepers() {}
@@ -17,7 +17,7 @@ public final class Keepers {
                 .toList();
     }
 
-    /** With the seeds in front, as other changes, and those of earlier releases, are confirmed there. */
+    /** With the seeds in front, as other changes are confirmed there. */
     static List<Integer> after(List<Integer> seeds, List<NodeInfo> nodes) {
         var all = new LinkedHashSet<>(seeds);
         all.addAll(of(nodes));

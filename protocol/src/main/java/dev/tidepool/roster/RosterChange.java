@@ -173,10 +173,6 @@ public final class RosterChange {
         return new Entry(Kind.ROLE.key(node), Entry.MAX_VERSION, Kind.encode(encoding(NodeRole.REMOVED)));
     }
 
-    boolean addsServersTo(RosterView view) {
-        return !serversFor(view).isEmpty();
-    }
-
     List<NodeInfo> nodes() {
         return nodes;
     }

@@ -184,12 +184,12 @@ public final class RosterEditor {
         }
         change.nodes().stream().filter(node -> view.node(node.id()) == null).forEach(addressBook);
         List<Entry> entries = change.entries(view);
-        boolean needsKeepers = !founds && change.addsServersTo(view);
-        Consumer<Upload> judge = upload -> {
+        var upload = new Upload(rpc, entries, founds, holders(change));
+        upload.start(() -> {
             view.ledger.merge(upload.newer());
             if (upload.shortfall() != null) {
                 done.accept(upload.shortfall());
-            } else if (stands(upload)) {
+            } else if (upload.newer().stream().allMatch(entry -> Kind.of(entry) == Kind.SHARD)) {
                 view.ledger.merge(entries);
                 done.accept(null);
             } else if (round < MAX_ROUNDS) {
@@ -197,26 +197,7 @@ public final class RosterEditor {
             } else {
                 done.accept(CONTESTED);
             }
-        };
-        var first = new Upload(rpc, entries, founds, holders(change));
-        first.start(() -> {
-            if (needsKeepers && first.shortfall() == null && stands(first)) {
-                Upload second = toKeepers(entries, first);
-                second.start(() -> judge.accept(second));
-            } else {
-                judge.accept(first);
-            }
         });
-    }
-
-    private static boolean stands(Upload upload) {
-        return upload.newer().stream().allMatch(entry -> Kind.of(entry) == Kind.SHARD);
-    }
-
-    private Upload toKeepers(List<Entry> entries, Upload earlier) {
-        var keepers = new ArrayList<>(Keepers.of(reader.view().nodes()));
-        keepers.sort(Comparator.comparing(node -> !earlier.savedOn().contains(node)));
-        return new Upload(rpc, entries, false, keepers).onlyToKnownNodes();
     }
 
     private List<Integer> holders(RosterChange change) {

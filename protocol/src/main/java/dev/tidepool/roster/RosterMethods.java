@@ -29,10 +29,6 @@ final class RosterMethods {
                     MethodCode.ROSTER_FIND_SERVER, in -> new ServerName(in.text()), ServerReply::read)
             .openTo(Role.SERVER);
 
-    /** The same, but a denial names all the {@link Keepers} that its node knows of, and has the entry of a barred server. */
-    static final Method<ServerName, ServerReply> DENY_SERVER =
-            new Method<>(MethodCode.ROSTER_DENY_SERVER, FIND_SERVER.request(), ServerReply::read).openTo(Role.SERVER);
-
     /** Answered only by a node that four others are sure to know of, and that has had their rosters. */
     static final Method<Nothing, Known> IS_KNOWN =
             new Method<>(MethodCode.ROSTER_IS_KNOWN, Nothing::read, in -> new Known(!in.hasMore() || in.bool()));
@@ -58,8 +54,6 @@ final class RosterMethods {
 
     /**
      * A server's entry, or else the nodes that would be the first to have it.
-     *
-     * @param holders empty too if the node's copy is partial, so that it cannot say
      */
     record ServerReply(@Nullable Entry entry, List<Integer> holders) implements Writable {
         static ServerReply read(WireReader in) {

@@ -120,30 +120,16 @@ public final class RosterReader {
         return failed.contains(node);
     }
 
-    /**
-     * After a fetch: a server that the copy lacks may have been added a moment ago, or beyond a cut. {@code sure} hears
-     * false if some are still missing, and too few nodes answered to tell that they do not exist.
-     */
-    public void seekServers(Collection<String> names, Consumer<Boolean> sure) {
+    /** After a fetch: a server that the copy lacks may have been added a moment ago, so this asks the first to hear of one. */
+    public void seekServers(Collection<String> names, Runnable done) {
         if (view.missingServers(names).isEmpty() || view.nodeIds().isEmpty()) {
-            sure.accept(true);
+            done.run();
             return;
         }
-        Runnable done = () -> {
-            if (view.missingServers(names).isEmpty()) {
-                sure.accept(true);
-            } else {
-                mergeHolders(
-                        new HashSet<>(),
-                        rpc.scheduler().nowNs(),
-                        fresh -> sure.accept(fresh || view.missingServers(names).isEmpty()));
-            }
-        };
-        var awaited =
-                new HashSet<>(holdersBut(Set.of()).stream().limit(seeds.size()).toList());
-        for (int seed : List.copyOf(awaited)) {
-            fetchFrom(seed, result -> {
-                if (awaited.remove(seed)
+        var awaited = new HashSet<>(holdersBut(Set.of()));
+        for (int node : List.copyOf(awaited)) {
+            fetchFrom(node, result -> {
+                if (awaited.remove(node)
                         && (awaited.isEmpty() || view.missingServers(names).isEmpty())) {
                     awaited.clear();
                     done.run();

@@ -251,9 +251,9 @@ public final class RosterView {
         return REVOKED_PREFIX + Long.toHexString(Names.hash(holder));
     }
 
-    /** Whether the server exists and is not barred. */
-    public boolean takesCopies(String server) {
-        return server(server) != null && !barred(server);
+    /** Whether the server exists, or did until it was removed. */
+    public boolean hasHeardOf(String server) {
+        return server(server) != null || removed(server);
     }
 
     /** By its hash, as a setting's name can be no longer than a server's. */

@@ -95,8 +95,7 @@ final class Upload {
     String shortfall() {
         return savedOn.size() >= needed
                 ? null
-                : "only " + savedOn.size() + (onlyKnown ? " of the nodes that keep new servers" : " nodes")
-                        + " saved the change, and " + needed
+                : "only " + savedOn.size() + " nodes saved the change, and " + needed
                         + " must; it may still take effect, and it is safe to repeat";
     }
 
@@ -132,15 +131,7 @@ final class Upload {
                     sendMore();
                 }
             };
-            // A node of 0.5.0 cannot say.
-            rpc.askOrElse(
-                    node,
-                    RosterMethods.IS_KNOWN,
-                    Priority.CLIENT,
-                    Nothing.NOTHING,
-                    PAGE_TIMEOUT_NS,
-                    heard,
-                    this::sendMore);
+            rpc.ask(List.of(node), RosterMethods.IS_KNOWN, Priority.CLIENT, Nothing.NOTHING, PAGE_TIMEOUT_NS, heard);
         }
 
         private void sendMore() {

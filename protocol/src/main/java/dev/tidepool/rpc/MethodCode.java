@@ -32,7 +32,6 @@ public enum MethodCode {
     ROSTER_INTRODUCE(36, "roster.introduce"),
     CLOCK_DOUBT(37, "clock.doubt"),
     ROSTER_IS_KNOWN(38, "roster.is-known"),
-    ROSTER_DENY_SERVER(39, "roster.deny-server"),
     CATALOG_LOOK_UP(40, "catalog.look-up"),
     CATALOG_AMEND(41, "catalog.amend"),
     CATALOG_PUBLISH(42, "catalog.publish"),

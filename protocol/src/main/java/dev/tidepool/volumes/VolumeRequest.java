@@ -146,10 +146,10 @@ final class VolumeRequest {
         });
     }
 
-    /** For one that has its place, and whose check got no answer. */
-    void endUnsent(long retryAfterNs) {
+    /** For one that has its place, and whose check failed. */
+    void endUnsent(Outcome.Reason reason, long retryAfterNs) {
         order.leave(name, this);
-        giveUp(retryAfterNs > 0 ? Outcome.Reason.OVERLOADED : Outcome.Reason.NO_MAJORITY, retryAfterNs);
+        giveUp(reason, retryAfterNs);
     }
 
     /** For one that was never started. */

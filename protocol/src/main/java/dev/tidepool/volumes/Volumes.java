@@ -96,7 +96,7 @@ public final class Volumes {
             volumeRequest.turnAway(Driver.FULL_RETRY_NS);
         } else if (request.action() instanceof Action.Attach attach) {
             volumeRequest.takePlace();
-            attaches.check(name, request, attach, volumeRequest::start, volumeRequest::endUnsent);
+            attaches.check(name, request, attach, volumeRequest);
         } else {
             volumeRequest.start(request);
         }

@@ -28,20 +28,17 @@ public final class VolumeMaker {
         return connection.await(done -> new Creator(connection.rpc, reader.view()).create(volume, done));
     }
 
-    /** Fetches a roster that has these storage servers, or says which one the cluster lacks. */
+    /** Fetches a roster that has these storage servers, or says which one it could not find. */
     void requireServers(Collection<String> names) {
         operator.fetchRoster();
-        boolean sure = connection.<Boolean>await(done -> reader.seekServers(names, done));
+        connection.<Boolean>await(done -> reader.seekServers(names, () -> done.accept(true)));
         List<String> missing = operator.fromRoster(roster -> roster.missingServers(names));
         missing.stream().findFirst().ifPresent(name -> {
-            if (!sure) {
-                throw new CommandFailure(
-                        Exit.NOT_APPLIED,
-                        "no node that answers knows the storage server '" + name
-                                + "', and too few answer to tell whether it exists");
+            if (operator.fromRoster(roster -> roster.removed(name))) {
+                throw new BadInputException(
+                        "the storage server '" + name + "' was removed; `tidepool add-servers` adds it again");
             }
-            throw new BadInputException(
-                    "there is no storage server named '" + name + "'; `tidepool add-servers` adds it");
+            throw new CommandFailure(Exit.NOT_APPLIED, Creation.lacking(name).problem());
         });
     }
 

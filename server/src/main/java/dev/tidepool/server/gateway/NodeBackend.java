@@ -75,13 +75,9 @@ final class NodeBackend implements Backend {
     public void create(NewVolume volume, Request.@Nullable Key key, long timeoutNs, Consumer<Creation> done) {
         // With no key, a try that a proxy delivers late looks just like a new request for a deleted name.
         var deadline = new Deadline<>(loop, timeoutNs, Creation.LATE, done);
-        node.roster().servers().learn(volume.servers(), sure -> {
-            if (sure) {
-                creator.create(volume, key, () -> false, deadline.leftNs(), deadline);
-            } else {
-                deadline.accept(Creation.SERVER_IN_DOUBT);
-            }
-        });
+        node.roster()
+                .servers()
+                .learn(volume.servers(), () -> creator.create(volume, key, () -> false, deadline.leftNs(), deadline));
     }
 
     @Override

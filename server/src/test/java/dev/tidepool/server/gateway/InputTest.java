@@ -71,15 +71,15 @@ class InputTest extends ServedCluster {
                 .isEqualTo("409 refused too_large");
         assertThat(first.write("attach", "{'volume':'v','server':'east','epoch':1,'secondary':'sapre'}")
                         .summary())
-                .isEqualTo("409 refused no_such_server");
+                .isEqualTo("503 not_applied no_such_server");
         assertThat(first.write("put", PUT.formatted("x".repeat(2_000_000))).status())
                 .isEqualTo(413);
         assertThat(first.get("/v1/read?volume=%FF").message()).contains("UTF-8");
         assertThat(first.get("/v1/promote?volume=v").headers().firstValue("Allow"))
                 .contains("POST");
         assertThat(first.get("/v2").summary()).isEqualTo("404 not_applied no_such_route");
-        assertThat(first.post("create", "{'volume':'w','primary':'nobody'}").message())
-                .contains("no storage server");
+        assertThat(first.post("create", "{'volume':'w','primary':'nobody'}").summary())
+                .isEqualTo("503 not_applied no_such_server");
         assertThat(first.post("create", "{'volume':'v','primary':'west'}").summary())
                 .isEqualTo("409 refused exists");
         assertThat(value()).isEqualTo("kept");

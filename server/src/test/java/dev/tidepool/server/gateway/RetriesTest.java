@@ -211,14 +211,13 @@ class RetriesTest extends ServedCluster {
     }
 
     @Test
-    void attachThatWasToldNoSuchServerStaysRefusedOnceTheServerIsAdded() {
+    void attachThatWasToldNoSuchServerIsGrantedOnceTheServerIsAdded() {
         String attach = "{'volume':'v','server':'east','epoch':1,'secondary':'new'}";
         String key = Http.keyAt(Instant.now());
-        assertThat(first.key(key).post("attach", attach).summary()).isEqualTo("409 refused no_such_server");
+        assertThat(first.key(key).post("attach", attach).summary()).isEqualTo("503 not_applied no_such_server");
         cluster.change(new RosterChange().addServer("new", new Site("z", "elsewhere")));
 
-        assertThat(second.key(key).post("attach", attach).at("/outcome")).isEqualTo("refused");
-        assertThat(second.write("attach", attach).summary()).isEqualTo("200 ok");
+        assertThat(second.key(key).post("attach", attach).summary()).isEqualTo("200 ok");
     }
 
     @Test

@@ -7,6 +7,7 @@ import dev.tidepool.cli.console.Console;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.client.Reply;
 import dev.tidepool.csv.Words;
+import dev.tidepool.roster.ServerSearch;
 import dev.tidepool.wire.Bytes;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -74,6 +75,9 @@ record Answer(
         }
         if (Words.of(Reply.Reason.FULL).equals(reason)) {
             text.append(": a node of this volume has no room for more; `tidepool status` names it");
+        }
+        if (Words.of(Reply.Reason.NO_SUCH_SERVER).equals(reason)) {
+            text.append(": no node in reach knows this storage server; ").append(ServerSearch.ADVICE);
         }
         if (record != null) {
             text.append(": ").append(describe(record));

@@ -9,6 +9,7 @@ import dev.tidepool.creation.Creation;
 import dev.tidepool.driver.Effort;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.roster.ServerSearch;
 import dev.tidepool.rpc.Denial;
 import dev.tidepool.server.gateway.http.Code;
 import dev.tidepool.server.gateway.http.Exchange;
@@ -52,6 +53,7 @@ record Answer(Code code, Reply reply) {
                     new Answer(
                             Code.NO_SUCH_VOLUME,
                             because(Code.NO_SUCH_VOLUME, failed.reason()).build());
+                case NO_SUCH_SERVER -> retryable(Code.UNAVAILABLE, failed.reason(), 0);
                 case OVERLOADED -> retryable(Code.OVERLOADED, failed.reason(), failed.retryAfterNs());
                 case FULL -> retryable(Code.FULL, failed.reason(), failed.retryAfterNs());
                 case NO_MAJORITY, FORGOTTEN, BARRED, EARLY -> retryable(Code.UNAVAILABLE, failed.reason(), 0);
@@ -77,7 +79,7 @@ record Answer(Code code, Reply reply) {
             case GONE, FORGOTTEN, BARRED, EARLY -> unknown(reason);
             // Nothing binds the key, and the server may have a copy when another try arrives.
             case FORBIDDEN -> plain(Code.UNKNOWN, "forbidden", NO_COPY_YET);
-            case CREDENTIAL_EXPIRED, CREDENTIAL_REVOKED, KEY_UNKNOWN ->
+            case CREDENTIAL_EXPIRED, CREDENTIAL_REVOKED, KEY_UNKNOWN, NO_SUCH_SERVER ->
                 unknown.onlyOtherTries() ? notApplied(reason) : unknown(reason);
         };
     }
@@ -94,7 +96,10 @@ record Answer(Code code, Reply reply) {
             case FAILED ->
                 creation.equals(Creation.FULL)
                         ? plain(Code.FULL, "full", creation.problem())
-                        : plain(Code.UNAVAILABLE, "unavailable", creation.problem());
+                        : plain(
+                                Code.UNAVAILABLE,
+                                creation.lacksServer() ? "no_such_server" : "unavailable",
+                                creation.problem());
             case UNKNOWN ->
                 creation.equals(Creation.FORGOTTEN)
                         ? plain(Code.UNKNOWN, "forgotten", creation.problem())
@@ -117,7 +122,7 @@ record Answer(Code code, Reply reply) {
                 reply(
                         code,
                         "barred",
-                        "it would give a copy or an epoch to a barred server, or copy that server's data; see `tidepool servers`");
+                        "it would give a copy or an epoch to a barred or removed server, or copy that server's data; see `tidepool servers`");
             case REFUSED, DELETED ->
                 reply(code, "condition_failed", "the server, the epoch or an expected value is not the current one");
         };
@@ -199,6 +204,8 @@ record Answer(Code code, Reply reply) {
     private static Reply.Builder because(Code code, Outcome.Reason reason) {
         return switch (reason) {
             case NO_MAJORITY -> reply(code, "no_majority", TOO_FEW);
+            case NO_SUCH_SERVER ->
+                reply(code, "no_such_server", "no node in reach knows this storage server; " + ServerSearch.ADVICE);
             case OVERLOADED -> reply(code, "overloaded", "the volume or its nodes have too much to do");
             case FULL -> reply(code, "full", FULL);
             case GONE -> reply(code, "no_such_volume", "there is no such volume");

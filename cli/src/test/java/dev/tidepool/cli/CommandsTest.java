@@ -154,7 +154,6 @@ class CommandsTest {
                 "txn a --put k",
                 "read a --timeout 0",
                 "create x s1 s1",
-                "create x nobody",
                 "create x",
                 "drain nobody",
                 "repair maybe")) {

@@ -1,6 +1,5 @@
 package dev.tidepool.client;
 
-import dev.tidepool.creation.Requester;
 import dev.tidepool.env.Claims;
 import dev.tidepool.inventory.Inventory;
 import dev.tidepool.inventory.ServerChange;
@@ -78,12 +77,12 @@ public final class InventoryClient {
 
     private CompletableFuture<ServerChange> change(Inventory.Change change, String server) {
         var givenUp = new AtomicBoolean();
-        Requester requester = stillWaits -> stillWaits.accept(!givenUp.get());
+
         CompletableFuture<ServerChange> result = run(
                 ServerChange.UNANSWERED,
                 ServerChange::explainedBy,
                 null,
-                (made, done) -> made.make(change, server, requester, timeoutNs, done));
+                (made, done) -> made.make(change, server, null, () -> !givenUp.get(), timeoutNs, done));
         var unused = result.whenComplete((ended, cancellation) -> givenUp.set(true));
         return result;
     }

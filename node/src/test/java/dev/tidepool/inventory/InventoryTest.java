@@ -106,7 +106,13 @@ class InventoryTest {
             assertThat(result.verdict()).isEqualTo(Verdict.REFUSED);
             assertThat(result.record()).isEqualTo(new VolumeRecord(2, "s" + 2 * volume, null));
         }
-        assertThat(servers()).contains(new ServerPage.Server("s1", "z0", "r1", true));
+        assertThat(servers())
+                .contains(new ServerPage.Server(
+                        "s1",
+                        "z0",
+                        "r1",
+                        true,
+                        pool.at(pool.id(0)).node().roster().view().serverVersion("s1")));
 
         assertThat(change(inventory::remove, "s1").status()).isEqualTo(ServerChange.Status.OK);
         assertThat(servers()).extracting(ServerPage.Server::name).containsExactly("s0", "s2", "s3", "s4", "s5");

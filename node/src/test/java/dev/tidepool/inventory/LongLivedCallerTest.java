@@ -5,7 +5,6 @@ import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.catalog.ShardMap;
-import dev.tidepool.creation.Requester;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterChange;
@@ -30,7 +29,7 @@ class LongLivedCallerTest {
     private ServerChange bar(Inventory inventory, long timeoutNs) {
         long startNs = pool.clock.nowNs();
         ServerChange change =
-                pool.await(done -> inventory.make(Inventory.Change.BAR, "s3", Requester.PRESENT, timeoutNs, done));
+                pool.await(done -> inventory.make(Inventory.Change.BAR, "s3", null, () -> true, timeoutNs, done));
         assertThat(pool.clock.nowNs() - startNs).isLessThan(timeoutNs + 20 * MS);
         return change;
     }

@@ -21,7 +21,6 @@ import dev.tidepool.consensus.Consensus;
 import dev.tidepool.consensus.Install;
 import dev.tidepool.consensus.Offer;
 import dev.tidepool.consensus.Vote;
-import dev.tidepool.creation.Requester;
 import dev.tidepool.driver.Driver;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
@@ -44,6 +43,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -258,7 +258,7 @@ class MissedBarTest {
     void norDoesOneThatTimedOutAndRunsOn(int stallAfterMs) {
         assertThat(change(inventory::bar)).isEqualTo(Status.OK);
         SimHost host = fastHost();
-        callerOn(host).make(Change.UNBAR, "s3", Requester.PRESENT, SECOND, ended -> {});
+        callerOn(host).make(Change.UNBAR, "s3", null, () -> true, SECOND, ended -> {});
         pool.clock.runFor(stallAfterMs * MS);
         host.pause();
         pool.clock.runFor(2 * SECOND);
@@ -271,18 +271,78 @@ class MissedBarTest {
     @Test
     void norDoesOneThatANodeTookBeforeItKnewOfTheBar() {
         assertThat(change(inventory::bar)).isEqualTo(Status.OK);
+        String version = roster.serverVersion("s3");
         int node = away.get(0);
         pool.network.isolate(party -> party == -9);
         pool.network.isolate(party -> party == node);
         var ended = new ArrayList<ServerChange>();
-        callerOn(pool.network.start(-9))
-                .atNodeWith(pool.at(node).node().roster().view())
-                .make(Change.UNBAR, "s3", Requester.PRESENT, 60 * SECOND, ended::add);
+        callerOn(pool.network.start(-9)).make(Change.UNBAR, "s3", version, () -> true, 60 * SECOND, ended::add);
         assertThat(change(inventory::bar)).isEqualTo(Status.OK);
         pool.network.heal();
         pool.clock.runFor(30 * SECOND);
-        assertThat(ended).containsExactly(ServerChange.HELD_UP);
+        assertThat(ended).containsExactly(ServerChange.STALE);
         assertThat(roster.nodeIds()).allMatch(this::shutsOut);
+    }
+
+    /** A proxy lets the earlier request through at each moment around the later one, and its node may then stall. */
+    @ParameterizedTest
+    @CsvSource({"UNBAR, BAR", "BAR, UNBAR"})
+    void aRequestThatWasHeldUpUndoesNoLaterOneThatSucceeded(Change held, Change later) {
+        SimHost host = fastHost();
+        Inventory gateway = callerOn(host);
+        int succeeded = 0;
+        for (int step = 0; step < 100; step++) {
+            assertThat(change(step % 2 == 0 ? inventory::bar : inventory::unbar))
+                    .isEqualTo(Status.OK);
+            String version = roster.serverVersion("s3");
+            var ended = new ArrayList<ServerChange>();
+            inventory.make(later, "s3", version, () -> true, 60 * SECOND, ended::add);
+            pool.clock.runFor(step < 80 ? step / 20 * MS : SECOND);
+            gateway.make(held, "s3", version, () -> true, 60 * SECOND, ignored -> {});
+            pool.clock.runFor(step % 20 / 2 * MS);
+            host.pause();
+            pool.within(10 * SECOND, () -> !ended.isEmpty());
+            host.resume();
+            pool.clock.runFor(SECOND / 4);
+            if (ended.get(0).status() == Status.OK) {
+                succeeded++;
+                assertThat(roster.barred("s3")).as("step %d", step).isEqualTo(later == Change.BAR);
+            }
+        }
+        assertThat(succeeded).isGreaterThanOrEqualTo(20);
+    }
+
+    /** Each is cut off between its last check and its write. */
+    @Test
+    void aBarDoesNotSucceedWhileAnUnbarMayStillUndoIt() {
+        var ended = new ArrayList<ServerChange>();
+        callerOn(pool.network.start(-8)).make(Change.BAR, "s3", null, cuttingOff(-8), 60 * SECOND, ended::add);
+        pool.clock.runFor(SECOND);
+        callerOn(pool.network.start(-9)).make(Change.UNBAR, "s3", null, cuttingOff(-9), 60 * SECOND, ignored -> {});
+        pool.clock.runFor(SECOND);
+        pool.network.heal();
+        pool.network.isolate(party -> party == -9);
+        pool.within(10 * SECOND, () -> !ended.isEmpty());
+        assertThat(ended).containsExactly(ServerChange.CONTESTED);
+    }
+
+    private BooleanSupplier cuttingOff(int caller) {
+        return () -> {
+            pool.network.isolate(party -> party == caller);
+            return true;
+        };
+    }
+
+    @Test
+    void anUnbarRaisesAnEpochOnlyAfterABar() {
+        pool.answer(0, ATTACH);
+        assertThat(change(inventory::unbar)).isEqualTo(Status.OK);
+        assertThat(record()).isEqualTo(new VolumeRecord(2, "s0", "s3"));
+        pool.change(new RosterChange().barServer("s3", true));
+        for (int tries = 0; tries < 2; tries++) {
+            assertThat(change(inventory::unbar)).isEqualTo(Status.OK);
+            assertThat(record()).isEqualTo(new VolumeRecord(3, "s0", "s3"));
+        }
     }
 
     @ParameterizedTest
@@ -312,7 +372,7 @@ class MissedBarTest {
     @ValueSource(ints = {0, 2, 4, 6, 8, 10, 12, 14, 16, 20, 24, 28})
     void norDoesABarThatTimedOutAndRunsOnOrTakeTheServersNewCopy(int stallAfterMs) {
         SimHost host = fastHost();
-        callerOn(host).make(Change.BAR, "s3", Requester.PRESENT, SECOND, ended -> {});
+        callerOn(host).make(Change.BAR, "s3", null, () -> true, SECOND, ended -> {});
         pool.clock.runFor(stallAfterMs * MS);
         host.pause();
         pool.clock.runFor(2 * SECOND);
@@ -330,7 +390,7 @@ class MissedBarTest {
         SimHost host = fastHost();
         Inventory caller = callerOn(host);
         for (int step = 0; step < 80; step++) {
-            caller.make(Change.BAR, "s3", Requester.PRESENT, SECOND, ended -> {});
+            caller.make(Change.BAR, "s3", null, () -> true, SECOND, ended -> {});
             pool.clock.runFor(step * MS / 4);
             host.pause();
             pool.clock.runFor(1_100 * MS);
@@ -370,7 +430,7 @@ class MissedBarTest {
         for (int seconds = 1; seconds < 15; seconds++) {
             pool.network.cut(party -> party == -9, silent::contains);
             pool.network.cutMethod(Consensus.ACCEPT.code());
-            caller.make(Change.BAR, "s3", Requester.PRESENT, 60 * SECOND, ended -> {});
+            caller.make(Change.BAR, "s3", null, () -> true, 60 * SECOND, ended -> {});
             RosterView roster = pool.at(pool.members(0).get(0)).node().roster().view();
             pool.within(30 * SECOND, () -> roster.shutOut("s3"));
             pool.clock.runFor(seconds * SECOND);
@@ -384,43 +444,44 @@ class MissedBarTest {
     }
 
     @Test
-    void norIfItThenDies() {
+    void norDoesItTakeASoleCopyForAMoment() {
         makeSoleCopy();
         SimHost host = pool.network.start(-9);
         Inventory caller = callerOn(host);
-        int step = 0;
-        do {
-            assertThat(step).as("no stall fell within a hand-over").isLessThan(30);
-            resumeBarAfterUnbar(host, caller, step++ * MS);
-        } while (!standInTakesOver());
-        host.kill();
-        pool.clock.runFor(2 * SECOND);
-        KnownBug.expect(
-                "timed-out-bar-runs-on-after-unbar",
-                "barred:s3",
-                () -> assertThat(record().primary()).isEqualTo("s3"));
+        for (int step = 0; step < 80; step++) {
+            resumeBarAfterUnbar(host, caller, step * MS / 2);
+            assertThat(standInTakesOver()).as("step %d", step).isFalse();
+        }
     }
 
-    /** It stalls again, at each moment of giving the copy back. */
     @Test
-    void norDoesItGiveACopyBackAfterALaterBar() {
+    void norACopyThatTheServerHadAllAlong() {
+        SimHost host = pool.network.start(-9);
+        Inventory caller = callerOn(host);
+        for (int step = 0; step < 80; step++) {
+            pool.answer(0, new Action.Attach("s0", record().epoch(), "s3"));
+            resumeBarAfterUnbar(host, caller, step * MS / 2);
+            VolumeRecord unbarred = pool.newest(cell).record();
+            pool.clock.runFor(SECOND);
+            assertThat(record()).as("step %d", step).isEqualTo(unbarred);
+        }
+    }
+
+    /** It stalls at each moment of giving the copy back. */
+    @Test
+    void anUnbarGivesNoCopyBackAfterALaterBar() {
         makeSoleCopy();
         SimHost host = pool.network.start(-9);
         Inventory caller = callerOn(host);
-        int againMs = 0;
-        for (int tries = 0; againMs < 30; tries++) {
-            assertThat(tries).as("too few stalls fell within a hand-over").isLessThan(900);
-            resumeBarAfterUnbar(host, caller, tries % 30 * MS);
-            if (!standInTakesOver()) {
-                continue;
-            }
-            pool.clock.runFor(againMs++ * MS);
+        assertThat(change(inventory::bar)).isEqualTo(Status.IN_USE);
+        for (int step = 0; step < 40; step++) {
+            caller.make(Change.UNBAR, "s3", roster.serverVersion("s3"), () -> true, 60 * SECOND, ended -> {});
+            pool.clock.runFor(step * MS);
             host.pause();
             assertThat(change(inventory::bar)).isEqualTo(Status.IN_USE);
             host.resume();
             pool.clock.runFor(2 * SECOND);
-            assertThat(record().hasCopyOn("s3")).as("step %d", againMs).isFalse();
-            assertThat(change(inventory::unbar)).isEqualTo(Status.OK);
+            assertThat(record().hasCopyOn("s3")).as("step %d", step).isFalse();
         }
     }
 
@@ -430,7 +491,7 @@ class MissedBarTest {
     }
 
     private void resumeBarAfterUnbar(SimHost host, Inventory caller, long stallAfterNs) {
-        caller.make(Change.BAR, "s3", Requester.PRESENT, SECOND, ended -> {});
+        caller.make(Change.BAR, "s3", null, () -> true, SECOND, ended -> {});
         pool.clock.runFor(stallAfterNs);
         host.pause();
         pool.clock.runFor(2 * SECOND);
@@ -693,11 +754,11 @@ class MissedBarTest {
         if (!reserved) {
             cut.run();
         }
-        Requester requester = stillWaits -> {
+        BooleanSupplier waits = () -> {
             cut.run();
-            stillWaits.accept(true);
+            return true;
         };
-        ServerChange ended = pool.await(done -> callerOn(host).make(change, "s3", requester, 600 * SECOND, done));
+        ServerChange ended = pool.await(done -> callerOn(host).make(change, "s3", null, waits, 600 * SECOND, done));
         assertThat(ended.status()).isEqualTo(Status.UNKNOWN);
     }
 

@@ -24,7 +24,7 @@ import java.util.function.Predicate;
  * themselves refuse it, whatever client it runs. Members must be vetoing new copies already, or more could follow.
  */
 final class Eviction {
-    private static final int VOLUMES_AT_ONCE = 64;
+    static final int VOLUMES_AT_ONCE = 64;
     private static final long TIMEOUT_NS = 10 * Scheduler.SECOND;
     /** A record may change between its listing and its promote. The last pass only has to find nothing. */
     private static final int MAX_PASSES = 4;

@@ -1,11 +1,9 @@
 package dev.tidepool.inventory;
 
 import dev.tidepool.catalog.Contacts;
-import dev.tidepool.creation.Requester;
 import dev.tidepool.driver.ProtocolMode;
 import dev.tidepool.env.Deadline;
 import dev.tidepool.env.Scheduler;
-import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.Reservation;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterEditor;
@@ -16,6 +14,7 @@ import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.volumes.Volumes;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
@@ -33,7 +32,6 @@ public final class Inventory {
     private final RosterEditor editor;
     private final Volumes volumes;
     private final Set<Integer> silent = new TreeSet<>();
-    private @Nullable RosterView ofOwnNode;
 
     /** What can be done to a server. */
     public enum Change {
@@ -42,8 +40,16 @@ public final class Inventory {
         REMOVE
     }
 
+    /** What a caller has asked for. See {@link #make}. */
+    private record Order(String server, @Nullable String version, BooleanSupplier waits, Consumer<ServerChange> done) {
+        Order(String server, Consumer<ServerChange> done) {
+            this(server, null, () -> true, done);
+        }
+    }
+
     /** One change under way. It is {@code informed} if it has read each one that was reserved before it began. */
-    private record Call(String server, Requester requester, boolean informed, Consumer<ServerChange> done) {}
+    private record Call(
+            String server, String version, BooleanSupplier waits, boolean informed, Consumer<ServerChange> done) {}
 
     /** Where a change was sent. A node that comes to light later may lack it, so a search must not take its word. */
     private record Reach(List<NodeInfo> asked, Set<Integer> missed) {}
@@ -65,12 +71,6 @@ public final class Inventory {
         volumes.admitStandIns();
     }
 
-    /** For a node that acts for remote callers. A cut that hides a bar from it can also hide that a caller has gone. */
-    public Inventory atNodeWith(RosterView roster) {
-        ofOwnNode = roster;
-        return this;
-    }
-
     /** A volume that meets the query from the first page to the last is on one of them, if all are complete. */
     public void list(VolumeQuery query, long timeoutNs, Consumer<VolumePage> done) {
         List<NodeInfo> known = nodes.get();
@@ -88,10 +88,20 @@ public final class Inventory {
         fetch(timeoutNs, fetched -> done.accept(fetched ? ServerPage.of(roster(), after) : ServerPage.UNANSWERED));
     }
 
-    /** It writes only if the requester still waits, and in time. Once it has written it runs on. */
-    public void make(Change change, String server, Requester requester, long timeoutNs, Consumer<ServerChange> done) {
+    /**
+     * It writes only in time, and while its caller {@code waits}. Once it has written it runs on.
+     *
+     * @param version the server's, as its caller saw it. The change is {@link ServerChange#STALE} if it would undo one
+     *     that was made since. Null stands for the version that it first reads
+     */
+    public void make(
+            Change change,
+            String server,
+            @Nullable String version,
+            BooleanSupplier waits,
+            long timeoutNs,
+            Consumer<ServerChange> done) {
         long deadlineNs = rpc.scheduler().nowNs() + timeoutNs;
-        BooleanSupplier overtaken = change == Change.UNBAR ? barredAfterNow(server) : () -> false;
         fetch(timeoutNs, fetched -> {
             if (!fetched) {
                 done.accept(ServerChange.UNANSWERED);
@@ -99,25 +109,13 @@ public final class Inventory {
             }
             long leftNs = Math.max(0, deadlineNs - rpc.scheduler().nowNs());
             var deadline = new Deadline<>(rpc.scheduler(), leftNs, ServerChange.LATE, done);
-            Requester inTime = stillWaits -> requester.confirm(
-                    waits -> stillWaits.accept(waits && deadline.leftNs() > 0 && !overtaken.getAsBoolean()));
+            var order = new Order(server, version, () -> waits.getAsBoolean() && deadline.leftNs() > 0, deadline);
             switch (change) {
-                case BAR -> bar(server, inTime, deadline);
-                case UNBAR -> unbar(server, inTime, deadline);
-                case REMOVE -> remove(server, inTime, deadline);
+                case BAR -> bar(order);
+                case UNBAR -> unbar(order);
+                case REMOVE -> remove(order);
             }
         });
-    }
-
-    /** Tells whether a bar has come to light of which the own node knows nothing now. */
-    private BooleanSupplier barredAfterNow(String server) {
-        if (ofOwnNode == null) {
-            return () -> false;
-        }
-        long written = ofOwnNode.barVersion(server);
-        long reserved = Reservation.ofUnbar(ofOwnNode, server).version();
-        return () -> roster().barVersion(server) > written
-                || Reservation.ofUnbar(roster(), server).version() > reserved;
     }
 
     private void fetch(long timeoutNs, Consumer<Boolean> done) {
@@ -129,57 +127,81 @@ public final class Inventory {
      * status is unknown, the server is granted nothing from then on, and all volumes of the stand-in are listed.
      */
     public void bar(String server, Consumer<ServerChange> done) {
-        bar(server, Requester.PRESENT, done);
+        bar(new Order(server, done));
     }
 
-    private void bar(String server, Requester requester, Consumer<ServerChange> done) {
+    private void bar(Order order) {
+        String server = order.server();
         Consumer<Call> bar = call -> shutOut(
-                Change.BAR,
                 call,
                 new RosterChange().barServer(server, true),
                 Reservation.ofBar(roster(), server, nowUs()),
                 () -> roster().barred(server),
-                ended -> done.accept(ended.asBar()));
-        ifKnown(server, requester, done, bar, bar);
+                ended -> call.done().accept(ended.asBar()));
+        ifKnown(order, bar, bar);
     }
 
-    /** Also gives the server back the volumes that its stand-in has. */
+    /** Also gives the server back the volumes that its stand-in has, and raises the epoch of any that a bar left it. */
     public void unbar(String server, Consumer<ServerChange> done) {
-        unbar(server, Requester.PRESENT, done);
+        unbar(new Order(server, done));
     }
 
-    private void unbar(String server, Requester requester, Consumer<ServerChange> done) {
-        ifKnown(server, requester, done, this::lift, call -> done.accept(noSuchServer(server)));
+    private void unbar(Order order) {
+        ifKnown(
+                order,
+                this::lift,
+                call -> call.done()
+                        .accept(ServerChange.of(
+                                ServerChange.Status.NO_SUCH_SERVER,
+                                call.server() + " was removed; `add-servers` adds it again")));
     }
 
     private void lift(Call call) {
         String server = call.server();
         BooleanSupplier stands = () -> !roster().barred(server);
-        change(
-                call,
-                new RosterChange().barServer(server, false),
-                Reservation.ofUnbar(roster(), server),
-                stands,
-                reach -> evict(
-                        Names.standInFor(server),
-                        server,
-                        !reach.missed().isEmpty() && unexcused(reach.missed()).isEmpty(),
-                        reach,
-                        stands,
-                        report -> call.done()
-                                .accept(
-                                        stands.getAsBoolean()
-                                                ? unbarred(server, tooMany(reach.missed()), report)
-                                                : undone(server))));
+        Reservation reserved = Reservation.ofUnbar(roster(), server);
+        boolean wasShutOut = Reservation.mayHaveHandOvers(roster(), server);
+        change(call, new RosterChange().barServer(server, false), reserved, stands, reach -> {
+            boolean leavesNotices =
+                    !reach.missed().isEmpty() && unexcused(reach.missed()).isEmpty();
+            Consumer<Boolean> giveBack =
+                    outdated -> evict(Names.standInFor(server), server, leavesNotices, reach, stands, report -> {
+                        ServerChange ended = unbarred(server, outdated, tooMany(reach.missed()), report);
+                        boolean ok = ended.status() == ServerChange.Status.OK;
+                        Runnable tell = () -> call.done().accept(ended);
+                        ifItStands(call, reserved, stands, ok, ok ? () -> editor.finish(reserved, tell) : tell);
+                    });
+            if (wasShutOut) {
+                outdateHandOvers(server, giveBack);
+            } else {
+                giveBack.accept(true);
+            }
+        });
     }
 
-    private static ServerChange unbarred(String server, Set<Integer> unreached, Eviction.Report report) {
+    /** A bar that has stalled may yet hand over any volume that it has read. {@code done} hears whether none can succeed. */
+    private void outdateHandOvers(String server, Consumer<Boolean> done) {
+        allNaming(server, "", new ArrayList<>(), page -> {
+            // Those that name the stand-in too get a new epoch when they are given back.
+            List<VolumePage.Volume> kept = page.volumes().stream()
+                    .filter(volume ->
+                            volume.record() == null || !volume.record().hasCopyOn(Names.standInFor(server)))
+                    .toList();
+            new Succession(volumes, roster()::shutOut).raiseEpochs(kept, all -> done.accept(all && page.complete()));
+        });
+    }
+
+    private static ServerChange unbarred(
+            String server, boolean outdated, Set<Integer> unreached, Eviction.Report report) {
         String message = server + " may take copies again";
         if (report.inherited() > 0) {
             message += "; volumes that it got back as their only copy: " + report.inherited();
         }
         if (!report.settled()) {
             message += "; it may lack volumes that had no other copy, so unbar it again: " + report.doubt();
+        } else if (!outdated) {
+            message += "; a bar that still runs could take volumes from it, so unbar it again: some of its volumes did"
+                    + " not answer, or name another server whose bar is unfinished";
         } else if (!unreached.isEmpty()) {
             message += "; it could still be refused as barred, so unbar it again " + ShutOut.onceBack(unreached);
         } else {
@@ -193,13 +215,14 @@ public final class Inventory {
      * comes to name it meanwhile is handed over as by a bar, and the status is then in use.
      */
     public void remove(String server, Consumer<ServerChange> done) {
-        remove(server, Requester.PRESENT, done);
+        remove(new Order(server, done));
     }
 
-    private void remove(String server, Requester requester, Consumer<ServerChange> done) {
+    private void remove(Order order) {
+        String server = order.server();
+        Consumer<ServerChange> done = order.done();
         // The time ends even a generation that the roster has lost, as in a restore from files.
         Consumer<Call> remove = call -> shutOut(
-                Change.REMOVE,
                 call,
                 new RosterChange().removeServer(server).revoke(server, nowUs() / 1_000_000),
                 Reservation.ofRemoval(roster(), server, nowUs()),
@@ -212,13 +235,11 @@ public final class Inventory {
             } else if (roster().removed(server)) {
                 remove.accept(call);
             } else {
-                remove(server, requester, done);
+                remove(order);
             }
         });
         ifKnown(
-                server,
-                requester,
-                done,
+                order,
                 call -> ifUnused(
                         server, done, () -> ifUnused(Names.standInFor(server), done, () -> remove.accept(call))),
                 finish);
@@ -252,7 +273,7 @@ public final class Inventory {
 
     /** None of the nodes that missed a change, if each is sure to fetch it before its vote could matter. Otherwise all. */
     private Set<Integer> unexcused(Set<Integer> unreached) {
-        boolean fetch = roster().protocol() >= Protocol.V4 && unreached.stream().noneMatch(roster()::outdated);
+        boolean fetch = unreached.stream().noneMatch(roster()::outdated);
         return fetch && unreached.size() <= RosterEditor.MOST_MISSED ? Set.of() : unreached;
     }
 
@@ -266,38 +287,28 @@ public final class Inventory {
 
     /** Has the members veto the server, and then takes it out of every record. */
     private void shutOut(
-            Change kind,
-            Call call,
-            RosterChange mark,
-            Reservation reserved,
-            BooleanSupplier stands,
-            Consumer<ShutOut> then) {
-        // Below this level any node may run 0.4.0, or go back to it, and would then vote for the server.
-        boolean enforced = roster().protocol() >= Protocol.V3;
+            Call call, RosterChange mark, Reservation reserved, BooleanSupplier stands, Consumer<ShutOut> then) {
         String server = call.server();
         String standIn = Names.standInFor(server);
         change(call, mark, reserved, stands, reach -> {
             Consumer<Eviction.Report> conclude = report -> allNaming(standIn, "", new ArrayList<>(), sole -> {
-                var ended = new ShutOut(server, enforced, tooMany(reach.missed()), report, sole);
-                Runnable fail = () -> call.done().accept(undone(server));
-                Runnable ifUndone = kind == Change.BAR && report.named() ? () -> giveBack(server, reach, fail) : fail;
-                ifItStands(call, stands, ended.unreached().isEmpty(), () -> then.accept(ended), ifUndone);
+                var ended = new ShutOut(server, tooMany(reach.missed()), report, sole);
+                ifItStands(call, reserved, stands, ended.unreached().isEmpty(), () -> then.accept(ended));
             });
             evict(server, standIn, true, reach, stands, conclude);
         });
     }
 
-    /** An unbar that came meanwhile may have looked for the stand-in's volumes before it had them. */
-    private void giveBack(String server, Reach reach, Runnable then) {
-        evict(Names.standInFor(server), server, false, reach, () -> !roster().shutOut(server), report -> then.run());
-    }
-
-    private void ifItStands(Call call, BooleanSupplier stands, boolean maySucceed, Runnable then, Runnable ifUndone) {
+    /** A rival that reserves a higher version after this read will find this change, and so will not undo it unasked. */
+    private void ifItStands(
+            Call call, Reservation reserved, BooleanSupplier stands, boolean maySucceed, Runnable then) {
         Consumer<Boolean> judge = fresh -> {
             if (!stands.getAsBoolean()) {
-                ifUndone.run();
+                call.done().accept(undone(call.server()));
             } else if (maySucceed && !fresh) {
                 call.done().accept(ServerChange.TOO_FEW);
+            } else if (maySucceed && reserved.hasUnwrittenRival(roster())) {
+                call.done().accept(ServerChange.CONTESTED);
             } else {
                 then.run();
             }
@@ -305,7 +316,7 @@ public final class Inventory {
         if (maySucceed) {
             editor.reader().fetchFresh(TIMEOUT_NS, judge);
         } else {
-            editor.reader().fetchConfirmed(() -> judge.accept(false));
+            editor.reader().fetchConfirmed(judge);
         }
     }
 
@@ -351,7 +362,9 @@ public final class Inventory {
         if (page.volumes().isEmpty()) {
             then.accept(page);
         } else {
-            editor.reader().fetchConfirmed(() -> then.accept(stands.getAsBoolean() ? page : VolumePage.UNANSWERED));
+            editor.reader()
+                    .fetchConfirmed(
+                            enough -> then.accept(enough && stands.getAsBoolean() ? page : VolumePage.UNANSWERED));
         }
     }
 
@@ -396,12 +409,9 @@ public final class Inventory {
         });
     }
 
-    private void ifKnown(
-            String server,
-            Requester requester,
-            Consumer<ServerChange> done,
-            Consumer<Call> ifListed,
-            Consumer<Call> ifRemoved) {
+    private void ifKnown(Order order, Consumer<Call> ifListed, Consumer<Call> ifRemoved) {
+        String server = order.server();
+        Consumer<ServerChange> done = order.done();
         editor.reader().fetch(TIMEOUT_NS, fetched -> {
             if (!fetched) {
                 done.accept(ServerChange.UNANSWERED);
@@ -409,7 +419,8 @@ public final class Inventory {
             }
             // Where too few answer, the change still does what it can, and ends as unknown.
             editor.reader().fetchFresh(Scheduler.SECOND, fresh -> {
-                var call = new Call(server, requester, fresh, done);
+                String version = Objects.requireNonNullElse(order.version(), roster().serverVersion(server));
+                var call = new Call(server, version, order.waits(), fresh, done);
                 if (roster().server(server) != null) {
                     ifListed.accept(call);
                 } else if (roster().removed(server)) {
@@ -422,12 +433,13 @@ public final class Inventory {
     }
 
     private static ServerChange noSuchServer(String server) {
-        return ServerChange.of(ServerChange.Status.NO_SUCH_SERVER, "there is no storage server named " + server);
+        return ServerChange.of(
+                ServerChange.Status.NO_SUCH_SERVER, "no node in reach knows a storage server named " + server);
     }
 
     /**
-     * A requester that waits once the version is reserved can begin no later change that misses it. {@code then} hears
-     * which nodes have yet to learn of this one.
+     * Checks the server's version again once its own is reserved. A rival has then either been seen, or will see the
+     * reservation. {@code then} hears which nodes have yet to learn of the change. See journal/late-bars.md.
      */
     private void change(
             Call call, RosterChange change, Reservation reserved, BooleanSupplier stands, Consumer<Reach> then) {
@@ -445,18 +457,22 @@ public final class Inventory {
                 then.accept(new Reach(asked, applied.unreached()));
             }
         });
+        BooleanSupplier stale =
+                () -> !stands.getAsBoolean() && !call.version().equals(roster().serverVersion(call.server()));
+        if (stale.getAsBoolean()) {
+            call.done().accept(ServerChange.STALE);
+            return;
+        }
         editor.reserve(reserved, saved -> {
             if (!saved) {
                 call.done().accept(ServerChange.TOO_FEW);
-                return;
+            } else if (stale.getAsBoolean()) {
+                call.done().accept(ServerChange.STALE);
+            } else if (call.waits().getAsBoolean()) {
+                write.run();
+            } else {
+                call.done().accept(ServerChange.LATE);
             }
-            call.requester().confirm(waits -> {
-                if (waits) {
-                    write.run();
-                } else {
-                    call.done().accept(ServerChange.HELD_UP);
-                }
-            });
         });
     }
 

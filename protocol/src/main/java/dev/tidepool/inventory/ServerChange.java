@@ -15,9 +15,14 @@ public record ServerChange(Status status, String message, List<VolumePage.Volume
 
     static final ServerChange LATE = of(Status.UNKNOWN, "its time ran out, and it may still take effect; run it again");
 
-    static final ServerChange HELD_UP = of(
+    /** Nothing was changed. */
+    public static final ServerChange STALE = of(
             Status.UNKNOWN,
-            "it was held up, and dropped so as not to undo a later change; run it again if it is still wanted");
+            "the server has been changed meanwhile, so this did nothing; look at `servers`, and run it again if it is still wanted");
+
+    static final ServerChange CONTESTED = of(
+            Status.UNKNOWN,
+            "another change of the server has begun, and may undo this one; run the one that is wanted again");
 
     static final ServerChange TOO_FEW = of(Status.UNKNOWN, "too few nodes answered; run it again");
 

@@ -30,8 +30,12 @@ public record ServerPage(
         return answered ? this : new ServerPage(servers, next, false, why);
     }
 
-    /** A storage server, and where it is. */
-    public record Server(String name, String zone, String rack, boolean barred) {}
+    /**
+     * A storage server, and where it is.
+     *
+     * @param version what a bar, unbar or removal must name over HTTP and gRPC
+     */
+    public record Server(String name, String zone, String rack, boolean barred, String version) {}
 
     static ServerPage of(RosterView roster, String after) {
         var first = new TreeMap<String, Site>();
@@ -46,7 +50,11 @@ public record ServerPage(
         List<Server> servers = first.entrySet().stream()
                 .limit(MAX_SERVERS)
                 .map(each -> new Server(
-                        each.getKey(), each.getValue().zone(), each.getValue().rack(), roster.barred(each.getKey())))
+                        each.getKey(),
+                        each.getValue().zone(),
+                        each.getValue().rack(),
+                        roster.barred(each.getKey()),
+                        roster.serverVersion(each.getKey())))
                 .toList();
         return new ServerPage(
                 servers,

@@ -9,11 +9,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a bar or a removal has achieved, and what its caller is told. One rule says when either has succeeded.
  *
- * @param enforced whether every node is known to run a release that vetoes the server
  * @param unreached the nodes that did not save the change, if they are too many to do without
  * @param sole the volumes of the server's stand-in
  */
-record ShutOut(String server, boolean enforced, Set<Integer> unreached, Eviction.Report report, VolumePage sole) {
+record ShutOut(String server, Set<Integer> unreached, Eviction.Report report, VolumePage sole) {
     ServerChange asBar() {
         return told(server + " is barred" + handedOver(), "bar it again", "`unbar`", false);
     }
@@ -58,9 +57,6 @@ record ShutOut(String server, boolean enforced, Set<Integer> unreached, Eviction
     }
 
     private @Nullable String doubt(String repeat) {
-        if (!enforced) {
-            return "nodes of 0.4.0 could still give it a copy, so " + repeat + " after `tidepool upgrade finish`";
-        }
         // Even nodes with no seat count, since they could get seats and be each other's peers.
         if (!unreached.isEmpty()) {
             return "it could still get a copy, so " + repeat + " " + onceBack(unreached)

@@ -8,10 +8,14 @@ import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.rpc.BoundedWork;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.topology.Names;
 import dev.tidepool.volumes.Volumes;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -80,6 +84,29 @@ public final class Succession {
                 then.accept(Taker.NOBODY);
             }
         });
+    }
+
+    /** Moves each volume to its next epoch, with the same copies. {@code done} hears whether all have left the listed one. */
+    void raiseEpochs(List<VolumePage.Volume> listed, Consumer<Boolean> done) {
+        var left = new HashSet<>(listed);
+        BiConsumer<VolumePage.Volume, Runnable> raise = (volume, next) -> {
+            VolumeRecord record = volume.record();
+            if (record == null) {
+                next.run();
+                return;
+            }
+            String secondary = record.secondary();
+            Action same = secondary == null
+                    ? new Action.Promote(record.primary(), record.epoch())
+                    : new Action.Attach(record.primary(), record.epoch(), secondary);
+            submit(volume.name(), same, result -> {
+                if (result != null && result.record().epoch() > record.epoch()) {
+                    left.remove(volume);
+                }
+                next.run();
+            });
+        };
+        BoundedWork.over(listed, Eviction.VOLUMES_AT_ONCE, raise, () -> done.accept(left.isEmpty()));
     }
 
     private void promote(String name, String server, long epoch, Taker taker, Consumer<Taker> then) {

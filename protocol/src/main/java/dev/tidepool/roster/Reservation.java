@@ -5,11 +5,14 @@ import dev.tidepool.roster.Kind.Setting;
 
 /**
  * The one version that a bar, unbar or removal may write. Four nodes save it first, so each later change knows what to
- * beat, wherever and however late this one lands. See journal/bugs/queued-unbar-undoes-later-bar.md.
+ * beat, wherever and however late this one lands. See journal/late-bars.md.
  */
 public record Reservation(long key, long version) {
-    /** Adding a server, and the commands of 0.5.0, reserve nothing and count up. Silent nodes may hold some that failed. */
+    /** Additions and unbars only count up, and silent nodes may hold some that failed. */
     private static final long LEAD_OVER_COUNTERS = 1_024;
+
+    /** Beats the empty value of the same version. */
+    private static final String FINISHED = "finished";
 
     public static Reservation ofBar(RosterView view, String server, long nowUs) {
         return above(view, RosterView.barKey(server), nowUs);
@@ -19,27 +22,45 @@ public record Reservation(long key, long version) {
         return above(view, Kind.SERVER.key(server), nowUs);
     }
 
-    /** That of the last bar in the view, written or not. An unbar wins the tie, so it lifts that bar and no later one. */
+    /** Just above the last bar in the view, written or not, so that it lifts that bar and no later one. */
     public static Reservation ofUnbar(RosterView view, String server) {
         long key = RosterView.barKey(server);
-        return new Reservation(key, last(view, key));
+        return new Reservation(key, last(view, key) + 1);
+    }
+
+    /** Whether a bar or removal of the server may have begun since the last unbar that was finished. */
+    public static boolean mayHaveHandOvers(RosterView view, String server) {
+        long key = RosterView.barKey(server);
+        boolean finished = FINISHED.equals(view.setting(setting(key))) && reserved(view, key) == last(view, key);
+        return (last(view, key) > 0 && !finished) || reserved(view, Kind.SERVER.key(server)) > 0;
+    }
+
+    /** Whether another change has reserved a higher version, and may still write it. */
+    public boolean hasUnwrittenRival(RosterView view) {
+        return reserved(view, key) > Math.max(version, view.ledger.version(key));
     }
 
     /** The time orders it against a backup's, after the roster has gone back. */
     private static Reservation above(RosterView view, long key, long nowUs) {
-        long last = last(view, key);
-        return new Reservation(key, RosterChange.mixed(view) ? last + 1 : Math.max(last + LEAD_OVER_COUNTERS, nowUs));
+        return new Reservation(key, Math.max(last(view, key) + LEAD_OVER_COUNTERS, nowUs));
     }
 
-    private static long last(RosterView view, long key) {
-        return Math.max(view.ledger.version(key), view.ledger.version(Kind.SETTING.key(setting(key))));
+    static long last(RosterView view, long key) {
+        return Math.max(view.ledger.version(key), reserved(view, key));
+    }
+
+    private static long reserved(RosterView view, long key) {
+        return view.ledger.version(Kind.SETTING.key(setting(key)));
     }
 
     private static String setting(long key) {
         return "reserved." + Long.toHexString(key);
     }
 
-    Entry entry() {
-        return new Entry(Kind.SETTING.key(setting(key)), version, Kind.encode(new Setting(setting(key), "")));
+    Entry entry(boolean finished) {
+        return new Entry(
+                Kind.SETTING.key(setting(key)),
+                version,
+                Kind.encode(new Setting(setting(key), finished ? FINISHED : "")));
     }
 }

@@ -79,12 +79,29 @@ public final class RosterEditor {
         });
     }
 
-    /** {@code done} hears whether every later {@link RosterReader#fetchFresh} will find it. */
+    /**
+     * {@code done} hears whether every later {@link RosterReader#fetchFresh} will find the reservation. If so, the
+     * editor's copy also has each change that had reached all but three nodes when the reservation was saved.
+     */
     public void reserve(Reservation reservation, Consumer<Boolean> done) {
+        Upload upload = toKeepers(reservation.entry(false));
+        upload.start(() -> BoundedWork.over(
+                upload.savedOn(),
+                Upload.COPIES,
+                (node, next) -> reader.fetchFrom(node, result -> next.run()),
+                () -> done.accept(
+                        upload.shortfall() == null && upload.savedOn().stream().noneMatch(reader::lastFetchFailed))));
+    }
+
+    /** Notes that an unbar has succeeded, so that a repeat leaves the volumes' epochs alone. */
+    public void finish(Reservation unbar, Runnable done) {
+        toKeepers(unbar.entry(true)).start(done);
+    }
+
+    private Upload toKeepers(Entry entry) {
         var keepers = new ArrayList<>(Keepers.of(reader.view().nodes()));
         keepers.sort(Comparator.comparing(reader::lastFetchFailed));
-        var upload = new Upload(rpc, List.of(reservation.entry()), false, keepers).onlyToKnownNodes();
-        upload.start(() -> done.accept(upload.shortfall() == null));
+        return new Upload(rpc, List.of(entry), false, keepers).onlyToKnownNodes();
     }
 
     /**

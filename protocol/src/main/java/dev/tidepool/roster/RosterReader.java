@@ -80,21 +80,25 @@ public final class RosterReader {
         });
     }
 
-    /** One round of {@link #fetchFresh}, which ends as soon as it has each confirmed change and waits for no other node. */
-    public void fetchConfirmed(Runnable done) {
+    /**
+     * One round of {@link #fetchFresh}, which ends as soon as it has each confirmed change. {@code done} hears whether
+     * enough nodes answered to show any bar or unbar that has succeeded.
+     */
+    public void fetchConfirmed(Consumer<Boolean> done) {
         var merged = new HashSet<Integer>();
         var awaited = new HashSet<>(holdersBut(merged));
         if (awaited.isEmpty()) {
-            rpc.scheduler().soon(done);
+            rpc.scheduler().soon(() -> done.accept(false));
         }
         for (int node : List.copyOf(awaited)) {
             fetchFrom(node, result -> {
                 if (result == Pull.Result.LEVEL) {
                     merged.add(node);
                 }
-                if (awaited.remove(node) && (awaited.isEmpty() || hasEachConfirmed(merged))) {
+                boolean enough = merged.size() > RosterEditor.MOST_MISSED;
+                if (awaited.remove(node) && (awaited.isEmpty() || (enough && hasEachConfirmed(merged)))) {
                     awaited.clear();
-                    done.run();
+                    done.accept(enough);
                 }
             });
         }

@@ -265,9 +265,12 @@ public final class RosterView {
         return Kind.SETTING.key(barSetting(server));
     }
 
-    /** Of the server's last bar or unbar, or 0. */
-    public long barVersion(String server) {
-        return ledger.version(barKey(server));
+    /** A token that changes with each bar, unbar, addition and removal of the server. */
+    public String serverVersion(String server) {
+        // An unbar of 0.6.0 keeps the version of the bar that it lifts.
+        String state =
+                ledger.version(barKey(server)) + " " + barred(server) + " " + ledger.version(Kind.SERVER.key(server));
+        return "v" + Long.toHexString(Names.hash(state + " " + server));
     }
 
     /** The name of the server whose {@link Names#hash} this is. */

@@ -94,11 +94,6 @@ final class NodeBackend implements Backend {
     public Inventory newInventory() {
         RosterView roster = node.roster().view();
         return new Inventory(
-                        node.rpc(),
-                        new ShardMap(roster, node.roster().self().site()),
-                        roster::nodes,
-                        seeds,
-                        known -> {})
-                .atNodeWith(roster);
+                node.rpc(), new ShardMap(roster, node.roster().self().site()), roster::nodes, seeds, known -> {});
     }
 }

@@ -16,7 +16,7 @@ class DeadlinesTest extends ServedCluster {
                         .json()
                         .toString())
                 .containsAnyOf("its time ran out", "the catalog did not answer");
-        assertThat(hurried.post("bar", "{'server':'west'}").json().toString())
+        assertThat(hurried.post("bar", asListed("west")).json().toString())
                 .containsAnyOf("its time ran out", "the cluster did not answer");
     }
 }

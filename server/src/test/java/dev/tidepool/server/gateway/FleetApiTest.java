@@ -67,16 +67,16 @@ class FleetApiTest extends ServedCluster {
 
     @Test
     void aBarredServerNeitherPromotesNorTakesCopies() {
-        assertThat(first.post("remove-server", "{'server':'west'}").summary()).isEqualTo("409 refused in_use");
-        assertThat(first.post("bar", "{'server':'west'}").summary()).isEqualTo("200 ok");
+        assertThat(first.post("remove-server", asListed("west")).summary()).isEqualTo("409 refused in_use");
+        assertThat(first.post("bar", asListed("west")).summary()).isEqualTo("200 ok");
         assertThat(second.post("promote", PROMOTE).summary()).isEqualTo("409 refused condition_failed");
         assertThat(first.get("/v1/servers").at("/servers/2/barred")).isEqualTo("true");
 
         // The first node is a seed, and so among those that save a change before it is confirmed.
         assertThat(first.post("create", "{'volume':'w','primary':'west'}").message())
                 .contains("barred");
-        assertThat(first.post("unbar", "{'server':'west'}").summary()).isEqualTo("200 ok");
-        assertThat(first.post("remove-server", "{'server':'west'}").summary()).isEqualTo("200 ok");
+        assertThat(first.post("unbar", asListed("west")).summary()).isEqualTo("200 ok");
+        assertThat(first.post("remove-server", asListed("west")).summary()).isEqualTo("200 ok");
         assertThat(first.get("/v1/servers").json().findValuesAsString("server")).containsExactly("east", "spare");
     }
 

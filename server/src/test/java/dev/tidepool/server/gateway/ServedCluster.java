@@ -80,4 +80,15 @@ abstract class ServedCluster {
     String value() {
         return second.get("/v1/get?volume=v&key=k").at("/values/0");
     }
+
+    /** The body of a bar, unbar or removal, with the version that the server has now. */
+    String asListed(String server) {
+        for (var listed : second.get("/v1/servers").json().get("servers")) {
+            if (listed.get("server").asText().equals(server)) {
+                return "{'server':'%s','version':'%s'}"
+                        .formatted(server, listed.get("version").asText());
+            }
+        }
+        throw new AssertionError(server + " is not listed");
+    }
 }

@@ -108,9 +108,9 @@ final class Desk {
         hungUp.thenRunAsync(waiting::endWithoutNews, backend.loop());
     }
 
-    void run(InventoryOrder order, Requester requester, long timeoutNs, Consumer<Answer> done) {
+    void run(InventoryOrder order, long timeoutNs, Consumer<Answer> done) {
         inventory = inventory != null ? inventory : backend.newInventory();
-        order.run(inventory, requester, timeoutNs, done);
+        order.run(inventory, timeoutNs, done);
     }
 
     /** A key is judged by the cluster's time, as this machine's clock may be just as wrong as its caller's. */

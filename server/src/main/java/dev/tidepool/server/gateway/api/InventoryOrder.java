@@ -1,7 +1,6 @@
 package dev.tidepool.server.gateway.api;
 
 import dev.tidepool.cell.VolumeRecord;
-import dev.tidepool.creation.Requester;
 import dev.tidepool.inventory.Inventory;
 import dev.tidepool.inventory.VolumePage;
 import dev.tidepool.inventory.VolumeQuery;
@@ -21,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** A request about many volumes, or about storage servers. */
 sealed interface InventoryOrder extends Order {
     /** Only on the backend's loop. */
-    void run(Inventory inventory, Requester requester, long timeoutNs, Consumer<Answer> done);
+    void run(Inventory inventory, long timeoutNs, Consumer<Answer> done);
 
     /** The answer in the form that the caller asked for, even if the order never ran. */
     default Answer asAsked(Answer answer) {
@@ -53,7 +52,7 @@ sealed interface InventoryOrder extends Order {
     }
 
     static Function<ServerRequest, Order> changing(Inventory.Change change) {
-        return in -> new ChangeServer(Names.check("server", in.getServer()), change);
+        return in -> new ChangeServer(Names.check("server", in.getServer()), in.getVersion(), change);
     }
 
     /** A page that may lack volumes is a failure, unless the caller has said that it will look at {@code complete}. */
@@ -73,7 +72,7 @@ sealed interface InventoryOrder extends Order {
         }
 
         @Override
-        public void run(Inventory inventory, Requester requester, long timeoutNs, Consumer<Answer> done) {
+        public void run(Inventory inventory, long timeoutNs, Consumer<Answer> done) {
             inventory.list(query, timeoutNs, page -> {
                 if (!page.complete() && !partial) {
                     done.accept(Answer.plain(
@@ -92,7 +91,7 @@ sealed interface InventoryOrder extends Order {
     /** One page of the storage servers. */
     record ListServers(String after) implements InventoryOrder {
         @Override
-        public void run(Inventory inventory, Requester requester, long timeoutNs, Consumer<Answer> done) {
+        public void run(Inventory inventory, long timeoutNs, Consumer<Answer> done) {
             inventory.servers(after, timeoutNs, page -> {
                 Reply.Builder reply = Answer.reply(Code.OK);
                 page.servers()
@@ -100,20 +99,29 @@ sealed interface InventoryOrder extends Order {
                                 .setServer(server.name())
                                 .setZone(server.zone())
                                 .setRack(server.rack())
-                                .setBarred(server.barred()));
+                                .setBarred(server.barred())
+                                .setVersion(server.version()));
                 done.accept(page.answered() ? paged(reply, page.next()) : Answer.noMajority());
             });
         }
     }
 
-    /** A bar, its end, or a removal. */
-    record ChangeServer(String server, Inventory.Change change) implements InventoryOrder {
+    /** A bar, its end, or a removal. Only its version tells one that was held up on its way from a new one. */
+    record ChangeServer(String server, String version, Inventory.Change change) implements InventoryOrder {
         /** A gRPC failure has to fit its trailers. */
         private static final int MAX_EXAMPLES = 10;
 
         @Override
-        public void run(Inventory inventory, Requester requester, long timeoutNs, Consumer<Answer> done) {
-            inventory.make(change, server, requester, timeoutNs, ended -> {
+        public void run(Inventory inventory, long timeoutNs, Consumer<Answer> done) {
+            if (version.isEmpty()) {
+                done.accept(
+                        Answer.plain(
+                                Code.BAD_INPUT,
+                                "bad_input",
+                                "give the `version` that `servers` shows for this server, so that a late request cannot undo a later one"));
+                return;
+            }
+            inventory.make(change, server, version, () -> true, timeoutNs, ended -> {
                 Answer answer = switch (ended.status()) {
                     case OK ->
                         new Answer(
@@ -122,9 +130,12 @@ sealed interface InventoryOrder extends Order {
                                         .setMessage(ended.message())
                                         .build());
                     case IN_USE -> Answer.plain(Code.REFUSED, "in_use", ended.message());
-                    case NO_SUCH_SERVER -> Answer.plain(Code.REFUSED, "no_such_server", ended.message());
+                    case NO_SUCH_SERVER -> Answer.plain(Code.UNAVAILABLE, "no_such_server", ended.message());
                     case FORBIDDEN -> Answer.plain(Code.FORBIDDEN, "forbidden", ended.message());
-                    case UNKNOWN -> Answer.plain(Code.TIMED_OUT, "no_majority", ended.message());
+                    case UNKNOWN ->
+                        ended.equals(ServerChange.STALE)
+                                ? Answer.plain(Code.REFUSED, "stale_version", ended.message())
+                                : Answer.plain(Code.TIMED_OUT, "no_majority", ended.message());
                 };
                 Reply.Builder reply = answer.reply().toBuilder();
                 ended.remaining().stream().limit(MAX_EXAMPLES).forEach(volume -> add(volume, reply));

@@ -9,7 +9,6 @@ import dev.tidepool.clock.ClusterClock;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
 import dev.tidepool.env.Scheduler;
-import dev.tidepool.inspect.PauseDetector;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.server.gateway.access.Caller;
 import dev.tidepool.server.gateway.access.Tokens;
@@ -50,7 +49,6 @@ public final class VolumeApi {
     private final TokenGate gate;
     private final ClusterClock clock;
     private final Quota quota;
-    private final PauseDetector pauses;
 
     public VolumeApi(Backend backend, Quota quota) {
         this.quota = quota;
@@ -58,7 +56,6 @@ public final class VolumeApi {
         loop = backend.loop();
         desk = new Desk(backend);
         gate = new TokenGate(backend);
-        pauses = new PauseDetector(loop);
         if (backend.isGateway()) {
             loop.execute(pauses::start);
         }
@@ -156,7 +153,6 @@ public final class VolumeApi {
                         reply.accept(answer);
                     });
         } else if (order instanceof InventoryOrder inventory) {
-            var requester = new RemoteRequester(exchange, loop, pauses);
             long timeoutNs = timeoutOf(exchange).toNanos();
             onLoop(
                     loop,
@@ -167,7 +163,7 @@ public final class VolumeApi {
                             null,
                             Priority.CLIENT,
                             timeoutNs,
-                            (leftNs, done) -> desk.run(inventory, requester, leftNs, done)),
+                            (leftNs, done) -> desk.run(inventory, leftNs, done)),
                     answer -> reply.accept(inventory.asAsked(answer)));
         }
     }

@@ -84,7 +84,7 @@ public enum MethodCode {
     INVENTORY_STANDING(119, "inventory.standing");
 
     /** Programs of earlier releases may still send these, so they never get another meaning. */
-    static final Set<Integer> RETIRED = Set.of(50, 61, 80, 84, 110, 116, 120, 121, 122, 123, 124);
+    static final Set<Integer> RETIRED = Set.of(39, 45, 50, 61, 80, 84, 110, 116, 120, 121, 122, 123, 124);
 
     final int code;
     final String label;

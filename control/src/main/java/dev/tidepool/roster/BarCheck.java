@@ -153,26 +153,19 @@ public final class BarCheck {
                     .toList();
         }
 
-        /** A node that is not known yet may have copied its roster from one that missed a bar. One of 0.5.0 cannot say. */
+        /** A node that is not known yet may have copied its roster from one that missed a bar. */
         private void ask(int node, Runnable next) {
             if (ended) {
                 rpc.scheduler().soon(next);
                 return;
             }
-            rpc.askOrElse(
-                    node,
-                    RosterMethods.IS_KNOWN,
-                    Priority.CLIENT,
-                    Nothing.NOTHING,
-                    timeoutNs,
-                    known -> {
-                        if (known == null || ended) {
-                            next.run();
-                        } else {
-                            pullFrom(node, known.forgotNothing(), next);
-                        }
-                    },
-                    () -> pullFrom(node, true, next));
+            rpc.ask(List.of(node), RosterMethods.IS_KNOWN, Priority.CLIENT, Nothing.NOTHING, timeoutNs, known -> {
+                if (known == null || ended) {
+                    next.run();
+                } else {
+                    pullFrom(node, known.forgotNothing(), next);
+                }
+            });
         }
 
         private void pullFrom(int node, boolean forgotNothing, Runnable next) {

@@ -77,16 +77,7 @@ final class Introduction {
     private void ask(int node, Runnable next) {
         Entry own = Objects.requireNonNull(view.ledger.get(Kind.NODE.key(self)));
         var save = new RosterMethods.Save(false, List.of(own));
-        // A node of 0.5.0 cannot say whether it is known.
-        Runnable askOlder = () -> rpc.ask(
-                List.of(node),
-                RosterMethods.SAVE,
-                Priority.BACKGROUND,
-                save,
-                TIMEOUT_NS,
-                saved -> pullFrom(node, saved == null ? null : new Held(true, true), next));
-        rpc.askOrElse(
-                node, METHOD, Priority.BACKGROUND, save, TIMEOUT_NS, held -> pullFrom(node, held, next), askOlder);
+        rpc.ask(List.of(node), METHOD, Priority.BACKGROUND, save, TIMEOUT_NS, held -> pullFrom(node, held, next));
     }
 
     private void pullFrom(int node, @Nullable Held held, Runnable next) {

@@ -52,9 +52,8 @@ public final class Roster {
                 StoredProtocol.raise(store, view.protocol());
             }
         });
-        // Earlier releases wrote a removal with a version that can be beaten.
+        // A roster that an earlier release stored may have a removal with a version that can be beaten.
         view.followRemovals(node -> ledger.merge(List.of(RosterChange.removalEntry(node))));
-        RisingGenerations.keep(view);
         var peers = new Members(self.id(), this.seeds, view);
         gossip = new Gossip(rpc, dispatcher, RosterMethods.TOPIC, ledger, peers);
         freshness = new Freshness(self.id(), view);

@@ -84,10 +84,6 @@ final class CatalogCheck {
                         .toList());
     }
 
-    void forgetHolders() {
-        byShardCell.clear();
-    }
-
     /** One at a time. {@code done} runs once, later. */
     void run(Set<Long> shardCells, Coverage coverage, Runnable done) {
         byShardCell.keySet().retainAll(shardCells);
@@ -224,26 +220,15 @@ final class CatalogCheck {
                     .map(volume -> volume.location)
                     .map(location -> new HeldCells.Cell(location.cell(), location.generation()))
                     .toList());
-            rpc.askOrElse(
-                    query.node,
-                    HeldCells.METHOD,
-                    Priority.CLIENT,
-                    cells,
-                    TIMEOUT_NS,
-                    reply -> {
-                        if (reply == null || reply.held().size() != query.volumes.size()) {
-                            unanswering.add(query.node);
-                            sought.addAll(query.volumes);
-                        } else {
-                            take(query, reply.incarnation(), reply.held()::get);
-                        }
-                        then.run();
-                    },
-                    () -> {
-                        // A node of 0.4.0 cannot tell, and counts only while every node answers.
-                        take(query, coverage.incarnationOf(query.node), index -> true);
-                        then.run();
-                    });
+            rpc.ask(List.of(query.node), HeldCells.METHOD, Priority.CLIENT, cells, TIMEOUT_NS, reply -> {
+                if (reply == null || reply.held().size() != query.volumes.size()) {
+                    unanswering.add(query.node);
+                    sought.addAll(query.volumes);
+                } else {
+                    take(query, reply.incarnation(), reply.held()::get);
+                }
+                then.run();
+            });
         }
 
         private void take(Query query, int incarnation, IntPredicate held) {

@@ -110,10 +110,6 @@ final class Coverage {
         return !silent.contains(node) && roster.node(node) != null && roster.role(node) != NodeRole.REMOVED;
     }
 
-    int incarnationOf(int node) {
-        return roster.incarnation(node);
-    }
-
     boolean givenUp() {
         return barMissedNodes || doubtful.size() > MAX_DOUBTFUL;
     }

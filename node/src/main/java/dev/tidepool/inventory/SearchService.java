@@ -11,7 +11,6 @@ import dev.tidepool.member.Pledge;
 import dev.tidepool.member.Replica;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.roster.Roster;
-import dev.tidepool.roster.RosterListener;
 import dev.tidepool.roster.ServerStanding;
 import dev.tidepool.rpc.Denial;
 import dev.tidepool.rpc.Dispatcher;
@@ -27,7 +26,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Consumer;
 
 /** A node's side of a search: one pass over its rows for each, in slices, and one search at a time. */
 public final class SearchService {
@@ -54,21 +52,10 @@ public final class SearchService {
         this.scheduler = rpc.scheduler();
         provenSeats = new ProvenSeats(roster.view());
         catalogCheck = new CatalogCheck(replicas, rpc, node -> health.state(node) == NodeState.UP);
-        roster.view().listen(new RosterListener() {
-            @Override
-            public void protocolRaised() {
-                catalogCheck.forgetHolders(); // Those that ran 0.4.0 were taken on trust.
-            }
-        });
     }
 
     public void serve(Dispatcher dispatcher) {
-        dispatcher.serve(Findings.METHOD, (inquiry, responder) -> onSearch(inquiry, responder, responder::answer));
-        dispatcher.serve(Candidates.METHOD, (search, responder) -> {
-            var inquiry = new Findings.Inquiry(
-                    search, Findings.Inquiry.digestOf(roster.view().nodeIds()), false, false);
-            onSearch(inquiry, responder, findings -> responder.answer(findings.unconfirmed()));
-        });
+        dispatcher.serve(Findings.METHOD, this::onSearch);
         dispatcher.serve(HeldCells.METHOD, (query, responder) -> {
             if (roster.own().holdsName()) {
                 responder.answer(catalogCheck.held(query));
@@ -83,7 +70,7 @@ public final class SearchService {
     }
 
     /** A server may search only for itself, once at a time. "Busy" shows the asker that this node is alive, and so worth waiting for. */
-    private void onSearch(Findings.Inquiry inquiry, Responder<?> responder, Consumer<Findings> answer) {
+    private void onSearch(Findings.Inquiry inquiry, Responder<Findings> responder) {
         Candidates.Search search = inquiry.search();
         Claims claims = responder.claims();
         if (claims != null && !claims.isServer(new String(search.server().toArray(), StandardCharsets.UTF_8))) {
@@ -104,7 +91,7 @@ public final class SearchService {
         if (search.silent().contains(replicas.node())) {
             responder.busy(0);
         }
-        var pass = new Pass(inquiry, responder, answer);
+        var pass = new Pass(inquiry, responder);
         waiting.put(search.id(), pass);
         if (waiting.size() == 1) {
             pass.start();
@@ -127,17 +114,15 @@ public final class SearchService {
         private final long id;
         private final Coverage coverage;
         private final RowFilter filter;
-        private final Responder<?> responder;
-        private final Consumer<Findings> answer;
+        private final Responder<Findings> responder;
         /** A silent node may have a new cell's first state already, and no notice could reach it in that cell. */
         private final boolean endsCreations;
 
-        Pass(Findings.Inquiry inquiry, Responder<?> responder, Consumer<Findings> answer) {
+        Pass(Findings.Inquiry inquiry, Responder<Findings> responder) {
             this.id = inquiry.search().id();
             this.coverage = new Coverage(roster.view(), inquiry, provenSeats);
             this.filter = new RowFilter(inquiry, coverage);
             this.responder = responder;
-            this.answer = answer;
             endsCreations = inquiry.everyVote() && !inquiry.search().silent().isEmpty() && responder.claims() == null;
         }
 
@@ -203,7 +188,7 @@ public final class SearchService {
 
         private void end() {
             if (nameless.isEmpty()) {
-                answer.accept(filter.findings(ownSeats()));
+                responder.answer(filter.findings(ownSeats()));
             }
             waiting.remove(id);
             waiting.values().stream().findFirst().ifPresent(Pass::start);

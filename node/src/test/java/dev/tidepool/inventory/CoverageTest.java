@@ -58,11 +58,6 @@ class CoverageTest {
 
         assertThat(page(inventory, ON_S3).complete()).isFalse();
         assertThat(barS3()).isEqualTo(ServerChange.Status.UNKNOWN);
-        var search =
-                new Candidates.Search(1, Bytes.EMPTY, Bytes.utf8("s3"), false, Bytes.EMPTY, 10, members.subList(0, 3));
-        assertThat(pool.ask(behind.get(0), Candidates.METHOD, search).stranded())
-                .as("for a client of 0.4.0")
-                .isTrue();
     }
 
     @Test

@@ -4,7 +4,6 @@ import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.gossip.Entry;
-import dev.tidepool.gossip.Ledger;
 import dev.tidepool.roster.SimCluster.Member;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
@@ -16,7 +15,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -364,52 +362,6 @@ class RosterTest {
         cluster.network.heal();
         assertThat(cluster.timeUntilAlike(30 * SECOND)).isNotNegative();
         assertThat(away.view().generationOf("hosts")).isEqualTo(200);
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aRevocationByAnEarlierReleaseOutlastsAnEarlierOneOfAHigherVersion(boolean restarted) {
-        cluster.founded(0, 0);
-        cluster.network.cut(node -> node > 0, node -> node > 0); // No gossip.
-        RosterView away = cluster.node(20).view();
-        away.ledger.merge(new RosterChange().revoke("hosts", 100).entries(away));
-        Member holder = cluster.node(10);
-        Entry later =
-                new RosterChange().revoke("hosts", 200).entries(holder.view()).get(0);
-        holder.view().ledger.merge(List.of(new Entry(later.key(), 1, later.value())));
-        if (restarted) {
-            cluster.clock.runFor(SECOND);
-            cluster.kill(holder);
-            cluster.start(holder.info(), holder.store());
-        }
-        cluster.network.heal();
-        assertThat(cluster.timeUntilAlike(30 * SECOND)).isNotNegative();
-        assertThat(cluster.running()).allMatch(node -> node.view().generationOf("hosts") == 200);
-    }
-
-    /** A bare copy merges as a node of 0.5.0 does. */
-    @Test
-    void aRevocationThatOnlyNodesOfAnEarlierReleaseHoldOutlastsAnEarlierOne() {
-        var old = new RosterView(new Ledger(Kind.GROUPS));
-        List<Entry> earlier = new RosterChange().revoke("hosts", 100).entries(old);
-        Entry later = new RosterChange().revoke("hosts", 200).entries(old).get(0);
-        old.ledger.merge(List.of(new Entry(later.key(), 1, later.value())));
-        old.ledger.merge(earlier);
-        assertThat(old.generationOf("hosts")).isEqualTo(200);
-    }
-
-    @Test
-    void aRevocationThatMostNodesSavedDuringAnUpgradeOutlastsAnEarlierOneOfAnEarlierRelease() {
-        cluster.protocol = Protocol.V3;
-        cluster.founded(0, 0);
-        var old = new RosterView(new Ledger(Kind.GROUPS));
-        Entry earlier = new RosterChange().revoke("hosts", 100).entries(old).get(0);
-        old.ledger.merge(List.of(new Entry(earlier.key(), 3, earlier.value())));
-        assertThat(cluster.apply(new RosterChange().revoke("hosts", 200))).isNull();
-        RosterView saved = cluster.node(20).view();
-        assertThat(saved.protocol()).isEqualTo(Protocol.V3);
-        old.ledger.merge(List.of(Objects.requireNonNull(saved.ledger.get(earlier.key()))));
-        assertThat(old.generationOf("hosts")).isEqualTo(200);
     }
 
     @Test

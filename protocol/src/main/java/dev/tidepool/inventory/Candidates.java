@@ -1,8 +1,5 @@
 package dev.tidepool.inventory;
 
-import dev.tidepool.env.Role;
-import dev.tidepool.rpc.Method;
-import dev.tidepool.rpc.MethodCode;
 import dev.tidepool.wire.Bytes;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
@@ -16,10 +13,6 @@ import java.util.List;
  * @param stranded whether it knows of a cell in which the nodes that are not silent make no quorum
  */
 record Candidates(List<Bytes> names, boolean more, boolean stranded) implements Writable {
-    /** The search of 0.4.0, which {@link Findings#METHOD} replaces. */
-    static final Method<Search, Candidates> METHOD = new Method<Search, Candidates>(
-                    MethodCode.INVENTORY_SEARCH, Search::read, Candidates::read)
-            .openTo(Role.SERVER);
 
     /** @param id tells a repeat from a new search, which must not be answered from an earlier pass */
     record Search(long id, Bytes prefix, Bytes server, boolean oneCopy, Bytes after, int most, List<Integer> silent)

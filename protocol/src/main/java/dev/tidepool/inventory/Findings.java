@@ -101,17 +101,6 @@ record Findings(
         }
     }
 
-    /** With nothing to confirm, as from a node of 0.4.0. */
-    static Findings of(Candidates candidates) {
-        return new Findings(candidates, List.of(), List.of(), List.of(), 0, new Catalog(0, List.of()));
-    }
-
-    /** For a client of 0.4.0, which confirms nothing. */
-    Candidates unconfirmed() {
-        boolean stranded = candidates.stranded() || !doubtful.isEmpty() || !assumed.isEmpty();
-        return new Candidates(candidates.names(), candidates.more(), stranded);
-    }
-
     private static Findings read(WireReader in) {
         return new Findings(
                 Candidates.read(in),

@@ -25,7 +25,6 @@ final class SearchRound implements Rpc.Listener<Findings> {
 
     private final Scheduler scheduler;
     private final Rpc.Exchange<Findings.Inquiry, Findings> exchange;
-    private final Rpc.Exchange<Candidates.Search, Candidates> olderExchange;
     private final Findings.Inquiry inquiry;
     private final long deadlineNs;
     private final Consumer<SearchRound> done;
@@ -42,9 +41,6 @@ final class SearchRound implements Rpc.Listener<Findings> {
     private final Map<Integer, List<Findings.Seats>> ownSeats = new HashMap<>();
     private final Set<Long> provenByRosters = new HashSet<>();
     private final ShardTally shards = new ShardTally();
-
-    /** The nodes of 0.4.0, which tell neither what they assumed nor what their seats are worth. */
-    private final Set<Integer> older = new TreeSet<>();
 
     /** Past this, some node has not told all its names. */
     private @Nullable Bytes bound;
@@ -64,17 +60,6 @@ final class SearchRound implements Rpc.Listener<Findings> {
         this.discounted = discounted;
         this.scheduler = rpc.scheduler();
         this.exchange = rpc.open(Findings.METHOD, Priority.CLIENT, this);
-        this.olderExchange = rpc.open(Candidates.METHOD, Priority.CLIENT, new Rpc.Listener<>() {
-            @Override
-            public void answered(int node, Candidates reply) {
-                SearchRound.this.answered(node, Findings.of(reply));
-            }
-
-            @Override
-            public void busy(int node, long retryAfterNs) {
-                SearchRound.this.busy(node, retryAfterNs);
-            }
-        });
         this.inquiry = new Findings.Inquiry(
                 search,
                 Findings.Inquiry.digestOf(nodes.stream().map(NodeInfo::id).toList()),
@@ -106,9 +91,7 @@ final class SearchRound implements Rpc.Listener<Findings> {
         doubtful.addAll(findings.doubtful());
         assumed.addAll(findings.assumed());
         ownSeats.put(node, findings.own());
-        if (!older.contains(node)) {
-            provenByRosters.add(findings.proven());
-        }
+        provenByRosters.add(findings.proven());
         shards.add(findings.catalog());
         Candidates reply = findings.candidates();
         stranded |= reply.stranded();
@@ -127,14 +110,6 @@ final class SearchRound implements Rpc.Listener<Findings> {
         awaited.replace(node, PATIENCE);
     }
 
-    @Override
-    public void notUnderstood(int node) {
-        if (awaited.containsKey(node)) {
-            older.add(node);
-            olderExchange.send(List.of(node), inquiry.search());
-        }
-    }
-
     Set<Integer> silent() {
         var silent = new TreeSet<>(awaited.keySet());
         silent.addAll(discounted);
@@ -150,9 +125,6 @@ final class SearchRound implements Rpc.Listener<Findings> {
                 unconfirmed.add(seats.node());
             }
         }
-        if (!silent().isEmpty() || !unconfirmed.isEmpty()) {
-            older.stream().filter(ownSeats::containsKey).forEach(unconfirmed::add);
-        }
         return unconfirmed;
     }
 
@@ -164,7 +136,7 @@ final class SearchRound implements Rpc.Listener<Findings> {
 
     /** Whether some node has left out assumptions that may be false, as its roster differs from what the disks say. */
     boolean restsOnStaleRoster() {
-        if (inquiry.thorough() || takesOlderOnTrust()) {
+        if (inquiry.thorough()) {
             return false;
         }
         Set<Integer> told = Set.copyOf(inquiry.search().silent());
@@ -182,14 +154,7 @@ final class SearchRound implements Rpc.Listener<Findings> {
 
     /** The shards that may list a volume which no answering node has. */
     List<Integer> uncheckedShards() {
-        return takesOlderOnTrust() ? List.of() : shards.unchecked();
-    }
-
-    /** Nodes of 0.4.0 prove nothing, and no list would be complete during an upgrade. */
-    private boolean takesOlderOnTrust() {
-        return !older.isEmpty()
-                && silent().isEmpty()
-                && inquiry.search().silent().isEmpty();
+        return shards.unchecked();
     }
 
     List<String> doubtful() {
@@ -221,7 +186,6 @@ final class SearchRound implements Rpc.Listener<Findings> {
     private void end() {
         timer.cancel();
         exchange.close();
-        olderExchange.close();
         done.accept(this);
     }
 }

@@ -15,7 +15,6 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
@@ -39,7 +38,7 @@ public final class RosterChange {
     private final List<Entry> adopted = new ArrayList<>();
     private boolean keepsKnownServers;
     private @Nullable Reservation reserved;
-    private int protocol = Protocol.V1;
+    private int protocol;
     private long firstEpoch;
 
     /** Also relabels a node. A removed one stays removed. A running node has the last word on its own labels. */
@@ -234,16 +233,14 @@ public final class RosterChange {
             long next = Math.max(view.generationOf(holder) + 1, least);
             long key = Kind.SETTING.key(name);
             // The generation is the version too, so that no merge lowers it.
-            // Until it is firm, it wins only by its greater value.
             long held = view.ledger.version(key);
-            long version = mixed(view) ? Math.max(1, held) : Math.max(next, held + 1);
+            long version = Math.max(next, held + 1);
             entries.put(key, new Entry(key, version, Kind.encode(new Setting(name, Long.toString(next)))));
         });
         if (firstEpoch > view.number(RosterView.FIRST_EPOCH, 0)) {
             long key = Kind.SETTING.key(RosterView.FIRST_EPOCH);
             // The version follows the epoch, so that of two runs at once the higher wins, as it does in the catalog.
-            long version = Math.max(
-                    view.ledger.version(key) + 1, mixed(view) ? 0 : Math.min(firstEpoch, Entry.MAX_VERSION / 2));
+            long version = Math.max(view.ledger.version(key) + 1, Math.min(firstEpoch, Entry.MAX_VERSION / 2));
             entries.put(
                     key,
                     new Entry(
@@ -255,23 +252,6 @@ public final class RosterChange {
             entries.put(level.key(), level);
         }
         return List.copyOf(entries.values());
-    }
-
-    /** Once most nodes have this change: gives its revocations their generations as versions, if they lack them. */
-    RosterChange madeFirm(RosterView view) {
-        var firm = new RosterChange();
-        for (String holder : revoked.keySet()) {
-            Entry held = Objects.requireNonNull(view.ledger.get(Kind.SETTING.key(RosterView.revokedSetting(holder))));
-            if (held.version() < view.generationOf(holder)) {
-                firm.adopt(new Entry(held.key(), view.generationOf(holder), held.value()));
-            }
-        }
-        return firm;
-    }
-
-    /** Commands of 0.5.0 count versions, so a later change of theirs would lose to a time that they have not seen. */
-    static boolean mixed(RosterView view) {
-        return view.protocol() < Protocol.V4;
     }
 
     private static Writable encoding(NodeRole role) {

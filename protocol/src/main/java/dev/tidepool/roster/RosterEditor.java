@@ -122,15 +122,7 @@ public final class RosterEditor {
             saveOnEveryNode(enforced, (unreached, newer) -> {
                 // An earlier change that the first four nodes have not heard of would undo this one.
                 reader.view().ledger.merge(newer);
-                RosterChange firm = change.madeFirm(reader.view());
-                Set<Long> toFirm = firm.enforcedKeys(reader.view());
-                boolean onMost = 2 * unreached.size() < reader.view().nodeIds().size();
-                if (newer.isEmpty() && onMost && !toFirm.isEmpty()) {
-                    writeEverywhere(firm, toFirm, 1, again -> {
-                        unreached.addAll(again.unreached());
-                        done.accept(new Applied(again.problem(), unreached));
-                    });
-                } else if (newer.isEmpty()) {
+                if (newer.isEmpty()) {
                     done.accept(new Applied(null, unreached));
                 } else if (round < MAX_ROUNDS) {
                     writeEverywhere(change, enforced, round + 1, done);

@@ -37,7 +37,6 @@ public enum MethodCode {
     CATALOG_PUBLISH(42, "catalog.publish"),
     CATALOG_LIST(43, "catalog.list"),
     CATALOG_REFRESH(44, "catalog.refresh"),
-    INVENTORY_SEARCH(45, "inventory.search"),
     WATCH(46, "watch"),
     INVENTORY_FIND(47, "inventory.find"),
     INVENTORY_HELD(48, "inventory.held"),

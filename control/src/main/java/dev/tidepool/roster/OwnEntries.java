@@ -28,7 +28,7 @@ public final class OwnEntries {
     /** Time for a stale copy to catch up, and for the news of a removal to be saved and passed on. */
     private static final long REFUSAL_DELAY_NS = 5 * Scheduler.SECOND;
 
-    private static final long TWIN_SHOWN_NS = 3_600 * Scheduler.SECOND;
+    private static final long NOTICE_NS = 3_600 * Scheduler.SECOND;
 
     private final NodeInfo self;
     private final Trust trust;
@@ -43,7 +43,9 @@ public final class OwnEntries {
     private @Nullable String conflict;
     private @Nullable String twin;
     private @Nullable String api;
+    private @Nullable String relabelling;
     private long twinAtNs;
+    private long relabelledAtNs;
     private int comebacks;
     private boolean whole;
     private boolean reachedByName;
@@ -106,7 +108,12 @@ public final class OwnEntries {
 
     /** The address of a process that was refused this node's name within the last hour, or null. */
     public @Nullable String recentTwin() {
-        return scheduler.nowNs() - twinAtNs < TWIN_SHOWN_NS ? twin : null;
+        return scheduler.nowNs() - twinAtNs < NOTICE_NS ? twin : null;
+    }
+
+    /** How this node has changed its listed labels within the last hour, or null. */
+    public @Nullable String recentRelabelling() {
+        return scheduler.nowNs() - relabelledAtNs < NOTICE_NS ? relabelling : null;
     }
 
     /** Whether the roster names this process. Otherwise it must neither repair nor speak of other nodes. */
@@ -161,7 +168,12 @@ public final class OwnEntries {
 
     private void write() {
         var entries = new ArrayList<Entry>();
-        if (!self.equals(view.node(self.id()))) {
+        NodeInfo listed = view.node(self.id());
+        if (listed != null && !listed.labels().equals(self.labels())) {
+            relabelling = "was listed in " + listed.labels() + ", and is now in " + self.labels();
+            relabelledAtNs = scheduler.nowNs();
+        }
+        if (!self.equals(listed)) {
             entries.add(ledger.next(Kind.NODE.key(self.id()), Kind.encode(self)));
         }
         int incarnation = trust.incarnation();

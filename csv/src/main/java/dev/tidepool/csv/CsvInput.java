@@ -15,6 +15,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
@@ -42,14 +43,20 @@ public final class CsvInput {
 
     /** Calls the handler for each row. A {@link BadInputException} from it gains the file and the line. */
     public static void read(Path file, List<String> required, Consumer<CsvInput> handler) {
+        read(file, required, row -> true, handler);
+    }
+
+    /** Passes over the rows that are not wanted, whatever is wrong with them. */
+    static void read(Path file, List<String> required, Predicate<CsvInput> wanted, Consumer<CsvInput> handler) {
         var input = new CsvInput(required);
         try (BufferedReader reader = Files.newBufferedReader(file)) {
             reader.mark(1);
             if (reader.read() != BYTE_ORDER_MARK) {
                 reader.reset();
             }
+            var hashes = new HashSigns(reader);
             input.readRows(
-                    FORMAT.builder().setDelimiter(delimiterOf(reader)).get().parse(reader), handler);
+                    FORMAT.builder().setDelimiter(delimiterOf(reader)).get().parse(hashes), hashes, wanted, handler);
         } catch (BadInputException e) {
             throw new BadInputException(file + ":" + input.line + ": " + e.getMessage(), e);
         } catch (UncheckedIOException e) {
@@ -93,7 +100,7 @@ public final class CsvInput {
         return new BadInputException(file + ": cannot be read: " + cause, cause);
     }
 
-    private void readRows(CSVParser parser, Consumer<CsvInput> handler) {
+    private void readRows(CSVParser parser, HashSigns hashes, Predicate<CsvInput> wanted, Consumer<CsvInput> handler) {
         for (CSVRecord record : parser) {
             line = parser.getCurrentLineNumber();
             fields = record.values();
@@ -102,13 +109,25 @@ public final class CsvInput {
             }
             if (headerWidth == 0) {
                 readHeader();
-            } else if (repeatsHeader()) {
-                throw new BadInputException("this row repeats the header; if files were joined, keep only the first");
-            } else if (isBlankFrom(headerWidth)) {
+            } else if (wanted.test(this)) {
+                checkRow(fields[0].startsWith("#") && !hashes.isNextQuoted(record.getCharacterPosition()));
                 handler.accept(this);
-            } else {
-                throw wrongWidth();
             }
+        }
+    }
+
+    /** A spreadsheet saves the name #1 with no quotes, so skipping a row that looks commented out could lose it. */
+    private void checkRow(boolean looksCommentedOut) {
+        if (looksCommentedOut) {
+            throw new BadInputException(
+                    "this row begins with #, but CSV has no comments; delete the row, or if the # is"
+                            + " part of the field, put the field in double quotes");
+        }
+        if (repeatsHeader()) {
+            throw new BadInputException("this row repeats the header; if files were joined, keep only the first");
+        }
+        if (!isBlankFrom(headerWidth)) {
+            throw wrongWidth();
         }
     }
 

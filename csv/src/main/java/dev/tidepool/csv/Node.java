@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 
@@ -19,17 +20,25 @@ public record Node(String name, String zone, String rack, String machine, String
 
     public static List<Node> read(Path file) {
         var labels = new LabelCheck();
-        return read(file, () -> labels);
+        return read(file, row -> true, () -> labels);
     }
 
     /** A list of nodes from different times, whose rows need not fit together. */
     public static List<Node> readHistory(Path file) {
-        return read(file, LabelCheck::new);
+        return read(file, row -> true, LabelCheck::new);
     }
 
-    private static List<Node> read(Path file, Supplier<LabelCheck> checkOfRow) {
+    /** One node's row. A fault in any other row is no reason for that node to stay down. */
+    public static Node readOne(Path file, String name) {
+        var labels = new LabelCheck();
+        return read(file, row -> row.verbatim("node").equals(name), () -> labels).stream()
+                .findFirst()
+                .orElseThrow(() -> new BadInputException(file + " has no node '" + name + "'"));
+    }
+
+    private static List<Node> read(Path file, Predicate<CsvInput> wanted, Supplier<LabelCheck> checkOfRow) {
         List<Node> nodes = new ArrayList<>();
-        CsvInput.read(file, COLUMNS, row -> {
+        CsvInput.read(file, COLUMNS, wanted, row -> {
             LabelCheck labels = checkOfRow.get();
             row.requireAllFields();
             var node = new Node(

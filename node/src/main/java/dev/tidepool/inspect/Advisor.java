@@ -12,7 +12,9 @@ import dev.tidepool.witness.DiskCheck.Finding;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Puts what a survey found into {@link Advice}. */
 final class Advisor {
@@ -173,7 +175,26 @@ final class Advisor {
                         + " If nobody restored it, check the disk's write cache. This notice ends at the node's next start.");
     }
 
+    private void quote(Function<NodeStatus, @Nullable String> words, String what, String action) {
+        List<NodeStatus> some =
+                nodes.stream().filter(node -> words.apply(node) != null).toList();
+        if (!some.isEmpty()) {
+            advice.add(Advice.warning(
+                    what + ": " + Words.some(some.stream().map(NodeStatus::node).toList()) + ".",
+                    some.get(0).node() + " " + words.apply(some.get(0)) + ". " + action));
+        }
+    }
+
     private void nodes(boolean cellsWait, boolean everyCellWhole) {
+        quote(
+                NodeStatus::relabelled,
+                "Started with labels that differ from the listed ones",
+                "Cells follow the new labels. If those are a mistake, correct the node's row and restart it. If a rack or zone"
+                        + " was renamed, `tidepool add-servers` renames it for the storage servers. This notice lasts an hour.");
+        quote(
+                NodeStatus::badFiles,
+                "Started with a file that it cannot use",
+                "Correct that, and restart one node at a time.");
         List<String> twins = nodes.stream()
                 .filter(node -> node.twin() != null)
                 .map(node -> node.node() + " from " + node.twin())

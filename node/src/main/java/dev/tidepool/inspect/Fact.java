@@ -26,6 +26,10 @@ public enum Fact {
     LAST_TURNED_AWAY(62),
     /** The address of a process that was lately refused this node's name. */
     TWIN(11),
+    /** How its labels differ from those that were listed when it lately started. */
+    RELABELLED(26),
+    /** What is wrong with the files that it was started with, and what it does without them. */
+    BAD_FILES(27),
     /** The seconds until repair gives up the last of the nodes that it waits for. */
     HOLD_LEFT(50),
     /** How many cells it has left, and cannot hand to their new members. */

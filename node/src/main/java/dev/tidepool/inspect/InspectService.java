@@ -105,6 +105,7 @@ public final class InspectService {
         report(Fact.JUDGES_QUARANTINED, () -> replicas.quarantine().holdsOnlyKnownCells() ? 1 : null);
         report(Fact.HOLD_LEFT, this::holdLeftSeconds);
         report(Fact.TWIN, roster.own()::recentTwin);
+        report(Fact.RELABELLED, roster.own()::recentRelabelling);
         report(Fact.ASKED, () -> clientRounds(RequestCount::received));
         report(Fact.ANSWERED, () -> clientRounds(RequestCount::answered));
         dispatcher.serve(InspectMethods.VITALS, (nothing, responder) -> vitals(responder::answer));

@@ -70,6 +70,8 @@ public record StatusReport(
      * {@code seats} and {@code disk} are null if the node does not answer, and {@code version} if it never has.
      *
      * @param twin the address of a process that was lately refused this node's name
+     * @param relabelled how its labels differ from those that were listed when it lately started
+     * @param badFiles what is wrong with the files that it was started with
      * @param narrowPathTo a node that it reaches with small datagrams, and not with full ones
      * @param quarantined the replicas that refuse all work, since the code threw on them
      * @param startedMs when its process started, since 1970 by its own clock
@@ -90,6 +92,8 @@ public record StatusReport(
             long setAsideBytes,
             @Nullable Finding disk,
             @Nullable String twin,
+            @Nullable String relabelled,
+            @Nullable String badFiles,
             @Nullable String narrowPathTo,
             long quarantined,
             @Nullable String quarantinedExample,
@@ -305,6 +309,8 @@ public record StatusReport(
                     vitals == null ? 0 : vitals.facts().number(Fact.SET_ASIDE_BYTES, 0),
                     vitals == null ? null : vitals.disk(),
                     vitals == null ? null : vitals.facts().text(Fact.TWIN),
+                    vitals == null ? null : vitals.facts().text(Fact.RELABELLED),
+                    vitals == null ? null : vitals.facts().text(Fact.BAD_FILES),
                     vitals == null ? null : narrowPathTo(roll, vitals),
                     vitals == null ? 0 : vitals.facts().number(Fact.QUARANTINED, 0),
                     vitals == null ? null : vitals.facts().text(Fact.QUARANTINED_EXAMPLE),

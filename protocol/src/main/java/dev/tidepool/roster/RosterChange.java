@@ -41,7 +41,7 @@ public final class RosterChange {
     private int protocol;
     private long firstEpoch;
 
-    /** Also relabels a node. A removed one stays removed. A running node has the last word on its own labels. */
+    /** It leaves a listed node as it is, since only a node itself changes its labels and address. */
     public RosterChange addNode(NodeInfo node) {
         Names.check("node", node.name());
         Names.check("machine", node.machine());
@@ -211,9 +211,9 @@ public final class RosterChange {
                 entries.put(key, entry);
             }
         };
-        for (NodeInfo node : nodes) {
-            put.accept(Kind.NODE.key(node.id()), node);
-        }
+        nodes.stream()
+                .filter(node -> view.node(node.id()) == null)
+                .forEach(node -> put.accept(Kind.NODE.key(node.id()), node));
         roles.forEach((name, role) -> {
             int node = NodeInfo.idOf(name);
             if (role == NodeRole.REMOVED) {

@@ -20,6 +20,11 @@ public record NodeInfo(String name, Site site, String machine, String address) i
         return idOf(name);
     }
 
+    /** Such as {@code east/r1, machine m1}. */
+    public String labels() {
+        return site.fullName() + ", machine " + machine;
+    }
+
     public static NodeInfo read(WireReader in) {
         return new NodeInfo(in.text(), Site.read(in), in.text(), in.text());
     }

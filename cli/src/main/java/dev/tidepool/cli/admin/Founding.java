@@ -25,9 +25,11 @@ public final class Founding {
 
     private static final Duration VERSION_PATIENCE = Duration.ofSeconds(10);
 
+    private final Operator operator;
     private final Connection connection;
 
     public Founding(Operator operator) {
+        this.operator = operator;
         connection = operator.connection;
     }
 
@@ -42,7 +44,7 @@ public final class Founding {
                 running);
     }
 
-    /** Returns when the catalog exists and every node has a roster. Founding again changes nothing. */
+    /** Returns when the catalog exists and every node has a roster. Founding again only adds what is new. */
     public void found(List<Node> nodes, List<Server> servers) throws InterruptedException {
         List<NodeInfo> infos = nodes.stream().map(Topology::infoOf).toList();
         Map<String, Site> sites = servers.stream().collect(Collectors.toMap(Server::name, Topology::siteOf));
@@ -65,6 +67,12 @@ public final class Founding {
                 "have the roster",
                 Duration.ofMinutes(5),
                 ready -> {});
+    }
+
+    /** What {@link #found} has left as it was, in sentences. */
+    public List<String> unappliedRows(List<Node> nodes, List<Server> servers) {
+        operator.fetchRoster();
+        return operator.fromRoster(roster -> UnappliedRows.of(roster, nodes, servers));
     }
 
     /** A node that does not say counts as old. If it is not, the level soon rises by itself. */

@@ -48,7 +48,10 @@ public final class Topology {
 
     /** Reads a topology file in which every node has an address. */
     public static List<Node> readAddressed(Path file) {
-        List<Node> nodes = Node.read(file);
+        return requireAddresses(file, Node.read(file));
+    }
+
+    public static List<Node> requireAddresses(Path file, List<Node> nodes) {
         for (Node node : nodes) {
             if (node.address().isEmpty()) {
                 throw new BadInputException(

@@ -50,6 +50,7 @@ public final class InitCommand extends ClusterCommand {
             cluster.write(founding.newCluster(nodes), founding.tlsNames(nodes));
             console.note("wrote " + cluster.path() + "; it holds the cluster's key, so keep it secret");
         }
+        List<String> unapplied = List.of();
         if (!noWait) {
             console.note("waiting for " + nodes.size() + " nodes to run");
             try (Operator operator = cluster.operator();
@@ -60,13 +61,15 @@ public final class InitCommand extends ClusterCommand {
                         Duration.ofSeconds(timeoutSeconds),
                         progress::reach);
                 founder.found(nodes, servers);
+                unapplied = founder.unappliedRows(nodes, servers);
+                unapplied.forEach(note -> console.note("note: " + note));
                 Topology.noteSitesWithoutNodes(
                         nodes.stream().map(Topology::infoOf).toList(), servers, console);
             }
         }
         console.result(
                 noWait ? "start the nodes, and then run init again" : "founded a cluster of " + nodes.size() + " nodes",
-                Map.of("cluster_file", cluster.path().toString(), "founded", !noWait));
+                Map.of("cluster_file", cluster.path().toString(), "founded", !noWait, "not_applied", unapplied));
         return Exit.OK;
     }
 }

@@ -5,18 +5,22 @@ import dev.tidepool.cli.console.BadInput;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.csv.BadInputException;
 import dev.tidepool.csv.Node;
+import dev.tidepool.inspect.Fact;
 import dev.tidepool.server.ListenAddress;
 import dev.tidepool.server.NodeProcess;
 import dev.tidepool.server.disk.DiskStore;
 import dev.tidepool.server.drill.WarmUp;
 import dev.tidepool.server.gateway.Gateway;
 import dev.tidepool.server.log.LogQueue;
+import dev.tidepool.store.LogStore;
 import dev.tidepool.transport.ClusterFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.RejectedExecutionException;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +38,7 @@ import picocli.CommandLine.Option;
         sortOptions = false)
 public final class NodeCommand implements Callable<Integer> {
     private static final Duration MAX_DISK_CHECK_WAIT = Duration.ofSeconds(10);
+    private static final String NO_API = "votes, but serves no HTTP or gRPC";
 
     @Option(
             names = "--name",
@@ -78,6 +83,11 @@ public final class NodeCommand implements Callable<Integer> {
             description = "Skip the few seconds of CPU that warm its code up. Its first storm is then slower.")
     private boolean noRehearsal;
 
+    /** What the node runs in spite of, for {@code status}. */
+    private final Set<String> faults = new LinkedHashSet<>();
+
+    private record Started(NodeProcess node, Gateway.@Nullable Config serving) {}
+
     @Override
     public Integer call() throws IOException {
         try {
@@ -88,26 +98,21 @@ public final class NodeCommand implements Callable<Integer> {
     }
 
     private int run() throws IOException {
-        Node row = place.rowOf(name);
-        String address = row.address();
-        Topology.additionOf(List.of(row), List.of());
         ClusterFile file = cluster.read();
         if (file.removed().contains(name)) {
             throw new BadInputException(name + " must not run: it was removed, as " + cluster.path() + " says");
         }
-        var seeds = file.seeds();
-        String listenOn = BadInput.guard(() -> ListenAddress.choose(address, bind, seeds));
         requireMarksInMemory();
-        Gateway.Config serving = api.config(cluster.path(), address, listenOn);
         boolean isNew = !Files.exists(data);
-        if (isNew && !noRehearsal) {
-            // Nobody waits for the votes of a new node.
-            WarmUp.beforeServing();
-        }
-        var node = NodeProcess.start(
-                new NodeProcess.Config(cluster.path(), Topology.infoOf(row), listenOn, data, marks, faultBoard));
+        Started started = startAsGivenOrAsBefore(file, isNew);
+        NodeProcess node = started.node();
         try (node;
-                Gateway ignored = serving == null ? null : serve(node, serving)) {
+                Gateway ignored = started.serving() == null ? null : serve(node, started.serving())) {
+            if (!faults.isEmpty()) {
+                String text =
+                        "%.1000s".formatted(String.join("; ", faults)); // It quotes a file, and must fit a message.
+                node.loop().execute(() -> node.node().inspection().report(Fact.BAD_FILES, () -> text));
+            }
             if (!isNew && !noRehearsal) {
                 node.awaitDiskCheck(MAX_DISK_CHECK_WAIT);
                 node.loop().execute(() -> node.node().whenSettled(WarmUp::whileServing));
@@ -122,6 +127,49 @@ public final class NodeCommand implements Callable<Integer> {
         return node.refused().isDone() ? Exit.BAD_INPUT : Exit.OK;
     }
 
+    private Started startAsGivenOrAsBefore(ClusterFile file, boolean isNew) throws IOException {
+        var last = new LastRow(data, name);
+        Node given = null;
+        try {
+            given = place.rowOf(name);
+            Started started = start(given, file, isNew);
+            last.save(given);
+            return started;
+        } catch (BadInputException | IOException fault) {
+            Node before = last.read().orElse(null);
+            if (before == null || before.equals(given)) {
+                throw fault;
+            }
+            carryOn("falls back on the labels and address of its last run", fault);
+            return start(before, file, isNew);
+        }
+    }
+
+    private Started start(Node row, ClusterFile file, boolean isNew) throws IOException {
+        Topology.additionOf(List.of(row), List.of());
+        String listenOn = BadInput.guard(() -> ListenAddress.choose(row.address(), bind, file.seeds()));
+        Gateway.Config serving = null;
+        try {
+            serving = api.config(cluster.path(), row.address(), listenOn);
+        } catch (BadInputException fault) {
+            if (!Files.exists(data.resolve(LogStore.IDENTITY_FILE))) {
+                throw fault;
+            }
+            carryOn(NO_API, fault);
+        }
+        if (isNew && !noRehearsal) {
+            // Nobody waits for the votes of a new node.
+            WarmUp.beforeServing();
+        }
+        var config = new NodeProcess.Config(cluster.path(), Topology.infoOf(row), listenOn, data, marks, faultBoard);
+        return new Started(NodeProcess.start(config), serving);
+    }
+
+    private void carryOn(String how, Exception fault) {
+        LoggerFactory.getLogger(NodeCommand.class).error("This node {}: {}", how, fault.getMessage());
+        faults.add(how + ": " + fault.getMessage());
+    }
+
     /** A mark on a disk could be restored together with the data, which would then pass as current. */
     private void requireMarksInMemory() throws IOException {
         if (!DiskStore.isInMemory(marks)) {
@@ -131,15 +179,14 @@ public final class NodeCommand implements Callable<Integer> {
     }
 
     /** Thousands of cells count on this node's votes, and callers can use any other node's port. */
-    private static @Nullable Gateway serve(NodeProcess node, Gateway.Config config) {
+    private @Nullable Gateway serve(NodeProcess node, Gateway.Config config) {
         // Loading and compiling the gateway's code would make a rebooted node's proof take 10 s on two cores, and not
         // 4.
         node.awaitDiskCheck(MAX_DISK_CHECK_WAIT);
         try {
             return new Gateway(node, config);
         } catch (IOException e) {
-            LoggerFactory.getLogger(NodeCommand.class)
-                    .error("This node votes, but serves no HTTP or gRPC: {}", e.getMessage());
+            carryOn(NO_API, e);
             return null;
         }
     }

@@ -1,9 +1,9 @@
 package dev.tidepool.cli.command;
 
 import dev.tidepool.cli.admin.Topology;
-import dev.tidepool.csv.BadInputException;
 import dev.tidepool.csv.Node;
 import java.nio.file.Path;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Option;
@@ -23,10 +23,8 @@ final class NodePlace {
         if (labels != null) {
             return new Node(name, labels.zone, labels.rack, labels.machine, labels.address);
         }
-        return Topology.readAddressed(topology).stream()
-                .filter(node -> node.name().equals(name))
-                .findFirst()
-                .orElseThrow(() -> new BadInputException(topology + " has no node '" + name + "'"));
+        return Topology.requireAddresses(topology, List.of(Node.readOne(topology, name)))
+                .get(0);
     }
 
     static final class Labels {

@@ -21,7 +21,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -77,6 +76,8 @@ public final class UpCommand extends ClusterCommand {
             description = "Skip the nodes' warm-up, as on a machine with few cores for many nodes.")
     private boolean noRehearsal;
 
+    private @Nullable String badTopology;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         Path folder = cluster.nodesFolder(data);
@@ -111,6 +112,10 @@ public final class UpCommand extends ClusterCommand {
                         nodes.stream().map(Topology::infoOf).toList(), servers, console);
             }
             viewersGeneration = founds || noApi ? 0 : operator.generationOrFirst(StatusLink.VIEWER.holder());
+        }
+        if (badTopology != null) {
+            throw new BadInputException(
+                    badTopology + ". The nodes that ran here before are running, with their old rows");
         }
         List<String> apis =
                 noApi ? List.of() : nodes.stream().map(Node::address).toList();
@@ -152,17 +157,33 @@ public final class UpCommand extends ClusterCommand {
 
     private List<Node> nodesOfNewCluster() throws IOException {
         List<Node> nodes = topology == null ? defaultNodes() : Node.read(topology);
-        boolean addressed = topology != null
-                && nodes.stream().anyMatch(node -> !node.address().isEmpty());
-        return addressed ? Topology.readAddressed(Objects.requireNonNull(topology)) : Loopback.place(nodes);
+        return topology != null
+                        && nodes.stream().anyMatch(node -> !node.address().isEmpty())
+                ? Topology.requireAddresses(topology, nodes)
+                : Loopback.place(nodes);
+    }
+
+    /** A bad file must not keep down the nodes that ran before, so its fault is told only once those run. */
+    private List<Node> givenOr(List<Node> before) {
+        if (topology == null) {
+            return before;
+        }
+        try {
+            List<Node> given = Node.read(topology);
+            boolean same =
+                    given.equals(before.stream().map(UpCommand::withoutAddress).toList());
+            return same ? before : Topology.requireAddresses(topology, given);
+        } catch (BadInputException fault) {
+            if (before.isEmpty() || !before.stream().map(Node::machine).toList().containsAll(machines)) {
+                throw fault;
+            }
+            badTopology = fault.getMessage();
+            return before;
+        }
     }
 
     private List<Node> nodesToRun(Path folder) {
-        List<Node> before = LocalNodes.currentIn(folder);
-        boolean sameAsBefore = topology == null
-                || Node.read(topology)
-                        .equals(before.stream().map(UpCommand::withoutAddress).toList());
-        List<Node> all = sameAsBefore ? before : Topology.readAddressed(Objects.requireNonNull(topology));
+        List<Node> all = givenOr(LocalNodes.currentIn(folder));
         if (all.isEmpty()) {
             throw new BadInputException(
                     "no node has run from " + folder + "; name the nodes with --topology and --machine");

@@ -49,6 +49,22 @@ class FormatsTest {
                 .containsExactly("x, é", "a", "b", "");
     }
 
+    @Test
+    void aNameThatBeginsWithAHashIsReadInQuotesAndWrittenInThem() throws IOException {
+        Volumes.read(write("v.csv", "volume,primary,secondary\nx#,a,#b\n\n \"#1\",a,b\n"))
+                .write(folder.resolve("w.csv"));
+
+        assertThat(Volumes.read(folder.resolve("w.csv")).name(1)).isEqualTo("#1");
+    }
+
+    @Test
+    void aRackNameThatZonesShareIsSelectedWithItsZone() throws IOException {
+        Fleet fleet = Fleet.read(folder.resolve("nodes.csv"), write("s.csv", "server,zone,rack\ns0,z1,r1\ns1,z2,r1\n"));
+
+        assertThat(fleet.select("rack:z2/r1").servers().stream()).containsExactly(1);
+        assertThatThrownBy(() -> fleet.select("rack:r1")).hasMessageContaining("zones z1, z2");
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {";", "\t"})
     void readsOtherDelimiters(String delimiter) throws IOException {
@@ -123,6 +139,8 @@ class FormatsTest {
             nodes.csv;   n0,z1,r1,m9,;            5: node 'n0' is listed twice
             nodes.csv;   n9,z2,r1,m1,;            5: machine 'm1' is in zone 'z1' and in zone 'z2'
             nodes.csv;   n9,z1,r1,m9,host:70000;  5: address is 'host:70000'
+            servers.csv; `#old,z1,r1`;            5: this row begins with #
+            volumes.csv; `  # later,s0,s1`;       4: this row begins with #
             servers.csv; server,zone,rack;        5: this row repeats the header
             volumes.csv; v,s0,s0;                 4: volume 'v' has both copies on server 's0'
             volumes.csv; v,s0,s9;                 4: server 's9' is not in servers.csv

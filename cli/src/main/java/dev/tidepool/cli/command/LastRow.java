@@ -1,0 +1,40 @@
+package dev.tidepool.cli.command;
+
+import dev.tidepool.csv.BadInputException;
+import dev.tidepool.csv.Node;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.Optional;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The labels and address with which a node last started, kept in its data folder. One topology file goes to every
+ * machine, so one bad edit would otherwise stop each node at its next start. See journal/labels.md.
+ */
+record LastRow(Path data, String node) {
+    private static final String FILE = "node.csv";
+
+    Optional<Node> read() {
+        try {
+            return Optional.of(Node.readOne(data.resolve(FILE), node));
+        } catch (BadInputException missing) {
+            return Optional.empty();
+        }
+    }
+
+    void save(Node row) {
+        if (read().equals(Optional.of(row))) {
+            return;
+        }
+        Path next = data.resolve(FILE + ".next");
+        try {
+            Node.write(next, List.of(row));
+            Files.move(next, data.resolve(FILE), StandardCopyOption.ATOMIC_MOVE);
+        } catch (IOException | BadInputException e) {
+            LoggerFactory.getLogger(LastRow.class).warn("Cannot note this node's labels: {}", e.getMessage());
+        }
+    }
+}

@@ -38,7 +38,7 @@ import picocli.CommandLine.Option;
         sortOptions = false)
 public final class NodeCommand implements Callable<Integer> {
     private static final Duration MAX_DISK_CHECK_WAIT = Duration.ofSeconds(10);
-    private static final String NO_API = "votes, but serves no HTTP or gRPC";
+    private static final String NO_API = "only votes, and serves no HTTP or gRPC";
 
     @Option(
             names = "--name",

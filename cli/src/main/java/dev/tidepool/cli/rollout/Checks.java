@@ -165,6 +165,9 @@ final class Checks {
             if (!isFit(node)) {
                 return node.node() + " had returned, and is now " + conditionOf(node);
             }
+            if (node.badFiles() != null) {
+                return node.node() + " has returned, but " + node.badFiles();
+            }
             if (started.containsKey(node.node()) && !started.get(node.node()).equals(node.startedMs())) {
                 return node.node() + " had returned, and has started again since";
             }

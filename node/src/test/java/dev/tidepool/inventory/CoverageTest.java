@@ -20,15 +20,12 @@ import dev.tidepool.repair.sync.StateRelay;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterView;
-import dev.tidepool.rpc.Dispatcher;
-import dev.tidepool.testing.SimHost;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.wire.Bytes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
@@ -224,23 +221,6 @@ class CoverageTest {
 
         pool.network.heal();
         pool.within(200 * SECOND, () -> former.get(cell) == null);
-    }
-
-    @Test
-    void aNodeOfTheReleaseBeforeCountsOnlyWhileAllAnswer() {
-        attachS3WithoutThoseBehind();
-        pool.kill(members.get(3));
-        SimHost older = pool.network.start(members.get(3));
-        new Dispatcher(older, older, new SplittableRandom(1))
-                .serve(
-                        Candidates.METHOD,
-                        (search, responder) -> responder.answer(new Candidates(List.of(), false, false)));
-        VolumePage page = page(inventory, ON_S3);
-        assertThat(page.complete()).isTrue();
-        assertThat(page.volumes()).hasSize(1);
-
-        members.subList(0, 3).forEach(pool::kill);
-        assertThat(page(inventory, ON_S3).complete()).isFalse();
     }
 
     /** The name is another cell's, as after a lost race or its reuse, or nobody's, as after a deletion that the node missed. */

@@ -2,6 +2,7 @@ package dev.tidepool.server.gateway.api;
 
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.inventory.Inventory;
+import dev.tidepool.inventory.ServerChange;
 import dev.tidepool.inventory.VolumePage;
 import dev.tidepool.inventory.VolumeQuery;
 import dev.tidepool.server.gateway.access.Caller;

@@ -2,12 +2,10 @@ package dev.tidepool.server.gateway.api;
 
 import dev.tidepool.creation.Requester;
 import dev.tidepool.env.Scheduler;
-import dev.tidepool.inspect.PauseDetector;
 import dev.tidepool.server.gateway.http.Exchange;
 import dev.tidepool.transport.EventLoop;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.LongPredicate;
 
 /** The caller of an HTTP or gRPC request, which gives up by closing its connection or stream. */
 final class RemoteRequester implements Requester {
@@ -19,27 +17,16 @@ final class RemoteRequester implements Requester {
 
     private final Exchange exchange;
     private final EventLoop loop;
-    private final LongPredicate heldUpAtAgeNs;
     private final long sinceNs = System.nanoTime();
 
     RemoteRequester(Exchange exchange, EventLoop loop) {
-        this(exchange, loop, ageNs -> ageNs > TRUSTED_NS);
-    }
-
-    /** For work that waits for silent nodes. A request that is read just after a pause may have lain there throughout. */
-    RemoteRequester(Exchange exchange, EventLoop loop, PauseDetector pauses) {
-        this(exchange, loop, ageNs -> pauses.pausedWithin(ageNs + TRUSTED_NS));
-    }
-
-    private RemoteRequester(Exchange exchange, EventLoop loop, LongPredicate heldUpAtAgeNs) {
         this.exchange = exchange;
         this.loop = loop;
-        this.heldUpAtAgeNs = heldUpAtAgeNs;
     }
 
     @Override
     public void confirm(Consumer<Boolean> stillWaits) {
-        if (heldUpAtAgeNs.test(System.nanoTime() - sinceNs)) {
+        if (System.nanoTime() - sinceNs > TRUSTED_NS) {
             stillWaits.accept(false);
             return;
         }

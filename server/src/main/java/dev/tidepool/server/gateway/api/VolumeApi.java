@@ -56,9 +56,7 @@ public final class VolumeApi {
         loop = backend.loop();
         desk = new Desk(backend);
         gate = new TokenGate(backend);
-        if (backend.isGateway()) {
-            loop.execute(pauses::start);
-        }
+
         rehearse();
     }
 

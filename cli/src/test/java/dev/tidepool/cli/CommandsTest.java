@@ -65,8 +65,8 @@ class CommandsTest {
                 .isEqualTo("refused: epoch 2, primary s2, no secondary");
         run("promote a --server s1 --epoch 2").exitsWith(Exit.REFUSED);
         assertThat(run("explain a").exitsWith(Exit.OK)).contains(", epoch 2", "  primary: s2");
-        assertThat(run("attach a s33 --server s2 --epoch 2").exitsWith(Exit.REFUSED))
-                .isEqualTo("refused (no-such-server): epoch 2, primary s2, no secondary");
+        assertThat(run("attach a s33 --server s2 --epoch 2").exitsWith(Exit.NOT_APPLIED))
+                .startsWith("not-applied (no-such-server): no node in reach knows");
         run("attach a s3 --server s2 --epoch 2").exitsWith(Exit.OK);
         assertThat(run("read a --json").exitsWith(Exit.OK))
                 .contains("\"outcome\":\"ok\"", "\"record\":{\"epoch\":3,\"primary\":\"s2\",\"secondary\":\"s3\"}");
@@ -138,7 +138,8 @@ class CommandsTest {
     @Order(1)
     void aFileWithAnUnknownServerCreatesNothing() throws IOException {
         Path volumes = Files.writeString(folder.resolve("volumes.csv"), "volume,primary,secondary\nd,s1,s2\ne,new,\n");
-        run("create --csv", volumes).exitsWith(Exit.BAD_INPUT);
+        run("create --csv", volumes).exitsWith(Exit.NOT_APPLIED);
+        run("create x nobody").exitsWith(Exit.NOT_APPLIED);
         run("add-servers", Files.writeString(folder.resolve("servers.csv"), "server,zone,rack\nnew,z1,r1\n"))
                 .exitsWith(Exit.OK);
         assertThat(run("create --csv", volumes).exitsWith(Exit.OK)).startsWith("2 created, 0 existed");

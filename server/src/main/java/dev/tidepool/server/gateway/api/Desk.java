@@ -5,7 +5,6 @@ import dev.tidepool.cell.Transaction;
 import dev.tidepool.clock.ClusterClock;
 import dev.tidepool.creation.Creation;
 import dev.tidepool.creation.NewVolume;
-import dev.tidepool.creation.Requester;
 import dev.tidepool.driver.Effort;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;

@@ -38,7 +38,7 @@ class LabelsTest {
     }
 
     @Test
-    void aRackNameThatTwoZonesShareMustBeGivenWithItsZone() throws IOException {
+    void aRackNameThatTwoZonesShareMustBeGivenWithItsZone() throws Exception {
         yard.ok("add-servers", Files.writeString(folder.resolve("far.csv"), "server,zone,rack\nfar,west,r3\n"));
 
         // Each command reads some node's roster, which may not have the server yet.

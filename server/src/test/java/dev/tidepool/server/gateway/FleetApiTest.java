@@ -53,7 +53,7 @@ class FleetApiTest extends ServedCluster {
         for (String path : List.of("list", "list?server=east", "servers")) {
             assertThat(west.get("/v1/" + path).status()).isEqualTo(403);
         }
-        assertThat(west.post("bar", "{'server':'east'}").status()).isEqualTo(403);
+        assertThat(west.post("bar", asListed("east")).status()).isEqualTo(403);
         for (String query : List.of("limit=0", "limit=4294967297", "after=x", "one_copy=1", "server=")) {
             assertThat(first.get("/v1/list?" + query).summary()).isEqualTo("400 not_applied bad_input");
         }

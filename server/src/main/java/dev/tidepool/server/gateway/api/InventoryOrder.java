@@ -53,7 +53,12 @@ sealed interface InventoryOrder extends Order {
     }
 
     static Function<ServerRequest, Order> changing(Inventory.Change change) {
-        return in -> new ChangeServer(Names.check("server", in.getServer()), in.getVersion(), change);
+        return in -> {
+            if (in.getVersion().isEmpty()) {
+                throw new IllegalArgumentException("give the version that `servers` shows for this server");
+            }
+            return new ChangeServer(Names.check("server", in.getServer()), in.getVersion(), change);
+        };
     }
 
     /** A page that may lack volumes is a failure, unless the caller has said that it will look at {@code complete}. */
@@ -114,14 +119,6 @@ sealed interface InventoryOrder extends Order {
 
         @Override
         public void run(Inventory inventory, long timeoutNs, Consumer<Answer> done) {
-            if (version.isEmpty()) {
-                done.accept(
-                        Answer.plain(
-                                Code.BAD_INPUT,
-                                "bad_input",
-                                "give the `version` that `servers` shows for this server, so that a late request cannot undo a later one"));
-                return;
-            }
             inventory.make(change, server, version, () -> true, timeoutNs, ended -> {
                 Answer answer = switch (ended.status()) {
                     case OK ->

@@ -54,6 +54,7 @@ The first three were judged on paper.
 - **A 404 could be followed by a grant**, since a fence is only a horizon. A model that reviewed the design found this (`FENCE_BINDS_EVERY_KEY`).
 - **A deposed primary was not refused on a busy volume.** With only the 64 receipts of the state, its keyed promote was `forgotten` as soon as the survivor had attached and written 64 times. So members report the reach of their memory.
 - **A receipt's record is old, and the state that holds it may be too.** The driver says whether that state was current. If not, the gateway reads once more.
+- **The first values beside the current record** are a state that never was. That was the first version's answer to a refused transaction whose conditions had come to hold in a later epoch. It is now `unknown`.
 - **An early try was first called `forgotten` inside the driver.** That asked the members, who ruled the key out, and it ran again until its time was over.
 
 ## A key that visits two releases

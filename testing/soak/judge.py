@@ -176,7 +176,7 @@ class Judge:
         """Whether the answer may join an unanswered try's refusal, of a write with no epoch, to a record that allows it."""
         call, record = entry["call"], record_of(entry["reply"])
         retried = entry.get("retried", False) and entry["reply"]["outcome"] == "refused"
-        return bool(retried and call["op"] in ("cas", "write-both") and record and record[1] == call["server"])
+        return bool(retried and call["op"] == "cas" and record and record[1] == call["server"])
 
     def _during_bar(self, call: Entry) -> bool:
         return any(since < call["end"] and call["start"] < until for since, until in self._maybe_barred)

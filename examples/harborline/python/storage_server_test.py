@@ -1,11 +1,13 @@
 """Wiped and full disks, cuts and reused names, with Tidepool's answers handed in by the test."""
 
+import io
 import os
 import tempfile
 import time
 import unittest
 from unittest import mock
 
+from claims import write_claim
 from storage_server import BLANK, BLOCKS, Agent, Packet, Server, Standing
 
 PAIR, ALONE = Standing(1, "a", "b"), Standing(2, "a")
@@ -53,6 +55,13 @@ class CopyTest(unittest.TestCase):
 
         self.primary.tend("b")
         self.assertTrue(wiped.whole and self.acknowledges(1))
+
+    def test_a_claim_has_all_that_was_saved(self) -> None:
+        self.primary.learn(ALONE)
+        self.primary.tend("b")
+        out = io.StringIO()
+        write_claim(Server("a", self.primary.folder, Agent("unused"), "v", {}), out)
+        self.assertEqual(out.getvalue().splitlines()[1], "a,v,2,a,,b,1")
 
     def test_a_server_that_is_wiped_during_the_copying_is_no_recruit(self) -> None:
         self.primary.learn(ALONE)

@@ -43,15 +43,16 @@ class RecoveryDoubtsTest {
 
             assertThat(yard.run("recover catalog --accept-loss").exitsWith(Exit.UNHEALTHY))
                     .contains(
-                            "in doubt: tied",
-                            "--keep 000000000000000a",
-                            "--keep 000000000000000b",
-                            "not handed over: stuck");
-            assertThat(yard.run("recover catalog").out()).startsWith("2 catalog shards");
+                            "in doubt: tied", "--keep 000000000000000a", "--keep 000000000000000b", "in doubt: stuck");
+            assertThat(yard.run("recover catalog --accept-loss --keep-all").exitsWith(Exit.UNHEALTHY))
+                    .contains("in doubt: tied", "not handed over: stuck");
+            assertThat(yard.run("recover catalog").out())
+                    .startsWith("2 catalog shards")
+                    .contains("in doubt: tied");
 
             yard.run("recover catalog --accept-loss --keep tied").exitsWith(Exit.BAD_INPUT);
             yard.ok("vouch n8");
-            yard.ok("recover catalog --accept-loss --keep 000000000000000a");
+            yard.ok("recover catalog --accept-loss --keep-all --keep 000000000000000a");
             assertThat(yard.ok("read tied")).contains("primary s2");
             assertThat(yard.ok("read stuck")).contains("primary barred:s1");
         }

@@ -2,11 +2,11 @@ package dev.tidepool.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.tidepool.cell.Keys;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.cli.admin.BackupFile;
+import dev.tidepool.cli.admin.Backups;
 import dev.tidepool.cli.admin.NewEra;
 import dev.tidepool.cli.admin.Operator;
 import dev.tidepool.cli.admin.Rescue;
@@ -15,21 +15,21 @@ import dev.tidepool.cli.local.Folders;
 import dev.tidepool.client.Reply;
 import dev.tidepool.client.TidepoolClient;
 import dev.tidepool.recovery.Image;
-import dev.tidepool.roster.Protocol;
+import dev.tidepool.recovery.ShardRebuild;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.ShutOuts;
 import dev.tidepool.topology.Site;
 import dev.tidepool.transport.ClusterFile;
 import dev.tidepool.wire.Bytes;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -41,6 +41,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 @Execution(ExecutionMode.CONCURRENT)
 class RecoveryTest {
     private static final int VOLUMES = 400;
+    private static final String CLAIMS = "server,volume,epoch,primary,secondary,mirror,first_epoch\n";
 
     @TempDir
     Path folder;
@@ -80,7 +81,11 @@ class RecoveryTest {
             }
             Path plan = folder.resolve("plan.csv");
             fresh.ok("restore", backup, "--plan", plan);
-            Files.writeString(plan, Files.readString(plan).replace("\nv1,s1,", "\nv1,s2,"));
+            Run unchecked = fresh.run("restore", backup, "--copies", plan);
+            unchecked.exitsWith(Exit.BAD_INPUT);
+            assertThat(unchecked.err()).contains("no row names a primary");
+            Files.writeString(
+                    plan, Files.readString(plan).replace("\nv1,,", "\nv1,s2,").replace(",,,1,", ",s1,,1,"));
             fresh.run("restore", backup, "--plan", plan).exitsWith(Exit.BAD_INPUT);
             assertThat(fresh.ok("restore", backup, "--copies", plan)).contains(VOLUMES + " volumes restored");
 
@@ -116,8 +121,10 @@ class RecoveryTest {
                     .as("past the backup's epoch, but not the plan's")
                     .contains("not restored: v1: another volume of this name");
             fresh.ok("delete v1");
-            assertThat(fresh.ok("restore --trust-records", backup))
-                    .contains("1 volumes restored", "1 exist", "made anew: v0");
+            assertThat(fresh.run("restore --trust-records", backup).exitsWith(Exit.UNKNOWN))
+                    .contains("1 volumes restored", "1 exist", "not restored: v0");
+            fresh.ok("delete v0");
+            assertThat(fresh.ok("restore --trust-records", backup)).contains("1 volumes restored", "1 exist");
             fresh.run("promote v1 --server s1 --epoch 1").exitsWith(Exit.REFUSED);
         }
     }
@@ -137,7 +144,7 @@ class RecoveryTest {
             Run restore = fresh.run("restore", backup, "--copies", plan);
             assertThat(restore.exitsWith(Exit.UNKNOWN)).contains("not restored: v0", "not restored: v1");
             assertThat(fresh.run("restore --trust-records", backup).exitsWith(Exit.UNKNOWN))
-                    .contains("not restored: v0", "made anew: v1");
+                    .contains("not restored: v0", "not restored: v1");
         }
     }
 
@@ -153,10 +160,93 @@ class RecoveryTest {
             fresh.ok("create v0 s1 s2");
             fresh.ok("promote v0 --server s1 --epoch 1");
             Run restore = fresh.run("restore --trust-records", backup);
-            assumeTrue(
-                    restore.exitCode() != Exit.OK,
-                    "known bug create-before-restore-reuses-epochs: epoch 2 has had two primaries");
             assertThat(restore.exitsWith(Exit.UNKNOWN)).contains("not restored: v0");
+            Path empty = Files.writeString(folder.resolve("plan.csv"), "volume,primary,secondary\n");
+            assertThat(fresh.run("restore", backup, "--copies", empty).exitsWith(Exit.UNKNOWN))
+                    .as("even if the plan leaves it out")
+                    .contains("not restored: v0");
+        }
+    }
+
+    @Test
+    void aLaterVolumeOfTheSameClusterIsLeftAloneAndABackupMayComeThroughAPipe()
+            throws IOException, InterruptedException {
+        try (var yard = new Yard(folder)) {
+            Path backup = folder.resolve("backup");
+            Path pipe = folder.resolve("pipe");
+            yard.createVolumes(2);
+            yard.ok("backup", backup);
+            yard.ok("delete v0");
+            yard.ok("delete v1");
+            yard.ok("create v0 s2");
+            assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor())
+                    .isZero();
+            Process writer = new ProcessBuilder("cp", backup.toString(), pipe.toString()).start();
+
+            assertThat(yard.ok("restore --trust-records", pipe)).contains("1 volumes restored", "1 exist");
+            assertThat(writer.waitFor()).isZero();
+        }
+    }
+
+    @Test
+    void theServersClaimsNameEachPrimaryOrLeaveItToTheOperator() throws IOException {
+        Path backup = folder.resolve("backup");
+        try (var old = new Yard(folder.resolve("old"))) {
+            old.createVolumes(3);
+            old.ok("backup", backup);
+        }
+        long aheadUs = System.currentTimeMillis() * 1_000 + 86_400_000_000L;
+        Path claims = Files.createDirectory(folder.resolve("claims"));
+        Files.writeString(
+                claims.resolve("s1.csv"), CLAIMS + "s1,v0,1,s1,s2,s2,1\ns1,v1,1,s1,s2,s2,1\ns1,v2,2,s1,,,1\n");
+        Files.writeString(claims.resolve("s2.csv"), CLAIMS + "s2,v0,2,s2,,,1\ns2,newer," + aheadUs + ",s2,,,1\n");
+
+        try (var fresh = new Yard(folder.resolve("new"))) {
+            fresh.ok("init --for-restore", folder.resolve("new/nodes.csv"));
+            fresh.ok("create early s2");
+            assertThat(recordOf(fresh, "early").epoch()).isGreaterThan(1L << 50);
+            fresh.ok("bar s1");
+
+            assertThat(fresh.run("restore", backup, "--claims", claims).exitsWith(Exit.UNKNOWN))
+                    .contains(
+                            "1 volumes restored",
+                            "not restored: v1: s1 was primary in epoch 1, but s2 made no claim",
+                            "not restored: v2: its claims rest on s1",
+                            "claimed, but not found in the backup: newer");
+            assertThat(recordOf(fresh, "v0").primary()).isEqualTo("s2");
+            assertThat(recordOf(fresh, "v0").epoch()).isGreaterThan(aheadUs);
+            fresh.run("read v1").exitsWith(Exit.NOT_APPLIED);
+
+            fresh.ok("unbar s1");
+            Path plan = folder.resolve("plan.csv");
+            fresh.ok("restore", backup, "--claims", claims, "--plan", plan);
+            assertThat(plan).content().contains("\nv0,s2,,2,s1,s2,", "\nv1,,,1,s1,s2,", "\nv2,s1,,2,");
+            Files.writeString(plan, Files.readString(plan).replace("\nv1,,", "\nv1,s1,"));
+            assertThat(fresh.ok("restore", backup, "--copies", plan)).contains("2 volumes restored", "1 exist");
+        }
+    }
+
+    @Test
+    void aForcedDeletionNeedsEveryNodeAndLeavesTheNameAboveAllItsEpochs() throws IOException, InterruptedException {
+        try (var yard = new Yard(folder)) {
+            yard.createVolumes(2);
+            yard.ok("down --node n7");
+            Run refused = yard.run("delete --force v0");
+            refused.exitsWith(Exit.NOT_APPLIED);
+            assertThat(refused.err()).contains("no answer from n7");
+            yard.ok("read v0");
+            yard.start(7);
+
+            yard.ok("delete --force v0");
+
+            assertThat(yard.run("delete --force v0").exitsWith(Exit.NOT_APPLIED))
+                    .contains("no-such-volume");
+            yard.ok("create v0 s2");
+            assertThat(recordOf(yard, "v0").epoch()).isGreaterThan(1L << 50);
+            yard.ok("create other s2");
+            assertThat(recordOf(yard, "other").epoch()).isEqualTo(1);
+            yard.ok("read v1");
+            yard.awaitOk("status");
         }
     }
 
@@ -182,6 +272,10 @@ class RecoveryTest {
 
             assertThat(yard.ok("restore", backup, "--copies", Files.writeString(edited, header + "0042,s1,\n")))
                     .contains("1 volumes restored", "2 of the backup's volumes are not in the plan");
+            Files.writeString(plan, Files.readString(plan).replace("0042,,", "0042,s1,"));
+            assertThat(yard.run("restore", backup, "--copies", plan).exitsWith(Exit.UNKNOWN))
+                    .contains("0 volumes restored", "break: the plan names no primary");
+            Files.writeString(plan, Files.readString(plan).replace(",,,1,", ",s1,,1,"));
             assertThat(yard.ok("restore", backup, "--copies", plan)).contains("2 volumes restored", "1 exist");
             yard.ok("recover volumes --copies", plan);
 
@@ -262,17 +356,14 @@ class RecoveryTest {
             yard.createVolumes(1);
             yard.ok("backup", folder.resolve("real"));
             BackupFile.Heading real =
-                    BackupFile.read(folder.resolve("real"), image -> {}).heading();
+                    Backups.read(folder.resolve("real"), image -> {}).heading();
             var servers = new TreeMap<>(real.servers());
-            BackupFile.write(backup, Protocol.V3, images -> {
+            Backups.writeVersion2(backup, images -> {
                 images.accept(new Image("late", 7, 0, new VolumeRecord(1, "s9", null), Keys.NONE));
                 servers.put("s9", new Site("elsewhere", "r\t1"));
                 var heading = new BackupFile.Heading(0, real.begun(), servers, real.shutOuts(), 0);
                 return new BackupFile.Cover(heading, new BackupFile.Summary(1, List.of(), List.of()));
             });
-            assertThat(ByteBuffer.wrap(Files.readAllBytes(backup)).getInt(Long.BYTES))
-                    .as("the format that 0.5.0 reads")
-                    .isEqualTo(2);
 
             Run clash = yard.run("restore --trust-records", backup);
             clash.exitsWith(Exit.BAD_INPUT);
@@ -291,14 +382,18 @@ class RecoveryTest {
                     Map.of("s9", new Site("z", "r1")),
                     new ShutOuts(Map.of(), Map.of(), Map.of("s9", 2L)),
                     0);
-            for (int level : List.of(Protocol.V3, Protocol.V4)) {
-                Path backup = folder.resolve("backup" + level);
-                BackupFile.write(backup, level, images -> {
+            for (int version : List.of(2, 3)) {
+                Path backup = folder.resolve("backup" + version);
+                Function<Consumer<Image>, BackupFile.Cover> source = images -> {
                     images.accept(new Image("early", 7, 0, new VolumeRecord(1, "s9", "s2"), Keys.NONE));
                     return new BackupFile.Cover(heading, new BackupFile.Summary(1, List.of(), List.of()));
-                });
-                yard.run("restore --trust-records", backup)
-                        .exitsWith(level == Protocol.V3 ? Exit.BAD_INPUT : Exit.UNKNOWN);
+                };
+                if (version == 2) {
+                    Backups.writeVersion2(backup, source);
+                } else {
+                    BackupFile.write(backup, source);
+                }
+                yard.run("restore --trust-records", backup).exitsWith(version == 2 ? Exit.BAD_INPUT : Exit.UNKNOWN);
                 assertThat(yard.ok("servers")).doesNotContain("s9");
                 yard.run("read early").exitsWith(Exit.NOT_APPLIED);
             }
@@ -310,9 +405,9 @@ class RecoveryTest {
         try (var yard = new Yard(folder)) {
             yard.ok("bar s1");
             yard.ok("backup", folder.resolve("real"));
-            BackupFile.Cover cover = BackupFile.read(folder.resolve("real"), image -> {});
+            BackupFile.Cover cover = Backups.read(folder.resolve("real"), image -> {});
             Path backup = folder.resolve("backup");
-            BackupFile.write(backup, Protocol.V3, images -> cover);
+            Backups.writeVersion2(backup, images -> cover);
             yard.ok("unbar s1");
             yard.ok("create sole s1");
 
@@ -372,6 +467,7 @@ class RecoveryTest {
             Folders.replace(folder.resolve("copy"), nodes);
             yard.ok(Yard.UP);
             yard.awaitOk("promote v1 --server s2 --epoch 1");
+            yard.awaitOk("promote v2 --server s2 --epoch 1");
             yard.awaitOk("bar s3");
             yard.awaitOk("credential revoke server s1");
             Path backup = folder.resolve("backup");
@@ -388,6 +484,15 @@ class RecoveryTest {
             yard.ok("recover catalog --accept-loss");
             Path plan = Files.writeString(folder.resolve("plan.csv"), "volume,primary,secondary\nv1,s2,\n");
             yard.run("recover volumes --copies", plan).exitsWith(Exit.UNHEALTHY);
+            Path claims = Files.writeString(
+                    folder.resolve("claims.csv"), CLAIMS + "s1,v2,1,s1,s2,s2,1\ns2,v2,2,s2,,,1\ns1,v3,1,s1,s2,s2,1\n");
+            assertThat(yard.run("recover volumes --claims", claims).exitsWith(Exit.UNHEALTHY))
+                    .contains(
+                            "1 volumes recovered",
+                            "not recovered: v3: s1 was primary in epoch 1, but s2 made no claim");
+            assertThat(recordOf(yard, "v2").primary())
+                    .as("which no node's folder knows")
+                    .isEqualTo("s2");
             assertThat(yard.ok("recover volumes --trust-records --backup", backup))
                     .contains("shut out, as in the backup: s3", "revoked, as in the backup: s1");
             yard.run("create barred s3").exitsWith(Exit.BAD_INPUT);
@@ -492,7 +597,7 @@ class RecoveryTest {
             assertThat(yard.run("recover volumes --backup", stale, "--plan", plan)
                             .exitsWith(Exit.UNHEALTHY))
                     .contains("399 volumes have lost", "v1, 3 survivors: anything after epoch 2, primary s2");
-            assertThat(plan).content().contains("\nv1,s2,,2,");
+            assertThat(plan).content().contains("\nv1,,,2,s2,");
             Path copies = Files.writeString(folder.resolve("copies.csv"), "volume,primary,secondary\nv2,s2,\n");
             assertThat(yard.run("recover volumes --copies", copies).exitsWith(Exit.UNHEALTHY))
                     .contains("1 volumes recovered", "398 stay lost");
@@ -554,7 +659,10 @@ class RecoveryTest {
                 assertThat(yard.ok("recover catalog --accept-loss --take-over")).startsWith("63 catalog shards");
                 yard.ok("create fresh s1 s2");
             };
-            assertThatThrownBy(() -> slow.rebuild(slow.lostShards(), Set.of(), NewEra.Past.UNKNOWN, afterItsFirstShard))
+            assertThatThrownBy(() -> slow.rebuild(
+                            slow.planRebuilds(slow.lostShards(), ShardRebuild.Word.NONE),
+                            NewEra.Past.UNKNOWN,
+                            afterItsFirstShard))
                     .hasMessageContaining("stopped midway");
         }
         yard.run("create fresh s1 s2").exitsWith(Exit.REFUSED);

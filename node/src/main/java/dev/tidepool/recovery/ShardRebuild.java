@@ -20,18 +20,22 @@ public final class ShardRebuild {
     private final NavigableMap<Bytes, Bytes> entries = new TreeMap<>();
     private final List<Wreck> toSeal = new ArrayList<>();
     private final List<Wreck> living = new ArrayList<>();
-    private final List<String> contested = new ArrayList<>();
-    private final List<String> crowdedOut = new ArrayList<>();
-    private final List<CellState> tied = new ArrayList<>();
+    private final List<Doubt> doubts = new ArrayList<>();
+    private final Word word;
     private final long generation;
     private int sizeBytes;
 
-    ShardRebuild(Wreck shard, List<Wreck> volumes) {
-        this(shard, volumes, Set.of());
+    /** What the operator says of the cells in doubt. {@code keepsAll} chooses between no rivals. */
+    public record Word(Set<Long> kept, Set<Long> dropped, boolean keepsAll) {
+        public static final Word NONE = new Word(Set.of(), Set.of(), false);
     }
 
-    /** {@code volumes} are all cells that bear a name of this shard, and {@code chosen} the operator's among the {@link #tied}. */
-    public ShardRebuild(Wreck shard, List<Wreck> volumes, Set<Long> chosen) {
+    /** A cell that may have had its name, and why that is not proven. */
+    public record Doubt(Image image, String why) {}
+
+    /** {@code volumes} are all cells that bear a name of this shard. */
+    public ShardRebuild(Wreck shard, List<Wreck> volumes, Word word) {
+        this.word = word;
         generation = shard.sealed().generation();
         toSeal.add(shard);
         // A pending vote may have lost, and the cells themselves show whatever it would add.
@@ -42,9 +46,15 @@ public final class ShardRebuild {
         var byName = new TreeMap<String, List<Wreck>>();
         volumes.forEach(cell ->
                 byName.computeIfAbsent(cell.name(), name -> new ArrayList<>()).add(cell));
-        byName.values().stream()
+        // Proven cells first, so that a lack of room leaves only others in doubt.
+        List<String> names = byName.values().stream()
                 .sorted(Comparator.comparing(cells -> cells.stream().noneMatch(Wreck::wasUsed)))
-                .forEach(cells -> enter(cells, chosen));
+                .map(cells -> cells.get(0).name())
+                .toList();
+        List<CatalogEntry> old = CatalogEntry.findAll(kept, names);
+        for (int i = 0; i < names.size(); i++) {
+            enter(old.get(i), byName.getOrDefault(names.get(i), List.of()));
+        }
     }
 
     public Keys keys() {
@@ -61,19 +71,9 @@ public final class ShardRebuild {
         return living;
     }
 
-    /** The cells between which only an operator can choose. While there are any, the rebuild must not be carried out. */
-    public List<CellState> tied() {
-        return tied;
-    }
-
-    /** The names whose cell had to be guessed. */
-    public List<String> contested() {
-        return contested;
-    }
-
-    /** The names for which the shard has no room. A creation that a full shard refuses leaves such a cell. */
-    public List<String> crowdedOut() {
-        return crowdedOut;
+    /** While there are any, the rebuild must not be carried out. */
+    public List<Doubt> doubts() {
+        return doubts;
     }
 
     /** The new shard's generation must be above this, or the roster would go on naming the old one. */
@@ -81,59 +81,54 @@ public final class ShardRebuild {
         return generation;
     }
 
-    private void enter(List<Wreck> cells, Set<Long> chosen) {
-        String name = cells.get(0).name();
-        Bytes key = Bytes.utf8(name);
-        Bytes before = entries.getOrDefault(key, Bytes.EMPTY);
-        CatalogEntry old = CatalogEntry.decode(before);
-        var rivals = new Rivals(old, cells, chosen);
-        tied.addAll(rivals.tied());
-        if (rivals.isContested()) {
-            contested.add(name);
+    private void enter(CatalogEntry old, List<Wreck> cells) {
+        var rivals = new Rivals(old, cells);
+        List<Wreck> candidates = rivals.candidates().stream()
+                .filter(cell -> rivals.stillHasTheName(cell) || !word.dropped.contains(cell.cell()))
+                .toList();
+        List<Wreck> kept = candidates.stream()
+                .filter(cell -> word.kept.contains(cell.cell()))
+                .toList();
+        List<Wreck> heirs = kept.size() == 1 ? kept : candidates;
+        if (heirs.size() > 1) {
+            heirs.forEach(cell -> doubt(
+                    cell,
+                    rivals.hadTheName(cell)
+                            ? "it had the name, but may have lost it to another cell"
+                            : "it was never written to, and another cell bears its name"));
+        } else if (heirs.size() == 1 && kept.isEmpty() && !word.keepsAll && !rivals.hadTheName(heirs.get(0))) {
+            doubt(heirs.get(0), "it was never written to, so its creation may have been stopped");
+        } else {
+            CatalogEntry entry = heirs.isEmpty() ? rivals.freeEntry() : rivals.entryNaming(heirs.get(0));
+            // A free name can do without its entry, as the next volume begins in a new era.
+            if (!entry.equals(old) && !put(cells.get(0).name(), entry)) {
+                heirs.forEach(
+                        cell -> doubt(cell, "its shard is full, so drop the cells of creations that were refused"));
+            }
+            cells.stream().filter(cell -> !heirs.contains(cell)).forEach(toSeal::add);
+            heirs.stream().filter(cell -> !cell.isLost()).forEach(living::add);
         }
-        CatalogEntry entry = choose(old, rivals.candidates());
+    }
+
+    private void doubt(Wreck cell, String why) {
+        doubts.add(new Doubt(cell.image(), why));
+    }
+
+    /** False if the name is new, and the shard has no room for it. */
+    private boolean put(String name, CatalogEntry entry) {
+        Bytes key = Bytes.utf8(name);
+        Bytes before = entries.get(key);
         Bytes after = Bytes.wrap(entry.encode());
-        int growth = sizeOf(key, after) - (before.isEmpty() ? 0 : sizeOf(key, before));
-        if (before.isEmpty() && sizeBytes + growth > MAX_BYTES) {
-            crowdedOut.add(name);
-            toSeal.addAll(cells);
-            return;
+        int growth = sizeOf(key, after) - (before == null ? 0 : sizeOf(key, before));
+        if (before == null && sizeBytes + growth > MAX_BYTES) {
+            return false;
         }
         sizeBytes += growth;
         entries.put(key, after);
-        cells.stream().filter(cell -> !entry.names(cell.cell())).forEach(toSeal::add);
-        cells.stream()
-                .filter(cell -> entry.names(cell.cell()) && !cell.isLost())
-                .forEach(living::add);
+        return true;
     }
 
     private static int sizeOf(Bytes key, Bytes value) {
         return new WireWriter().bytes(key).bytes(value).toArray().length;
-    }
-
-    /** Besides the cell in use, a name may have cells that were deleted, were sealed, or lost the race to create it. */
-    static CatalogEntry choose(CatalogEntry old, List<CellState> cells) {
-        CatalogEntry entry = old;
-        for (CellState cell : cells) {
-            long epoch = cell.record().epoch();
-            if (cell.deleted() && (epoch >= entry.epoch() || entry.names(cell.cell()))) {
-                entry = new CatalogEntry(
-                        old.version() + 1, epoch, cell.cell(), cell.receipts().nextStamp() - 1, null);
-            }
-        }
-        // A later volume of a name starts above the earlier ones, so a rival at or below the entry's epoch lost a race.
-        CatalogEntry known = entry;
-        // The entry keeps to a low bound of the epoch, as an era's would take 7 bytes more than the shard may have had.
-        long bound = known.location() == null ? known.epoch() + 1 : known.epoch();
-        return cells.stream()
-                .filter(cell -> !cell.deleted())
-                .filter(cell -> known.names(cell.cell()) || cell.record().epoch() > known.epoch())
-                .max(Comparator.comparing((CellState cell) -> !cell.membership().isSealed())
-                        .thenComparingLong(cell -> cell.record().epoch())
-                        .thenComparing(cell -> known.names(cell.cell()))
-                        .thenComparingLong(cell -> cell.receipts().nextStamp())
-                        .thenComparingLong(CellState::cell))
-                .map(cell -> new CatalogEntry(old.version() + 1, bound, cell.cell(), 0, cell.location()))
-                .orElse(known);
     }
 }

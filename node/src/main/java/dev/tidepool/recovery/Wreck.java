@@ -6,6 +6,8 @@ import dev.tidepool.cell.Location;
 import dev.tidepool.cell.Membership;
 import dev.tidepool.cell.Receipts;
 import dev.tidepool.cell.Seat;
+import dev.tidepool.cell.VolumeIdentity;
+import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.consensus.Vote;
 import dev.tidepool.creation.Heritage;
 import dev.tidepool.member.Replica;
@@ -89,7 +91,11 @@ public final class Wreck {
 
     /** Whether the record of {@link #image} rests on a vote that may have lost. */
     public boolean recordIsUndecided() {
-        return newest != null && !newest.record().equals(image().record());
+        return !decidedRecord().equals(image().record());
+    }
+
+    public VolumeRecord decidedRecord() {
+        return newest == null ? image().record() : newest.record();
     }
 
     /** Whether the cell had decided, or was deciding, its own deletion. */
@@ -111,7 +117,7 @@ public final class Wreck {
      * The highest stamp of any write in {@link #image}. The receipts themselves are not passed on: a pending vote may
      * have lost, and its receipt would then grant an epoch a second time.
      */
-    private long horizon() {
+    long horizon() {
         CellState state = likeliest();
         return state == null ? 0 : state.receipts().nextStamp() - 1;
     }
@@ -175,14 +181,14 @@ public final class Wreck {
 
     /**
      * Whether a backup's image of this name is to be used in place of {@link #image}. A backup holds only decided states,
-     * so it wins a tie with what may be a vote that lost. Epochs order the cells of one name in one cluster. Another cell
-     * that is not known to be later may be a deleted volume, whose keys are another owner's.
+     * so it wins a tie with what may be a vote that lost. Epochs order the cells of one name in one cluster. Another
+     * volume that is not known to be later may be a deleted one, whose keys are another owner's.
      */
     public boolean yieldsTo(Image saved, boolean ofThisCluster) {
         Image own = image();
         if (saved.cell() != cell()) {
             return ofThisCluster
-                    && !own.isBlank()
+                    && (!own.isBlank() || VolumeIdentity.isSame(saved.cell(), cell()))
                     && saved.record().epoch() > own.record().epoch();
         }
         return saved.slot() >= (own.slot() >= SEAL_LEAD - 1 ? own.slot() - SEAL_LEAD : own.slot());

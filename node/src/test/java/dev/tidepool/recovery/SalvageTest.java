@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.catalog.Page;
 import dev.tidepool.catalog.Shards;
-import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Batch;
 import dev.tidepool.cell.CatalogEntry;
 import dev.tidepool.cell.CellState;
@@ -17,10 +16,13 @@ import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.consensus.Accept;
 import dev.tidepool.consensus.Consensus;
+import dev.tidepool.consensus.Install;
+import dev.tidepool.consensus.Offer;
 import dev.tidepool.consensus.Vote;
 import dev.tidepool.creation.Installer;
 import dev.tidepool.creation.Refounder;
 import dev.tidepool.driver.Outcome;
+import dev.tidepool.driver.Request;
 import dev.tidepool.member.Pledge;
 import dev.tidepool.node.Node;
 import dev.tidepool.repair.Pool;
@@ -30,6 +32,8 @@ import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.store.Table;
 import dev.tidepool.testing.SimHost;
+import dev.tidepool.wire.WireWriter;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -158,24 +162,41 @@ public class SalvageTest {
         assertThat(nodes.silentNodes()).isEmpty();
     }
 
+    /** Its creator installed the first state, and died before it claimed the name. */
     @Test
-    void aRebuiltEntryNamesTheCellInUse() {
-        CellState used = Batch.TAKEOVER.applyTo(first);
-        CellState loser = CellState.first(7, first.membership().seats(), first.name(), first.record());
-        CellState deleted = new Action.Delete().applyTo(used).state();
-        CellState heir = CellState.first(8, first.membership().seats(), first.name(), new VolumeRecord(3, "s0", null));
-        var naming = new CatalogEntry(1, 1, first.cell(), 0, first.location());
+    void theCellOfAStoppedCreationGetsNoName() {
+        Node asker = pool.at(survivor).node();
+        List<Seat> seats = members.stream()
+                .map(node -> pool.ask(node, Consensus.OFFER, new Offer(List.of(77L), List.of()))
+                        .seats()
+                        .get(0)
+                        .orElseThrow())
+                .toList();
+        var install = new Install(List.of(CellState.first(77, seats, "stopped", first.record())));
+        members.forEach(node -> pool.ask(node, Consensus.INSTALL, install));
+        Outcome read = pool.await(done -> asker.submit("stopped", Request.of(Transaction.READ, SECOND), done));
+        assertThat(read.reason()).isEqualTo(Outcome.Reason.GONE);
 
-        assertThat(ShardRebuild.choose(CatalogEntry.ABSENT, List.of(loser, used))
-                        .names(first.cell()))
-                .isTrue();
-        assertThat(ShardRebuild.choose(naming, List.of(loser))).isEqualTo(naming);
-        assertThat(ShardRebuild.choose(naming, List.of(loser, deleted)).location())
-                .isNull();
-        assertThat(ShardRebuild.choose(naming, List.of(first, heir, deleted)).names(heir.cell()))
-                .isTrue();
-        assertThat(ShardRebuild.choose(naming, List.of(first, heir)).names(heir.cell()))
-                .isTrue();
+        pool.change(new RosterChange().stopRepair(true));
+        RosterView roster = asker.roster().view();
+        int shard = Shards.keyOf("stopped") % Shards.count(roster);
+        List<Integer> wiped = Objects.requireNonNull(roster.shard(shard)).nodes().stream()
+                .filter(node -> node != survivor)
+                .limit(Seat.MAJORITY)
+                .toList();
+        wiped.forEach(pool::kill);
+        wiped.forEach(pool::startEmpty);
+        pool.clock.runFor(SECOND);
+
+        var salvage = new Salvage(new RollCall(asker.rpc(), roster), new CopiedSeats());
+        Wreck wreck = pool.<List<Wreck>>await(salvage::examineShards).get(shard);
+        assertThat(wreck.isLost()).isTrue();
+        var rebuild = new ShardRebuild(
+                wreck, pool.await(done -> salvage.volumesOf(List.of(shard), done)), ShardRebuild.Word.NONE);
+        CatalogEntry entry =
+                CatalogEntry.findAll(rebuild.keys(), List.of("stopped")).get(0);
+        assertThat(entry.names(77)).as("named by the rebuilt shard").isFalse();
+        assertThat(rebuild.doubts()).extracting(doubt -> doubt.image().cell()).containsExactly(77L);
     }
 
     @Test
@@ -219,6 +240,27 @@ public class SalvageTest {
         leave(next);
         assertThat(pool.await(slow::confirm)).isPresent();
         assertThat(take(new Turn(rollCall(), "the last"), false)).isEmpty();
+    }
+
+    @Test
+    void aRecoveryOfLevel4GetsNoTurnAndIsToldWhy() {
+        SimHost old = pool.network.start(-77);
+        var replies = new ArrayList<String>();
+        old.onReply((node, reply) -> replies.add(new String(reply, StandardCharsets.ISO_8859_1)));
+        var push = new Turnstile.Push(Turnstile.Verb.TAKE_OVER, Turnstile.Holder.ofRecovery(8, "old"));
+
+        old.send(
+                survivor,
+                new WireWriter()
+                        .int8(Turnstile.METHOD.code())
+                        .varint(2)
+                        .int64(1)
+                        .value(push)
+                        .toArray());
+        pool.clock.runFor(SECOND);
+
+        assertThat(replies).singleElement().asString().contains("older than the nodes");
+        assertThat(take(new Turn(rollCall(), "new"), false)).isEmpty();
     }
 
     @Test

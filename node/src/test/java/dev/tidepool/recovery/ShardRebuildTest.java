@@ -18,7 +18,7 @@ import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.consensus.Ballot;
 import dev.tidepool.consensus.Vote;
 import dev.tidepool.member.Replica;
-import dev.tidepool.testing.KnownBug;
+import dev.tidepool.recovery.ShardRebuild.Word;
 import dev.tidepool.wire.Bytes;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,6 +31,7 @@ import org.junit.jupiter.api.Test;
 class ShardRebuildTest {
     private static final long ERA = 1_800_000_000_000_000L;
     private static final long SEALED_AT = ERA + 60_000_000;
+    private static final Word KEEP_ALL = new Word(Set.of(), Set.of(), true);
     private static final Bytes KEY = Bytes.utf8("k");
     private static final List<Seat> SEATS =
             IntStream.rangeClosed(1, 7).mapToObj(node -> new Seat(node, 1, 0)).toList();
@@ -42,76 +43,73 @@ class ShardRebuildTest {
     private final CellState shard = batch(new Amend(List.of(new Amendment.Claim("v", 0, 1, live.location()))))
             .applyTo(emptyShard);
 
+    /** The same rows are left if the survivors missed both the volume's deletion and its restore. */
     @Test
     void theCellOfAKilledRestoreDoesNotDisplaceOneThatHadTheName() {
-        var rebuild = new ShardRebuild(wreck(shard), List.of(wreck(live), wreck(unclaimed)));
-        assertThat(named(rebuild)).isEqualTo(live.cell());
-        assertThat(rebuild.contested()).containsExactly("v");
-        assertThat(named(new ShardRebuild(wreck(shard), List.of(wreck(unclaimed)))))
-                .isEqualTo(live.cell());
-        assertThat(named(new ShardRebuild(wreck(emptyShard), List.of(wreck(written), wreck(unclaimed)))))
-                .isEqualTo(live.cell());
+        assertOperatorChooses(shard, wreck(live), wreck(unclaimed));
+        assertOperatorChooses(shard, wreck(written), wreck(unclaimed));
+        assertOperatorChooses(shard, wreck(unclaimed));
+        assertOperatorChooses(emptyShard, wreck(written), wreck(unclaimed));
     }
 
     @Test
     void norOneThatWasCreatedInItsEraAndWrittenTo() {
         CellState created = batch(Transaction.put("s0", ERA, KEY, KEY)).applyTo(cell(1, "v", ERA));
-        assertThat(named(new ShardRebuild(wreck(emptyShard), List.of(wreck(created), wreck(unclaimed)))))
+        assertThat(named(unaided(wreck(emptyShard), List.of(wreck(created), wreck(unclaimed)))))
                 .isEqualTo(created.cell());
     }
 
     @Test
     void aChoiceBetweenTwoUnwrittenCellsIsTheOperators() {
         for (long epoch : List.of(1L, ERA)) {
-            var elsewhere = CellState.first(2, SEATS, "v", new VolumeRecord(epoch, "s3", null));
-            List<Wreck> cells = List.of(wreck(live), wreck(elsewhere));
-            for (Set<Long> noChoice : List.of(Set.<Long>of(), Set.of(3L), Set.of(1L, 2L))) {
-                var rebuild = new ShardRebuild(wreck(emptyShard), cells, noChoice);
-                assertThat(rebuild.tied()).containsExactly(live, elsewhere);
-                assertThat(named(rebuild)).isZero();
-            }
-            for (long cell : List.of(1L, 2L)) {
-                var rebuild = new ShardRebuild(wreck(emptyShard), cells, Set.of(cell));
-                assertThat(rebuild.tied()).isEmpty();
-                assertThat(named(rebuild)).isEqualTo(cell);
-            }
+            assertOperatorChooses(
+                    emptyShard,
+                    wreck(live),
+                    wreck(CellState.first(2, SEATS, "v", new VolumeRecord(epoch, "s3", null))));
+            assertOperatorChooses(emptyShard, wreck(live), wreck(cell(2, "v", epoch)));
+        }
+        var restored =
+                new CellState(2, 0, live.membership(), "v", live.record(), 0, false, written.keys(), live.receipts());
+        assertOperatorChooses(emptyShard, wreck(live), wreck(restored));
+    }
+
+    @Test
+    void soIsWhetherAnUnwrittenCellWithNoRivalIsAVolume() {
+        Wreck deleted = wreck(batch(new Action.Delete()).applyTo(live));
+        for (List<Wreck> cells : List.of(List.of(wreck(unclaimed)), List.of(deleted, wreck(unclaimed)))) {
+            assertThat(inDoubt(unaided(wreck(emptyShard), cells))).containsExactly(2L);
+            assertThat(named(new ShardRebuild(wreck(emptyShard), cells, new Word(Set.of(2L), Set.of(), false))))
+                    .isEqualTo(2);
+            assertThat(named(new ShardRebuild(wreck(emptyShard), cells, KEEP_ALL)))
+                    .isEqualTo(2);
+            var dropped = new ShardRebuild(wreck(emptyShard), cells, new Word(Set.of(), Set.of(2L), true));
+            assertThat(named(dropped)).isZero();
+            assertThat(dropped.toSeal()).containsAll(cells);
+            assertThat(entry(dropped).nextEpoch()).isGreaterThan(ERA);
         }
     }
 
     @Test
-    void oneBetweenCellsThatDifferOnlyInTheirEpochsIsMadeAndListed() {
-        var rebuild = new ShardRebuild(wreck(emptyShard), List.of(wreck(live), wreck(unclaimed)));
-        assertThat(rebuild.tied()).isEmpty();
-        assertThat(rebuild.contested()).containsExactly("v");
+    void aLaterCellGetsTheNameUnaidedOnlyIfItWasWrittenTo() {
+        assertThat(named(unaided(wreck(shard), List.of(wreck(live), wreck(Batch.TAKEOVER.applyTo(unclaimed))))))
+                .isEqualTo(2);
+        assertOperatorChooses(shard, wreck(live), wreck(cell(2, "v", 3)));
+        assertOperatorChooses(shard, wreck(wreck(live).sealed()), wreck(unclaimed));
+        assertOperatorChooses(shard, wreck(live, batch(new Action.Delete())), wreck(unclaimed));
     }
 
     @Test
-    void oneBetweenCellsThatDifferOnlyInTheirKeysIsTheOperators() {
-        var restored =
-                new CellState(2, 0, live.membership(), "v", live.record(), 0, false, written.keys(), live.receipts());
-        assertThat(new ShardRebuild(wreck(emptyShard), List.of(wreck(live), wreck(restored))).tied())
-                .containsExactly(live, restored);
-    }
+    void aCellThatLostTheRaceForItsNameNeverGetsIt() {
+        Wreck loser = wreck(cell(7, "v", 1));
+        CellState used = Batch.TAKEOVER.applyTo(live);
+        Wreck deleted = wreck(batch(new Action.Delete()).applyTo(used));
 
-    @Test
-    void aLaterCellGetsTheNameOnAnySignThatItPassedOn() {
-        CellState used = Batch.TAKEOVER.applyTo(unclaimed);
-        List<List<Wreck>> histories = List.of(
-                List.of(wreck(live), wreck(used)),
-                List.of(wreck(live), wreck(cell(2, "v", 3))),
-                List.of(wreck(wreck(live).sealed()), wreck(unclaimed)),
-                List.of(wreck(live, batch(new Action.Delete())), wreck(unclaimed)));
-        assertThat(histories).allMatch(cells -> named(new ShardRebuild(wreck(shard), cells)) == 2);
-    }
-
-    @Test
-    void aRestoredCellGetsItThoughTheSurvivorsMissedBothTheDeletionAndTheRestore() {
-        CellState restored = cell(2, "v", ERA);
-        long named = named(new ShardRebuild(wreck(shard), List.of(wreck(written), wreck(restored))));
-        KnownBug.expect(
-                "recover-prefers-unclaimed-cell",
-                "the deleted volume",
-                () -> assertThat(named).as("the deleted volume").isNotEqualTo(written.cell()));
+        assertThat(named(unaided(wreck(emptyShard), List.of(loser, wreck(used)))))
+                .isEqualTo(live.cell());
+        assertThat(entry(unaided(wreck(shard), List.of(loser))).location()).isEqualTo(live.location());
+        ShardRebuild freed = unaided(wreck(shard), List.of(loser, deleted));
+        assertThat(named(freed)).isZero();
+        assertThat(entry(freed).nextEpoch()).isEqualTo(4);
     }
 
     @Test
@@ -120,7 +118,7 @@ class ShardRebuildTest {
         CellState used = batch(Transaction.put("s0", ERA + 3_000_000, KEY, KEY)).applyTo(restored);
         for (CellState last : List.of(shard, emptyShard)) {
             for (CellState sealed : List.of(wreck(used).sealed(), replaced(used), replaced(restored))) {
-                assertThat(named(new ShardRebuild(wreck(last), List.of(wreck(sealed), wreck(unclaimed)))))
+                assertThat(named(unaided(wreck(last), List.of(wreck(sealed), wreck(unclaimed)))))
                         .isEqualTo(restored.cell());
             }
         }
@@ -129,17 +127,14 @@ class ShardRebuildTest {
     @Test
     void andFromAnOlderOneWhoseSurvivorsMissedItsDeletion() {
         Wreck sealed = wreck(replaced(unclaimed));
-        assertThat(named(new ShardRebuild(wreck(shard), List.of(wreck(written), sealed))))
+        assertThat(named(unaided(wreck(shard), List.of(wreck(written), sealed))))
                 .isEqualTo(unclaimed.cell());
     }
 
     @Test
-    void itYieldsOnlyToACellThatWasMadeAfterTheSeal() {
-        Wreck sealed = wreck(replaced(written));
-        assertThat(named(new ShardRebuild(wreck(shard), List.of(sealed, wreck(revived(2, ERA))))))
-                .isEqualTo(written.cell());
-        assertThat(named(new ShardRebuild(wreck(shard), List.of(sealed, wreck(revived(2, SEALED_AT))))))
-                .isEqualTo(2);
+    void whetherItsReplacementWasFinishedIsForTheOperatorToSay() {
+        assertOperatorChooses(shard, wreck(replaced(written)), wreck(revived(2, ERA)));
+        assertOperatorChooses(shard, wreck(replaced(written)), wreck(revived(2, SEALED_AT)));
     }
 
     @Test
@@ -147,7 +142,7 @@ class ShardRebuildTest {
         var whole = new Wreck("v", written.location());
         var grants = List.of(new Replica.Grant(1, 0, 0));
         SEATS.forEach(seat -> whole.add(new Remnant(seat.node(), written.cell(), new Replica(grants, written), null)));
-        assertThat(named(new ShardRebuild(wreck(emptyShard), List.of(whole, wreck(cell(2, "v", 100))))))
+        assertThat(named(unaided(wreck(emptyShard), List.of(whole, wreck(cell(2, "v", 100))))))
                 .isEqualTo(written.cell());
     }
 
@@ -157,7 +152,7 @@ class ShardRebuildTest {
         seats.set(6, new Seat(8, 1, 0));
         CellState loser = wreck(unclaimed, batch(new Action.Reseat(new Membership(1, seats))))
                 .sealed();
-        assertThat(named(new ShardRebuild(wreck(shard), List.of(wreck(replaced(written)), wreck(loser)))))
+        assertThat(named(unaided(wreck(shard), List.of(wreck(replaced(written)), wreck(loser)))))
                 .isEqualTo(written.cell());
     }
 
@@ -166,7 +161,7 @@ class ShardRebuildTest {
         Wreck doomed = wreck(written, batch(new Action.Delete()));
         Wreck burying = wreck(shard, batch(new Amend(List.of(new Amendment.Bury("v", live.cell(), 1, 0)))));
 
-        assertThat(named(new ShardRebuild(burying, List.of(doomed)))).isEqualTo(live.cell());
+        assertThat(named(unaided(burying, List.of(doomed)))).isEqualTo(live.cell());
         assertThat(doomed.image().keys().get(KEY)).isEqualTo(KEY);
         assertThat(doomed.sealed().deleted()).isFalse();
     }
@@ -176,16 +171,48 @@ class ShardRebuildTest {
         List<Wreck> cells = IntStream.range(0, 5_000)
                 .mapToObj(i -> wreck(cell(100 + i, "v" + (100_000_000 + i), ERA)))
                 .toList();
-        assertThat(new ShardRebuild(wreck(emptyShard), cells.subList(0, 3_300)).crowdedOut())
+        assertThat(new ShardRebuild(wreck(emptyShard), cells.subList(0, 3_300), KEEP_ALL).doubts())
                 .isEmpty();
-        var overfull = new ShardRebuild(wreck(emptyShard), cells);
+        var overfull = new ShardRebuild(wreck(emptyShard), cells, KEEP_ALL);
         assertThat(overfull.keys().sizeBytes()).isLessThan(CellState.MAX_SYSTEM_KEY_BYTES);
-        assertThat(overfull.crowdedOut()).isNotEmpty();
+        assertThat(overfull.doubts()).isNotEmpty();
+        var dropRest = new Word(Set.of(), Set.copyOf(inDoubt(overfull)), true);
+        assertThat(new ShardRebuild(wreck(emptyShard), cells, dropRest).doubts())
+                .isEmpty();
+    }
+
+    /** Between the cells 1 and 2. */
+    private static void assertOperatorChooses(CellState last, Wreck... found) {
+        List<Wreck> cells = List.of(found);
+        for (Set<Long> noChoice : List.of(Set.<Long>of(), Set.of(3L), Set.of(1L, 2L))) {
+            assertThat(inDoubt(new ShardRebuild(wreck(last), cells, new Word(noChoice, Set.of(), true))))
+                    .containsExactlyInAnyOrder(1L, 2L);
+        }
+        for (long cell : List.of(1L, 2L)) {
+            for (Word word :
+                    List.of(new Word(Set.of(cell), Set.of(), false), new Word(Set.of(), Set.of(3 - cell), true))) {
+                var rebuild = new ShardRebuild(wreck(last), cells, word);
+                assertThat(named(rebuild)).isEqualTo(cell);
+                assertThat(cells).allMatch(each -> rebuild.toSeal().contains(each) == (each.cell() != cell));
+            }
+        }
+    }
+
+    private static ShardRebuild unaided(Wreck shard, List<Wreck> cells) {
+        return new ShardRebuild(shard, cells, Word.NONE);
+    }
+
+    private static List<Long> inDoubt(ShardRebuild rebuild) {
+        return rebuild.doubts().stream().map(doubt -> doubt.image().cell()).toList();
     }
 
     private static long named(ShardRebuild rebuild) {
-        CatalogEntry entry = CatalogEntry.findAll(rebuild.keys(), List.of("v")).get(0);
-        return entry.location() == null ? 0 : entry.cell();
+        return entry(rebuild).location() == null ? 0 : entry(rebuild).cell();
+    }
+
+    private static CatalogEntry entry(ShardRebuild rebuild) {
+        assertThat(rebuild.doubts()).isEmpty();
+        return CatalogEntry.findAll(rebuild.keys(), List.of("v")).get(0);
     }
 
     private static CellState cell(long id, String name, long epoch) {

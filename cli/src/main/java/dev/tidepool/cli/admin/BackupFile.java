@@ -2,7 +2,6 @@ package dev.tidepool.cli.admin;
 
 import dev.tidepool.csv.BadInputException;
 import dev.tidepool.recovery.Image;
-import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.ShutOuts;
 import dev.tidepool.topology.Site;
 import dev.tidepool.transport.PrivateFile;
@@ -15,10 +14,15 @@ import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.EOFException;
+import java.io.FileInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -33,7 +37,7 @@ import java.util.zip.CRC32C;
  * A backup on disk: a magic word and a version, and then frames, each with its length and CRC32C. The first holds the
  * {@link Heading}, each later one a volume, and the last what could not be read. A file without that is cut short.
  */
-public final class BackupFile {
+public final class BackupFile implements AutoCloseable {
     /** "TIDEBACK". */
     private static final long MAGIC = 0x5449_4445_4241_434BL;
 
@@ -46,7 +50,15 @@ public final class BackupFile {
     /** Room for every server, or every volume's name, and still no reason to run out of memory on a damaged length. */
     private static final int MAX_FRAME_BYTES = 1 << 30;
 
-    private BackupFile() {}
+    private final Path file;
+    private final FileChannel bytes;
+    private final Cover cover;
+
+    private BackupFile(Path file, FileChannel bytes) {
+        this.file = file;
+        this.bytes = bytes;
+        cover = read(image -> {});
+    }
 
     /**
      * Where and when a backup was begun, and the roster as it was at its end.
@@ -71,10 +83,8 @@ public final class BackupFile {
     /**
      * The file appears under its name, with mode 0600, only once it is whole and synced. The source hands over the
      * volumes and then gives the cover, so that the heading has every server that they name.
-     *
-     * @param protocol the cluster's level: until it is 4, the release that nodes may go back to must read the file
      */
-    public static Summary write(Path file, int protocol, Function<Consumer<Image>, Cover> source) throws IOException {
+    public static Summary write(Path file, Function<Consumer<Image>, Cover> source) throws IOException {
         Path spool = Files.createTempFile(
                 Objects.requireNonNull(file.toAbsolutePath().getParent()), ".tidepool", ".tmp");
         try {
@@ -83,8 +93,8 @@ public final class BackupFile {
                 cover = source.apply(
                         image -> writeFrame(out, frame -> frame.int8(VOLUME).value(image)));
             }
-            int version = protocol < Protocol.V4 ? 2 : VERSION;
-            return PrivateFile.create(file, out -> writeAll(new DataOutputStream(out), version, cover, spool));
+
+            return PrivateFile.create(file, out -> writeAll(new DataOutputStream(out), cover, spool));
         } catch (UncheckedIOException e) {
             throw e.getCause();
         } finally {
@@ -92,10 +102,10 @@ public final class BackupFile {
         }
     }
 
-    private static Summary writeAll(DataOutputStream out, int version, Cover cover, Path volumes) throws IOException {
+    private static Summary writeAll(DataOutputStream out, Cover cover, Path volumes) throws IOException {
         out.writeLong(MAGIC);
-        out.writeInt(version);
-        writeFrame(out, frame -> writeHeading(frame, version, cover.heading()));
+        out.writeInt(VERSION);
+        writeFrame(out, frame -> writeHeading(frame, cover.heading()));
         Files.copy(volumes, out);
         Summary summary = cover.summary();
         writeFrame(
@@ -107,20 +117,13 @@ public final class BackupFile {
         return summary;
     }
 
-    private static void writeHeading(WireWriter out, int version, Heading heading) {
+    private static void writeHeading(WireWriter out, Heading heading) {
         out.int64(heading.clusterId()).int64(heading.begun().toEpochMilli());
-        var servers = new TreeMap<>(heading.servers());
-        if (version <= 2) {
-            // It cannot say that one was removed meanwhile. A restore asks about a server that it does not know.
-            servers.keySet().removeAll(heading.shutOuts().removals().keySet());
-        }
-        writeMap(out, servers, WireWriter::value);
+        writeMap(out, new TreeMap<>(heading.servers()), WireWriter::value);
         writeMap(out, heading.shutOuts().settings(), WireWriter::text);
-        if (version > 2) {
-            writeMap(out, heading.shutOuts().barVersions(), WireWriter::varint);
-            writeMap(out, heading.shutOuts().removals(), WireWriter::varint);
-            out.varint(heading.firstEpoch());
-        }
+        writeMap(out, heading.shutOuts().barVersions(), WireWriter::varint);
+        writeMap(out, heading.shutOuts().removals(), WireWriter::varint);
+        out.varint(heading.firstEpoch());
     }
 
     private static <V> void writeMap(WireWriter out, Map<String, V> map, BiConsumer<WireWriter, V> value) {
@@ -134,9 +137,56 @@ public final class BackupFile {
         return map;
     }
 
-    /** Damage shows only when it is reached, so read the file once to the end before acting on any of it. */
-    public static Cover read(Path file, Consumer<Image> volumes) {
-        try (var in = new DataInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
+    /** Checks the whole backup, since damage shows only when it is reached. */
+    public static BackupFile open(Path file) {
+        try {
+            FileChannel bytes = Files.isRegularFile(file) ? FileChannel.open(file) : spooled(file);
+            try {
+                return new BackupFile(file, bytes);
+            } catch (BadInputException e) {
+                bytes.close();
+                throw e;
+            }
+        } catch (IOException e) {
+            throw new BadInputException(file + " cannot be read: " + e, e);
+        }
+    }
+
+    /** A pipe can be read only once. Its copy has no name by the time that it holds anything, so none is ever left behind. */
+    private static FileChannel spooled(Path pipe) throws IOException {
+        try (InputStream in = new FileInputStream(pipe.toFile())) {
+            Path spool = Files.createTempFile("tidepool", ".tmp");
+            FileChannel copy = FileChannel.open(
+                    spool, StandardOpenOption.READ, StandardOpenOption.WRITE, StandardOpenOption.DELETE_ON_CLOSE);
+            try {
+                in.transferTo(Channels.newOutputStream(copy));
+                return copy;
+            } catch (IOException e) {
+                copy.close();
+                throw new BadInputException(
+                        pipe + " is no regular file, and cannot be copied to " + spool.getParent() + ": "
+                                + e.getMessage(),
+                        e);
+            }
+        }
+    }
+
+    public Cover cover() {
+        return cover;
+    }
+
+    public void forEach(Consumer<Image> volumes) {
+        read(volumes);
+    }
+
+    @Override
+    public void close() throws IOException {
+        bytes.close();
+    }
+
+    private Cover read(Consumer<Image> volumes) {
+        try {
+            var in = new DataInputStream(new BufferedInputStream(Channels.newInputStream(bytes.position(0))));
             if (in.readLong() != MAGIC) {
                 throw new BadInputException(file + " is not a Tidepool backup");
             }

@@ -1,7 +1,11 @@
 package dev.tidepool.cli.admin;
 
+import dev.tidepool.catalog.CatalogClient;
+import dev.tidepool.catalog.ShardMap;
+import dev.tidepool.catalog.Shards;
 import dev.tidepool.cli.console.CommandFailure;
 import dev.tidepool.cli.console.Exit;
+import dev.tidepool.env.Scheduler;
 import dev.tidepool.inspect.TimeOfDay;
 import dev.tidepool.recovery.AgreedTime;
 import dev.tidepool.roster.RosterChange;
@@ -16,12 +20,23 @@ import java.util.OptionalLong;
  * 1970. A volume's epoch rises far more slowly than that, also since an earlier restore.
  */
 public record NewEra(long nowUs, long firstEpoch) {
+    /** The most that a plan or a claim may give. It leaves room for thousands of eras above it. */
+    public static final long MAX_LAST_EPOCH = 1L << 62;
+
+    /** The setting that keeps the first epoch of the cluster's first era. */
+    private static final String FIRST_ERA = "volumes.first-era";
+
+    private static final long SHARD_TIMEOUT_NS = 10 * Scheduler.SECOND;
     private static final long TOLERANCE_US = AgreedTime.TOLERANCE_SECONDS * 1_000_000L;
     private static final long POLL_MS = 500;
 
     /** A time that the nodes' clocks must have reached, and the words that introduce it. */
     public record Past(Instant time, String source) {
         public static final Past UNKNOWN = new Past(Instant.EPOCH, "time began at");
+
+        public static Past byThisMachine() {
+            return new Past(Instant.now(), "this machine's clock says");
+        }
     }
 
     /**
@@ -30,6 +45,17 @@ public record NewEra(long nowUs, long firstEpoch) {
      * @param lastEpoch the highest that the backup, a survivor or the plan shows
      */
     public static NewEra begin(Operator operator, Past past, long lastEpoch) throws InterruptedException {
+        NewEra era = draw(operator, past, lastEpoch);
+        long current = operator.setting(RosterView.FIRST_EPOCH, 0);
+        if (current < era.firstEpoch) {
+            RosterChange change = new RosterChange().raiseFirstEpoch(era.firstEpoch);
+            operator.change(current == 0 ? change.set(FIRST_ERA, Long.toString(era.firstEpoch)) : change);
+        }
+        return era;
+    }
+
+    /** As {@link #begin}, but it changes nothing. */
+    static NewEra draw(Operator operator, Past past, long lastEpoch) throws InterruptedException {
         // Before the clocks, or a run that overlaps this one would seem to be ahead of them.
         long lastEra = operator.setting(RosterView.FIRST_EPOCH, 1);
         long nowUs = agreedUs(operator, past);
@@ -39,11 +65,24 @@ public record NewEra(long nowUs, long firstEpoch) {
             nowUs = agreedUs(operator, past);
         }
         long first = above(lastEpoch, nowUs);
-        var era = new NewEra(nowUs, first > lastEra ? first : lastEra + nowUs);
-        if (operator.setting(RosterView.FIRST_EPOCH, 1) < era.firstEpoch) {
-            operator.change(new RosterChange().raiseFirstEpoch(era.firstEpoch));
-        }
-        return era;
+        return new NewEra(nowUs, first > lastEra ? first : lastEra + nowUs);
+    }
+
+    /** Binds even creators whose rosters have missed this era. Returns how many catalog shards did not take it. */
+    public int bindCreations(Operator operator) {
+        int shards = operator.fromRoster(Shards::count);
+        CatalogClient catalog = operator.equip((rpc, roster) -> new CatalogClient(rpc, new ShardMap(roster, null)));
+        return operator.connection.<Integer>await(
+                done -> catalog.beginEra(shards, firstEpoch, SHARD_TIMEOUT_NS, done::accept));
+    }
+
+    /**
+     * A volume below this epoch began in no era that followed the backup. A cluster whose first era began at level 4 has
+     * no record of it, and there the backup's date alone is the bound.
+     */
+    static long earliest(Operator operator, Instant backupBegun) {
+        long sinceBackup = ChronoUnit.MICROS.between(Instant.EPOCH, backupBegun) - TOLERANCE_US;
+        return Math.min(sinceBackup, operator.setting(FIRST_ERA, sinceBackup));
     }
 
     private static boolean isJustAhead(long epoch, long nowUs) {

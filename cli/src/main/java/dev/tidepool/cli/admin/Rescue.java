@@ -2,12 +2,9 @@ package dev.tidepool.cli.admin;
 
 import dev.tidepool.catalog.Page;
 import dev.tidepool.catalog.Shards;
-import dev.tidepool.cell.CellState;
-import dev.tidepool.cell.Keys;
 import dev.tidepool.cell.Location;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.cell.ShardEra;
-import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.cli.console.CommandFailure;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.consensus.Standing;
@@ -31,13 +28,11 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -155,38 +150,34 @@ public final class Rescue implements AutoCloseable {
         }
     }
 
-    /** The doubts of a rebuild, and the shards that stay lost for them. */
-    public record Rebuilt(List<String> doubts, List<Integer> leftLost) {}
+    /** Works out each lost shard's entries from the nodes' replicas and the operator's word. It changes nothing. */
+    public NavigableMap<Integer, ShardRebuild> planRebuilds(NavigableMap<Integer, Wreck> lost, ShardRebuild.Word word) {
+        int shards = operator.fromRoster(Shards::count);
+        List<Wreck> volumes =
+                lost.isEmpty() ? List.of() : unanimous(done -> salvage.volumesOf(List.copyOf(lost.keySet()), done));
+        Map<Integer, List<Wreck>> byShard =
+                volumes.stream().collect(Collectors.groupingBy(cell -> Shards.keyOf(cell.name()) % shards));
+        var rebuilds = new TreeMap<Integer, ShardRebuild>();
+        lost.forEach((shard, wreck) ->
+                rebuilds.put(shard, new ShardRebuild(wreck, byShard.getOrDefault(shard, List.of()), word)));
+        return rebuilds;
+    }
 
-    /** Gives each of the shards a new cell, with the entries that the nodes' replicas and the {@code kept} cells call for. */
-    public Rebuilt rebuild(NavigableMap<Integer, Wreck> lost, Set<Long> kept, NewEra.Past past, LongConsumer progress)
+    /** Gives each shard a new cell. Returns those that stay lost, for a doubt or for a cell that is not handed over. */
+    public List<Integer> rebuild(NavigableMap<Integer, ShardRebuild> lost, NewEra.Past past, LongConsumer progress)
             throws InterruptedException {
         requireNodes();
         NewEra era = NewEra.begin(operator, past, 0);
-        int shards = operator.fromRoster(Shards::count);
-        List<Wreck> volumes = unanimous(done -> salvage.volumesOf(List.copyOf(lost.keySet()), done));
-        Map<Integer, List<Wreck>> byShard =
-                volumes.stream().collect(Collectors.groupingBy(cell -> Shards.keyOf(cell.name()) % shards));
         Refounder refounder = operator.equip(
                 (rpc, roster) -> new Refounder(rpc, roster, heldTurn().installer()));
         var change = new RosterChange();
-        var doubts = new ArrayList<String>();
+
         var leftLost = new ArrayList<Integer>();
-        lost.forEach((shard, wreck) -> {
-            var rebuild = new ShardRebuild(wreck, byShard.getOrDefault(shard, List.of()), kept);
-            if (!rebuild.tied().isEmpty()) {
-                rebuild.tied().forEach(cell -> doubts.add(describeTied(cell)));
+        lost.forEach((shard, rebuild) -> {
+            if (!rebuild.doubts().isEmpty()) {
                 leftLost.add(shard);
                 return;
             }
-            rebuild.contested()
-                    .forEach(
-                            name -> doubts.add(
-                                    "kept: " + name
-                                            + ", one of several cells of that name, such as a stopped restore or creation leaves; check its record"));
-            rebuild.crowdedOut()
-                    .forEach(name -> doubts.add(
-                            "forgotten: " + name + ", as its shard is full; its creation was probably refused"));
             seal(rebuild.toSeal());
             // A bar passes over a cell that has no name. So this comes before anyone can find the cell by its name.
             if (!clearance.clearCells(rebuild.living())) {
@@ -207,7 +198,7 @@ public final class Rescue implements AutoCloseable {
         if (leftLost.size() < lost.size()) {
             operator.change(change);
         }
-        return new Rebuilt(doubts, leftLost);
+        return leftLost;
     }
 
     private CommandFailure notMade(int shard, Refounder refounder) {
@@ -217,15 +208,6 @@ public final class Rescue implements AutoCloseable {
                 "the new nodes of shard " + shard + " did not answer"
                         + (silent.isEmpty() ? "" : " (" + String.join(", ", silent) + ")")
                         + ", or another recovery has taken over; run this again");
-    }
-
-    private static String describeTied(CellState cell) {
-        VolumeRecord record = cell.record();
-        return "in doubt: " + cell.name() + " may have epoch "
-                + record.epoch() + ", primary " + record.primary() + ", secondary "
-                + Objects.requireNonNullElse(record.secondary(), "none") + " and "
-                + (cell.keys().equals(Keys.NONE) ? "no keys" : cell.keys().sizeBytes() + " bytes of keys")
-                + "; if its servers say so, add --keep " + HexFormat.of().toHexDigits(cell.cell());
     }
 
     @Override

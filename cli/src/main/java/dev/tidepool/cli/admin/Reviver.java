@@ -1,10 +1,9 @@
 package dev.tidepool.cli.admin;
 
+import dev.tidepool.catalog.Entries;
 import dev.tidepool.catalog.ShardMap;
-import dev.tidepool.catalog.Shards;
-import dev.tidepool.cell.Keys;
+import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Transaction;
-import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.cli.console.CommandFailure;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.creation.Creation;
@@ -17,9 +16,9 @@ import dev.tidepool.driver.Route;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.recovery.Image;
 import dev.tidepool.recovery.Wreck;
-import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.BoundedWork;
+import dev.tidepool.rpc.Priority;
 import dev.tidepool.topology.Names;
 import dev.tidepool.volumes.Volumes;
 import java.util.ArrayList;
@@ -29,7 +28,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -42,25 +40,28 @@ public final class Reviver {
 
     private static final int READS_AT_ONCE = 64;
 
-    private static final long ERA_TIMEOUT_NS = 10 * Scheduler.SECOND;
-
     private final Operator operator;
     private final NewEra era;
     private final Creator creator;
     private final Volumes volumes;
-    private final List<NewVolume> batch = new ArrayList<>();
-    private final List<Image> images = new ArrayList<>();
+    private final long earliestEra;
+    private final boolean sameCluster;
+    private final List<Order> batch = new ArrayList<>();
 
-    /** Of the batch's volumes that exist: those that may have no copy, or may be strangers to their images. */
-    private final List<Image> doubtful = new ArrayList<>();
-
-    /** What the plan says of the batch's volumes. */
-    private final Map<String, Copies> planned = new TreeMap<>();
+    /** The batch's volumes that this run does not make, and whose names may be in use. */
+    private final List<Unmade> unmade = new ArrayList<>();
 
     private final Map<String, String> problems = new TreeMap<>();
     private final List<String> notes = new ArrayList<>();
+    private final Map<String, Boolean> shutOut = new TreeMap<>();
     private long revived;
     private long existed;
+
+    private record Order(NewVolume volume, Image image, long lastEpoch) {}
+
+    /** {@code ifMissing} is null for a volume that the operator has not asked for. */
+    private record Unmade(
+            Image image, long lastEpoch, @Nullable String ifMissing) {}
 
     /**
      * How the volumes ended.
@@ -75,25 +76,19 @@ public final class Reviver {
         private final Set<String> servers = new TreeSet<>();
         private long lastEpoch;
 
+        public Needs(long lastEpoch) {
+            this.lastEpoch = lastEpoch;
+        }
+
         public void add(Image image, Copies copies) {
             servers.addAll(copies.servers());
-            lastEpoch = Math.max(lastEpoch, Math.max(image.record().epoch(), copies.lastEpoch));
+            lastEpoch = Math.max(lastEpoch, Math.max(image.record().epoch(), copies.lastEpoch()));
         }
     }
 
-    /**
-     * Who holds a volume from now on.
-     *
-     * @param lastEpoch the highest that the operator knows a server to have seen, or 0
-     * @param trusted whether they are taken from the last record, and not from a plan
-     */
-    public record Copies(String primary, @Nullable String secondary, long lastEpoch, boolean trusted) {
-        public List<String> servers() {
-            return secondary == null ? List.of(primary) : List.of(primary, secondary);
-        }
-    }
-
-    private Reviver(Operator operator, NewEra era) {
+    private Reviver(Operator operator, NewEra era, BackupFile.Heading backup) {
+        earliestEra = NewEra.earliest(operator, backup.begun());
+        sameCluster = backup.clusterId() == operator.connection.cluster.clusterId();
         this.operator = operator;
         this.era = era;
         creator = operator.equip(Creator::new);
@@ -121,65 +116,107 @@ public final class Reviver {
         BackupFile.Heading heading = backup != null ? backup : BackupFile.Heading.EMPTY;
         var introduction = new Introduction(operator, heading);
         introduction.check(needs.servers);
-        var reviver =
-                new Reviver(operator, NewEra.begin(operator, past, Math.max(needs.lastEpoch, heading.firstEpoch())));
+        var reviver = new Reviver(
+                operator, NewEra.begin(operator, past, Math.max(needs.lastEpoch, heading.firstEpoch())), heading);
         if (backup != null) {
             reviver.notes.addAll(introduction.make(rosterMayBeOlder));
         }
         return reviver;
     }
 
+    /** Whether a lost volume can come back with these copies. If not, the tally says why. */
+    public boolean admits(Image image, Copies copies) {
+        String objection = objection(image, copies);
+        if (objection != null) {
+            problems.put(image.name(), objection);
+        }
+        return objection == null;
+    }
+
+    /** Makes the volume if its name is free and its copies are known. With no copies, the plan has left it out. */
+    public void restore(Image image, @Nullable Copies copies) {
+        String objection = copies == null ? null : objection(image, copies);
+        if (copies != null && objection == null) {
+            add(image, copies, null);
+        } else if (copies != null || !sameCluster) {
+            unmade.add(new Unmade(image, copies == null ? 0 : copies.lastEpoch(), objection));
+            if (unmade.size() >= BATCH) {
+                flush();
+            }
+        }
+    }
+
     /**
-     * False for a volume whose named copies are all shut out, while its last record has one that is not. Only the
-     * operator can know whether that has every write, and a stand-in would hand the volume to an empty server at `unbar`.
+     * A barred server has lost its data, so its claim proves nothing. And only the operator can know whether a barred
+     * primary's other copy has every write: a stand-in would hand the volume to an empty server at `unbar`.
      */
-    public boolean admits(Image image, Copies copies, boolean lost) {
+    private @Nullable String objection(Image image, Copies copies) {
+        if (!copies.areKnown()) {
+            return copies.doubt();
+        }
+        for (String witness : copies.witnesses()) {
+            if (isShutOut(witness)) {
+                return "its claims rest on " + witness + ", which is barred or removed";
+            }
+        }
         String other = image.record().secondary();
         boolean undecided = other != null
                 && copies.primary().equals(image.record().primary())
-                && operator.fromRoster(
-                        roster -> copies.servers().stream().allMatch(roster::shutOut) && !roster.shutOut(other));
-        if (undecided && (lost || !isAlive(image))) {
-            problems.put(
-                    image.name(),
-                    "its primary " + copies.primary() + " is barred or removed. With --copies, name " + other
-                            + " if that has every write, or else " + Names.standInFor(copies.primary()));
-        }
-        return !undecided;
+                && copies.servers().stream().allMatch(this::isShutOut)
+                && !isShutOut(other);
+        return undecided
+                ? "its primary " + copies.primary() + " is barred or removed. With --copies, name " + other
+                        + " if that has every write, or else " + Names.standInFor(copies.primary())
+                : null;
     }
 
-    /** Counts it as existing if it is. */
-    private boolean isAlive(Image image) {
-        boolean alive = operator.connection.<Boolean>await(done -> check(image, done));
-        existed += alive ? 1 : 0;
-        return alive;
+    private boolean isShutOut(String server) {
+        return shutOut.computeIfAbsent(server, first -> operator.fromRoster(roster -> roster.shutOut(server)));
     }
 
-    /** Tells whether it answered. A run that was killed may have left it with a stand-in, and told nobody. */
-    private void check(Image image, Consumer<Boolean> done) {
-        volumes.submit(image.name(), Request.of(Transaction.READ, READ_TIMEOUT_NS), read -> {
+    /** A run that was killed may have left the volume with a stand-in, and told nobody. */
+    private void check(Unmade volume, Runnable done) {
+        String name = volume.image.name();
+        volumes.submit(name, Request.of(Transaction.READ, READ_TIMEOUT_NS), read -> {
             if (read instanceof Outcome.Answered answered) {
-                VolumeRecord record = answered.result().record();
-                noteStandIn(image.name(), record.primary(), notes);
-                if (answered.state().cell() != image.cell()) {
-                    checkStranger(image, record, answered.state().keys());
-                }
+                existed += volume.ifMissing == null ? 0 : 1;
+                noteStandIn(name, answered.state().record().primary(), notes);
+                followsBackup(volume, answered.state(), follows -> {
+                    if (!follows) {
+                        problems.put(
+                                name,
+                                "another volume of this name may use its epochs again. If that was created"
+                                        + " ahead of the restore, delete it, and run this again");
+                    }
+                    done.run();
+                });
+                return;
             }
-            done.accept(read instanceof Outcome.Answered);
+            String problem = read.reason() == Outcome.Reason.GONE
+                    ? volume.ifMissing
+                    : "its name may be in use, but could not be read";
+            if (problem != null) {
+                problems.put(name, problem);
+            }
+            done.run();
         });
     }
 
-    /** If the operator trusts the backup's record, one with that and its keys contradicts nothing. */
-    private void checkStranger(Image image, VolumeRecord record, Keys keys) {
-        Copies copies = planned.get(image.name());
-        boolean belowPlan = copies != null && record.epoch() < copies.lastEpoch();
-        if (copies != null && copies.trusted() && record.equals(image.record()) && keys.equals(image.keys())) {
-            notes.add(
-                    "made anew: " + image.name()
-                            + " has the backup's record and keys, but is another volume. Unless the old one never changed again, delete it and run this again");
-        } else if (belowPlan || record.epoch() <= image.record().epoch()) {
-            problems.put(
-                    image.name(), "another volume of this name uses its epochs again; delete that, and run this again");
+    /** Tells whether the name's volume is the backup's, or is proven to have begun above all epochs of that one. */
+    private void followsBackup(Unmade volume, CellState found, Consumer<Boolean> done) {
+        Image saved = volume.image;
+        long epoch = found.record().epoch();
+        if (found.cell() == saved.cell()) {
+            done.accept(true);
+        } else if (epoch <= saved.record().epoch() || epoch < volume.lastEpoch) {
+            done.accept(false);
+        } else if (epoch >= earliestEra || !sameCluster) {
+            done.accept(epoch >= earliestEra);
+        } else {
+            volumes.catalog().lookUp(List.of(saved.name()), true, Priority.CLIENT, READ_TIMEOUT_NS, reply -> {
+                Entries entries = reply.answer();
+                done.accept(entries != null && entries.first().succeeds(saved.cell(), saved.record()));
+            });
         }
     }
 
@@ -195,9 +232,9 @@ public final class Reviver {
     public void add(Image image, Copies copies, @Nullable Wreck replaces) {
         Heritage heritage =
                 replaces == null ? Heritage.restored(image.keys(), era.nowUs()) : replaces.heritage(image, era.nowUs());
-        images.add(image);
-        planned.put(image.name(), copies);
-        batch.add(new NewVolume(image.name(), copies.primary(), copies.secondary(), era.firstEpoch(), heritage));
+        String secondary = copies.servers().size() > 1 ? copies.servers().get(1) : null;
+        var volume = new NewVolume(image.name(), copies.primary(), secondary, era.firstEpoch(), heritage);
+        batch.add(new Order(volume, image, copies.lastEpoch()));
         if (batch.size() >= (replaces == null ? BATCH : Heritage.MAX_REPLACEMENTS)) {
             flush();
         }
@@ -205,12 +242,7 @@ public final class Reviver {
 
     /** Keeps names that the backup lacks from their old epochs, even if their creator's roster has missed this run. */
     public void bindCreations() {
-        if (operator.protocol() < Protocol.V4) {
-            return;
-        }
-        int shards = operator.fromRoster(Shards::count);
-        int missed = operator.connection.<Integer>await(
-                done -> volumes.catalog().beginEra(shards, era.firstEpoch(), ERA_TIMEOUT_NS, done::accept));
+        int missed = era.bindCreations(operator);
         if (missed > 0) {
             problems.put(
                     "the first epoch of new volumes",
@@ -240,27 +272,19 @@ public final class Reviver {
 
     private void flush() {
         List<NewVolume> allowed = operator.fromRoster(roster ->
-                batch.stream().map(volume -> withoutBarred(volume, roster)).toList());
+                batch.stream().map(order -> withoutBarred(order.volume, roster)).toList());
         operator.connection.<Boolean>await(done -> creator.createAll(
                 allowed,
                 Creator.Share.ALL,
-                (at, creation) -> ended(allowed.get(at), images.get(at), creation),
+                (at, creation) -> ended(batch.get(at), allowed.get(at), creation),
                 () -> done.accept(true)));
-        BiConsumer<Image, Runnable> check = (image, next) -> check(image, answered -> {
-            if (!answered) {
-                problems.put(image.name(), "it exists, but did not say whether it has a copy");
-            }
-            next.run();
-        });
         operator.connection.<Boolean>await(
-                done -> BoundedWork.over(doubtful, READS_AT_ONCE, check, () -> done.accept(true)));
-        doubtful.clear();
-        images.clear();
-        planned.clear();
+                done -> BoundedWork.over(unmade, READS_AT_ONCE, this::check, () -> done.accept(true)));
+        unmade.clear();
         batch.clear();
     }
 
-    private void ended(NewVolume volume, Image image, Creation creation) {
+    private void ended(Order order, NewVolume volume, Creation creation) {
         Route route = creation.route();
         if (route == null) {
             problems.put(volume.name(), creation.problem());
@@ -271,11 +295,10 @@ public final class Reviver {
             noteStandIn(volume.name(), Objects.requireNonNull(route.record()).primary(), notes);
         } else if (!creation.problem().isEmpty()) {
             problems.put(volume.name(), creation.problem());
+        } else if (route.cell() != order.image.cell() || Names.isStandIn(volume.primary())) {
+            unmade.add(new Unmade(order.image, order.lastEpoch, "it was deleted during this run"));
         } else {
             existed++;
-            if (Names.isStandIn(volume.primary()) || route.cell() != image.cell()) {
-                doubtful.add(image);
-            }
         }
     }
 }

@@ -1,8 +1,10 @@
 package dev.tidepool.cli.command;
 
 import dev.tidepool.cli.admin.Founding;
+import dev.tidepool.cli.admin.NewEra;
 import dev.tidepool.cli.admin.Operator;
 import dev.tidepool.cli.admin.Topology;
+import dev.tidepool.cli.console.CommandFailure;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.cli.console.Progress;
 import dev.tidepool.csv.Node;
@@ -36,6 +38,12 @@ public final class InitCommand extends ClusterCommand {
     private boolean noWait;
 
     @Option(
+            names = "--for-restore",
+            description =
+                    "The cluster replaces another. Volumes then begin above that one's epochs, even before the restore.")
+    private boolean forRestore;
+
+    @Option(
             names = "--timeout",
             paramLabel = "SECONDS",
             description = "How long to wait for the nodes. Default: ${DEFAULT-VALUE}.")
@@ -63,12 +71,21 @@ public final class InitCommand extends ClusterCommand {
                 founder.found(nodes, servers);
                 unapplied = founder.unappliedRows(nodes, servers);
                 unapplied.forEach(note -> console.note("note: " + note));
+                if (forRestore
+                        && NewEra.begin(operator, NewEra.Past.byThisMachine(), 0)
+                                        .bindCreations(operator)
+                                > 0) {
+                    throw new CommandFailure(
+                            Exit.UNKNOWN, "some catalog shards did not take the first epoch; run this again");
+                }
                 Topology.noteSitesWithoutNodes(
                         nodes.stream().map(Topology::infoOf).toList(), servers, console);
             }
         }
         console.result(
-                noWait ? "start the nodes, and then run init again" : "founded a cluster of " + nodes.size() + " nodes",
+                noWait
+                        ? "start the nodes, and then run init" + (forRestore ? " --for-restore" : "") + " again"
+                        : "founded a cluster of " + nodes.size() + " nodes",
                 Map.of("cluster_file", cluster.path().toString(), "founded", !noWait, "not_applied", unapplied));
         return Exit.OK;
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidepool.access.Revocations;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.cli.admin.BackupFile;
+import dev.tidepool.cli.admin.Backups;
 import dev.tidepool.cli.admin.Operator;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.cli.rollout.SampleRecord;
@@ -95,7 +96,7 @@ final class FormsOf05 {
         ClusterFile file = ClusterFile.read(cluster);
         var records = new HashMap<String, VolumeRecord>();
         BackupFile.Cover cover =
-                BackupFile.read(folder.resolve(BACKUP), image -> records.put(image.name(), image.record()));
+                Backups.read(folder.resolve(BACKUP), image -> records.put(image.name(), image.record()));
         assertThat(records).containsEntry(VOLUME, WITH_STAND_IN);
         assertThat(cover.heading().shutOuts().settings())
                 .hasSize(3)

@@ -7,6 +7,7 @@ import dev.tidepool.catalog.Shards;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.cli.admin.BackupFile;
+import dev.tidepool.cli.admin.Backups;
 import dev.tidepool.cli.admin.Operator;
 import dev.tidepool.cli.admin.Topology;
 import dev.tidepool.cli.admin.VolumeMaker;
@@ -191,8 +192,7 @@ class StoredDataTest {
     @Test
     void theBackupAndTheOtherFilesAreReadWhole() throws IOException, Tokens.UndecidedException {
         var images = new TreeMap<String, Image>();
-        BackupFile.Cover cover =
-                BackupFile.read(folder.resolve(Shelf.BACKUP), image -> images.put(image.name(), image));
+        BackupFile.Cover cover = Backups.read(folder.resolve(Shelf.BACKUP), image -> images.put(image.name(), image));
         assertThat(cover.summary().isComplete()).isTrue();
         assertThat(cover.heading().servers()).containsEntry("s2", new Site("z", "r2"));
         assertThat(images).containsOnlyKeys("plain", "failed-over");
@@ -212,7 +212,7 @@ class StoredDataTest {
             changed[at] ^= 0x10;
             for (byte[] bad : List.of(changed, Arrays.copyOf(whole, at))) {
                 Path file = Files.write(scratch.resolve("bad"), bad);
-                assertThatThrownBy(() -> BackupFile.read(file, image -> {})).isInstanceOf(BadInputException.class);
+                assertThatThrownBy(() -> Backups.read(file, image -> {})).isInstanceOf(BadInputException.class);
             }
         }
     }
@@ -225,7 +225,7 @@ class StoredDataTest {
                 ByteBuffer.wrap(Files.readAllBytes(backup))
                         .putInt(Long.BYTES, Integer.MAX_VALUE)
                         .array());
-        assertThatThrownBy(() -> BackupFile.read(backup, image -> {})).hasMessageContaining("run a newer Tidepool");
+        assertThatThrownBy(() -> Backups.read(backup, image -> {})).hasMessageContaining("run a newer Tidepool");
 
         Path identity = folder.resolve("n1/store.id");
         byte[] newer = ByteBuffer.wrap(Files.readAllBytes(identity))

@@ -19,7 +19,7 @@ import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
 
 /** One copy's files. Every write is synced before it returns. Guarded by its {@link Copy}. */
-final class Disk {
+final class Disk implements AutoCloseable {
     private static final int SLOT_BYTES = Long.BYTES + Block.ENCODED_BYTES;
 
     /** The mark of a whole copy ends the file of blocks, so that it cannot outlast any of them. */
@@ -84,6 +84,10 @@ final class Disk {
         blocks.write(ByteBuffer.allocate(Long.BYTES).putLong(firstEpoch).array());
     }
 
+    static boolean hasStanding(Path folder) {
+        return Files.exists(folder.resolve("standing"));
+    }
+
     Standing standing() throws IOException {
         Path file = folder.resolve("standing");
         if (Files.notExists(file)) {
@@ -105,6 +109,11 @@ final class Disk {
         try (var directory = FileChannel.open(folder)) {
             directory.force(true);
         }
+    }
+
+    @Override
+    public void close() throws IOException {
+        blocks.close();
     }
 
     private static @Nullable String orNull(String line) {

@@ -66,6 +66,18 @@ final class CopyTest {
     }
 
     @Test
+    void aClaimHasAllThatWasSaved() throws IOException {
+        Path data = folder.resolve("data");
+        try (var disk = new Disk(data.resolve("v,1"))) {
+            disk.saveWhole(1);
+            disk.save(new Standing(ALONE, "c"));
+        }
+        Files.createFile(data.resolve("tidepool-locations"));
+
+        assertThat(Claims.of("a", data)).hasSize(2).last().isEqualTo("'a','v,1','2','a','','c','1'".replace('\'', '"'));
+    }
+
+    @Test
     void theMarkGoesWithTheBlocks() throws IOException {
         new Disk(folder).saveWhole(1);
         assertThat(new Disk(folder).whole()).isEqualTo(1);

@@ -49,7 +49,7 @@ public final class BackupCommand extends ClusterCommand {
             // A volume may name a server that is removed before the end, or one that is added after the start.
             Map<String, Site> servers = harvester.servers();
             var fresh = new AtomicBoolean();
-            BackupFile.Summary summary = BackupFile.write(file, operator.protocol(), images -> {
+            BackupFile.Summary summary = BackupFile.write(file, images -> {
                 Harvester.Gaps gaps = harvester.readAll(Duration.ofSeconds(timeoutSeconds), images);
                 List<String> unread =
                         gaps.unread().stream().map(Page.Volume::name).sorted().toList();

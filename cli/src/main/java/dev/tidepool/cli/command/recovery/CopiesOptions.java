@@ -1,29 +1,40 @@
 package dev.tidepool.cli.command.recovery;
 
+import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.cli.admin.BackupFile;
+import dev.tidepool.cli.admin.Copies;
 import dev.tidepool.cli.admin.NewEra;
 import dev.tidepool.cli.admin.Reviver;
 import dev.tidepool.csv.BadInputException;
 import dev.tidepool.recovery.Image;
+import dev.tidepool.topology.Words;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.function.BiConsumer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** The operator's word on who holds the volumes that come back. Without it, a command only looks. */
+/** The servers' or the operator's word on who holds the volumes that come back. Without it, a command only looks. */
 final class CopiesOptions {
     static final String HELP =
-            "The last known record may name a copy that was dropped since, and lacks writes. So nothing changes until you say who holds each volume, with --copies or --trust-records. Volumes come back in a far higher epoch: the time in microseconds, as most nodes have it.";
+            "The last known record may name a copy that was dropped since, and lacks writes. So nothing changes until the storage servers' own records (--claims) or your word (--copies, --trust-records) tell who holds each volume. Volumes come back in a far higher epoch: the time in microseconds, as most nodes have it.";
+
+    @Option(
+            names = "--claims",
+            paramLabel = "FILE|FOLDER",
+            description = "Bring back the volumes whose primaries the storage servers' saved records prove. CSV files: "
+                    + ClaimFiles.HEADER + ". Gather them after the old cells have stopped answering. May be repeated.")
+    private List<Path> claimSources = new ArrayList<>();
 
     @Option(
             names = "--plan",
             paramLabel = "FILE",
             description =
-                    "Write the last known records as CSV, to be checked against the storage servers. The file must not exist.")
+                    "Only write a CSV file for --copies, which must not exist. Each primary is left for you to fill in, unless --claims prove it.")
     private @Nullable Path plan;
 
     @Option(
@@ -45,11 +56,25 @@ final class CopiesOptions {
     private boolean trustClocks;
 
     private @Nullable Plan listed;
+    private @Nullable ClaimFiles claims;
+
+    /** Takes the rows of a plan. */
+    interface Rows {
+        void add(Image image, VolumeRecord decided, String note);
+    }
+
+    boolean areGiven() {
+        return plan != null || file != null || trust || !claimSources.isEmpty();
+    }
 
     /** Checks the options, and says whether they tell the command to act. */
     boolean decide() {
-        if (Stream.of(plan != null, file != null, trust).filter(given -> given).count() > 1) {
-            throw new BadInputException("give only one of --plan, --copies and --trust-records");
+        if (Stream.of(plan != null || !claimSources.isEmpty(), file != null, trust)
+                        .filter(given -> given)
+                        .count()
+                > 1) {
+            throw new BadInputException(
+                    "give only one of --claims, --copies and --trust-records; --plan goes alone or with --claims");
         }
         if (plan != null && Files.exists(plan)) {
             // Its primaries may have been corrected by hand, and a wrong one loses writes. Or it is the backup itself.
@@ -57,21 +82,43 @@ final class CopiesOptions {
                     plan + " exists, and a plan never replaces a file; give it with --copies, or name another");
         }
         listed = file == null ? null : new Plan(file);
-        return trust || listed != null;
+        claims = claimSources.isEmpty() ? null : new ClaimFiles(claimSources);
+        return areGiven() && plan == null;
     }
 
-    /** Null if the volume is to be left alone. */
-    Reviver.@Nullable Copies of(Image image) {
-        if (listed == null) {
-            return image.isBlank() ? null : new Reviver.Copies(image.record().primary(), null, 0, true);
+    /** Null if the plan leaves the volume out. {@code decided} differs from the image's record if that is only a vote. */
+    @Nullable
+    Copies of(Image image, VolumeRecord decided) {
+        return listed != null ? listed.match(image.name()) : unplanned(image, decided);
+    }
+
+    private Copies unplanned(Image image, VolumeRecord decided) {
+        if (claims != null) {
+            return ServerClaim.judge(claims.match(image.name()), image, decided);
         }
-        return listed.match(image.name());
+        if (image.isBlank()) {
+            return Copies.unknown(0, "no record is left");
+        }
+        return trust ? Copies.named(image.record().primary(), "", 0) : Copies.unknown(0, "");
     }
 
-    /** The volume exists, so its row in the plan is no mistake. */
+    /** A claim's volume may be unknown to the backup, and its name must not get the claimed epochs again either. */
+    Reviver.Needs needs() {
+        return new Reviver.Needs(claims == null ? 0 : claims.highestEpoch());
+    }
+
+    String describeStrayClaims(String where) {
+        List<String> strays = claims == null ? List.of() : claims.unmatched();
+        return strays.isEmpty() ? "" : "claimed, but not found in " + where + ": " + Words.some(strays) + "\n";
+    }
+
+    /** The volume exists, so its rows are no mistake. */
     void excuse(String volume) {
         if (listed != null) {
             listed.match(volume);
+        }
+        if (claims != null) {
+            claims.match(volume);
         }
     }
 
@@ -87,15 +134,17 @@ final class CopiesOptions {
         if (trustClocks) {
             return NewEra.Past.UNKNOWN;
         }
-        Instant now = Instant.now();
-        return backup != null && backup.begun().isAfter(now)
+
+        return backup != null && backup.begun().isAfter(Instant.now())
                 ? new NewEra.Past(backup.begun(), "the backup was made at")
-                : new NewEra.Past(now, "this machine's clock says");
+                : NewEra.Past.byThisMachine();
     }
 
-    void writePlan(Consumer<BiConsumer<Image, String>> imagesAndNotes) {
+    void writePlan(Consumer<Rows> source) {
         if (plan != null) {
-            Plan.write(plan, imagesAndNotes);
+            Plan.write(
+                    plan,
+                    rows -> source.accept((image, decided, note) -> rows.add(image, unplanned(image, decided), note)));
         }
     }
 

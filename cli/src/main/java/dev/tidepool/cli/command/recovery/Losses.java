@@ -4,7 +4,6 @@ import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.cli.admin.BackupFile;
 import dev.tidepool.recovery.Image;
 import dev.tidepool.recovery.Wreck;
-import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
@@ -43,21 +42,19 @@ final class Losses {
         return wreck.recordIsUndecided() ? "this record is only a vote that may have lost, so ask both copies" : "";
     }
 
-    void compareWith(Path backup, BackupFile.Heading heading, long clusterId) {
-        BackupFile.read(
-                backup,
-                saved -> byName.computeIfPresent(saved.name(), (name, loss) -> {
-                    if (loss.wreck().yieldsTo(saved, heading.clusterId() == clusterId)) {
-                        return new Loss(loss.wreck(), saved, "");
-                    }
-                    return loss.image().isBlank()
-                            ? new Loss(
-                                    loss.wreck(),
-                                    loss.image(),
-                                    "the backup has it from an earlier cell, perhaps a deleted volume's. If you want"
-                                            + " that, recover this one, delete it, and restore it")
-                            : loss;
-                }));
+    void compareWith(BackupFile backup, long clusterId) {
+        backup.forEach(saved -> byName.computeIfPresent(saved.name(), (name, loss) -> {
+            if (loss.wreck().yieldsTo(saved, backup.cover().heading().clusterId() == clusterId)) {
+                return new Loss(loss.wreck(), saved, "");
+            }
+            return loss.image().isBlank()
+                    ? new Loss(
+                            loss.wreck(),
+                            loss.image(),
+                            "the backup has it from an earlier cell, perhaps a deleted volume's. If you want"
+                                    + " that, `delete --force` this one, and restore it")
+                    : loss;
+        }));
     }
 
     Set<String> names() {

@@ -1,10 +1,10 @@
 package dev.tidepool.cli.command.recovery;
 
-import dev.tidepool.cli.admin.Reviver;
+import dev.tidepool.cli.admin.Copies;
+import dev.tidepool.cli.admin.NewEra;
 import dev.tidepool.csv.BadInputException;
 import dev.tidepool.csv.CsvInput;
 import dev.tidepool.csv.CsvOutput;
-import dev.tidepool.csv.Volumes;
 import dev.tidepool.recovery.Image;
 import dev.tidepool.transport.PrivateFile;
 import java.io.IOException;
@@ -12,11 +12,12 @@ import java.io.OutputStreamWriter;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.BitSet;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.function.BiConsumer;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -24,27 +25,45 @@ import org.jspecify.annotations.Nullable;
 final class Plan {
     private static final List<String> READ = List.of("volume", "primary", "secondary");
     private static final List<String> WRITTEN =
-            List.of("volume", "primary", "secondary", "last_epoch", "last_secondary", "note");
+            List.of("volume", "primary", "secondary", "last_epoch", "last_primary", "last_secondary", "note");
 
-    /** Leaves room for thousands of eras above it. */
-    private static final BigDecimal MAX_EPOCH = BigDecimal.valueOf(1L << 62);
+    private static final BigDecimal MAX_EPOCH = BigDecimal.valueOf(NewEra.MAX_LAST_EPOCH);
 
     private final Path file;
-    private final Volumes rows = new Volumes(List.of());
-    private final List<Long> lastEpochs = new ArrayList<>();
-    private final BitSet matched = new BitSet();
+    private final Map<String, Row> rows = new LinkedHashMap<>();
+    private final Set<String> matched = new HashSet<>();
+
+    private record Row(long line, Copies copies) {}
+
+    /** Takes the rows to write. */
+    interface Rows {
+        void add(Image image, Copies copies, String note);
+    }
 
     /** Names are taken as they are, as each must match one that exists. */
     Plan(Path file) {
         this.file = file;
         CsvInput.read(file, READ, row -> {
             row.requireAllFields();
-            if (row.verbatim("primary").isEmpty()) {
-                throw new BadInputException("primary is empty");
+            if (rows.put(row.verbatim("volume"), new Row(row.line(), copiesIn(row))) != null) {
+                throw new BadInputException("the volume '" + row.verbatim("volume") + "' is listed twice");
             }
-            rows.add(row.verbatim("volume"), row.verbatim("primary"), row.verbatim("secondary"));
-            lastEpochs.add(lastEpochOf(row));
         });
+        if (!rows.isEmpty() && rows.values().stream().noneMatch(row -> row.copies.areKnown())) {
+            throw new BadInputException(file + ": no row names a primary. Ask the storage servers and fill in that"
+                    + " column, since last_primary may be a dropped copy; or give --claims");
+        }
+    }
+
+    private static Copies copiesIn(CsvInput row) {
+        String primary = row.verbatim("primary");
+        String secondary = row.verbatim("secondary");
+        if (!secondary.isEmpty() && (primary.isEmpty() || primary.equals(secondary))) {
+            throw new BadInputException("the secondary " + secondary + " needs another server as its primary");
+        }
+        return primary.isEmpty()
+                ? Copies.unknown(lastEpochOf(row), "the plan names no primary")
+                : Copies.named(primary, secondary, lastEpochOf(row));
     }
 
     /** A spreadsheet rounds an epoch to 1.79935E+15, which counts as the least that it can stand for. */
@@ -63,20 +82,23 @@ final class Plan {
     }
 
     /**
-     * Writes a row for each image and note. The file appears only once it is whole. The secondary's column is left
+     *  The file appears only once it is whole. The secondary's column is left
      * empty, as only a copy that is known to be level may be named in it.
      */
-    static void write(Path file, Consumer<BiConsumer<Image, String>> source) {
+    static void write(Path file, Consumer<Rows> source) {
         try {
             PrivateFile.create(file, bytes -> {
                 var out = new CsvOutput(file, new OutputStreamWriter(bytes, StandardCharsets.UTF_8), WRITTEN);
-                source.accept((image, note) -> out.write(
+                source.accept((image, copies, note) -> out.write(
                         image.name(),
-                        image.record().primary(),
+                        copies.primary(),
                         "",
-                        image.record().epoch(),
+                        Math.max(image.record().epoch(), copies.lastEpoch()),
+                        image.record().primary(),
                         Objects.requireNonNullElse(image.record().secondary(), ""),
-                        note));
+                        note.isEmpty() || copies.doubt().isEmpty()
+                                ? note + copies.doubt()
+                                : note + "; " + copies.doubt()));
                 out.flush();
                 return true;
             });
@@ -86,34 +108,26 @@ final class Plan {
     }
 
     /** Null if the plan leaves the volume out. Otherwise its row counts as matched. */
-    Reviver.@Nullable Copies match(String volume) {
-        int row = rows.indexOf(volume);
-        if (row == Volumes.NONE) {
+    @Nullable
+    Copies match(String volume) {
+        Row row = rows.get(volume);
+        if (row == null) {
             return null;
         }
-        matched.set(row);
-        return new Reviver.Copies(
-                rows.primary(row),
-                rows.secondary(row).isEmpty() ? null : rows.secondary(row),
-                lastEpochs.get(row),
-                false);
+        matched.add(volume);
+        return row.copies;
     }
 
     /** Refuses the plan, at the line of its first row that matched nothing in {@code where}. */
     void requireAllMatched(String where) {
-        int strays = rows.size() - matched.cardinality();
-        if (strays == 0) {
-            return;
-        }
-        String first = rows.name(matched.nextClearBit(0));
-        String problem = where + " has no volume '" + first + "'"
-                + (strays > 1 ? ", nor those of " + (strays - 1) + " more rows" : "")
-                + ". Nothing was changed. Correct or delete such rows; a spreadsheet may have rewritten their names";
-        CsvInput.read(file, READ, row -> {
-            if (row.verbatim("volume").equals(first)) {
-                throw new BadInputException(problem);
+        int strays = rows.size() - matched.size();
+        rows.forEach((volume, row) -> {
+            if (!matched.contains(volume)) {
+                throw new BadInputException(
+                        file + ":" + row.line + ": " + where + " has no volume '" + volume + "'"
+                                + (strays > 1 ? ", nor those of " + (strays - 1) + " more rows" : "")
+                                + ". Nothing was changed. Correct or delete such rows; a spreadsheet may have rewritten their names");
             }
         });
-        throw new BadInputException(file + ": " + problem);
     }
 }

@@ -2,6 +2,7 @@ package dev.tidepool.cli.command.recovery;
 
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.cli.admin.BackupFile;
+import dev.tidepool.cli.admin.Copies;
 import dev.tidepool.cli.admin.Harvester;
 import dev.tidepool.cli.admin.Operator;
 import dev.tidepool.cli.admin.Rescue;
@@ -12,6 +13,7 @@ import dev.tidepool.cli.console.CommandFailure;
 import dev.tidepool.cli.console.Exit;
 import dev.tidepool.cli.console.Progress;
 import dev.tidepool.csv.BadInputException;
+import dev.tidepool.recovery.ShardRebuild;
 import dev.tidepool.recovery.Wreck;
 import dev.tidepool.roster.ShutOuts;
 import dev.tidepool.topology.Words;
@@ -19,15 +21,12 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -64,12 +63,8 @@ public final class RecoverCommand extends ClusterCommand {
     @Option(names = "--accept-loss", description = "For the catalog: rebuild the lost shards from the nodes' replicas.")
     private boolean acceptLoss;
 
-    @Option(
-            names = "--keep",
-            paramLabel = "CELL",
-            split = ",",
-            description = "With --accept-loss: the cells that had the names which an earlier run left in doubt.")
-    private List<String> kept = new ArrayList<>();
+    @Mixin
+    private final KeepOptions keep = new KeepOptions();
 
     @Option(names = "--take-over", description = "Give your word that the recovery which holds the cluster has ended.")
     private boolean takeOver;
@@ -82,17 +77,16 @@ public final class RecoverCommand extends ClusterCommand {
     @Override
     public Integer call() throws IOException, InterruptedException {
         boolean named = copies.decide();
-        if (part == Part.CATALOG ? named || backup != null : acceptLoss) {
+        ShardRebuild.Word word = keep.word();
+        if (part == Part.CATALOG
+                ? copies.areGiven() || backup != null
+                : acceptLoss || !word.equals(ShardRebuild.Word.NONE)) {
             throw new BadInputException(
-                    "the catalog takes --accept-loss, and volumes take --copies, --trust-records and --backup");
+                    "the catalog takes --accept-loss, --keep, --drop and --keep-all, and volumes take"
+                            + " --claims, --plan, --copies, --trust-records and --backup");
         }
-        if (!kept.stream().allMatch(cell -> acceptLoss && cell.matches("[0-9a-f]{16}"))) {
-            throw new BadInputException(
-                    "--keep goes with --accept-loss, and takes a cell's 16 digits as they were printed");
-        }
-        BackupFile.Heading saved =
-                backup == null ? null : BackupFile.read(backup, image -> {}).heading();
-        try (Operator operator = cluster.operator();
+        try (BackupFile saved = backup == null ? null : BackupFile.open(backup);
+                Operator operator = cluster.operator();
                 var rescue = new Rescue(operator)) {
             if (named || acceptLoss) {
                 rescue.takeTurn(takeOver);
@@ -104,7 +98,7 @@ public final class RecoverCommand extends ClusterCommand {
             }
             NavigableMap<Integer, Wreck> lostShards = rescue.lostShards();
             if (part == Part.CATALOG) {
-                return recoverCatalog(rescue, lostShards);
+                return recoverCatalog(rescue, rescue.planRebuilds(lostShards, word));
             }
             if (!lostShards.isEmpty()) {
                 throw new CommandFailure(
@@ -115,17 +109,17 @@ public final class RecoverCommand extends ClusterCommand {
         }
     }
 
-    private int recoverCatalog(Rescue rescue, NavigableMap<Integer, Wreck> lost) throws InterruptedException {
+    private int recoverCatalog(Rescue rescue, NavigableMap<Integer, ShardRebuild> lost) throws InterruptedException {
         boolean acts = acceptLoss && !lost.isEmpty();
-        var doubts = new ArrayList<String>();
+        List<CellInDoubt> inDoubt = lost.values().stream()
+                .flatMap(shard -> shard.doubts().stream())
+                .map(CellInDoubt::of)
+                .toList();
+        var doubts = new ArrayList<>(inDoubt.stream().map(CellInDoubt::describe).toList());
         var leftLost = new ArrayList<Integer>();
         if (acts) {
             try (Progress progress = console.progress("shards rebuilt", lost.size())) {
-                Set<Long> cells =
-                        kept.stream().map(HexFormat::fromHexDigitsToLong).collect(Collectors.toSet());
-                Rescue.Rebuilt rebuilt = rescue.rebuild(lost, cells, copies.past(null), progress::reach);
-                doubts.addAll(rebuilt.doubts());
-                leftLost.addAll(rebuilt.leftLost());
+                leftLost.addAll(rescue.rebuild(lost, copies.past(null), progress::reach));
             }
             doubts.addAll(rescue.clearance().notes());
         }
@@ -135,26 +129,36 @@ public final class RecoverCommand extends ClusterCommand {
         if (!lost.isEmpty()) {
             text.append(
                     "a volume that left no trace on any node is forgotten, and one whose deletion left none comes back\n"
-                            + (acts ? "" : "nothing was changed; to rebuild them, give --accept-loss"));
+                            + (acts ? "" : "nothing was changed; to rebuild them, give --accept-loss\n"));
         }
         doubts.forEach(doubt -> text.append(doubt + "\n"));
+        if (!inDoubt.isEmpty()) {
+            text.append("ask the volumes' owners and servers; --keep-all keeps each cell that has no rival\n");
+        }
         if (!leftLost.isEmpty()) {
             text.append("still lost, for names that are in doubt or not handed over: "
                     + Words.count(leftLost.size(), "shard"));
         }
         console.result(
                 text.toString(),
-                Map.of("lost_shards", lost.keySet(), "rebuilt", rebuilt, "left_lost", leftLost, "doubts", doubts));
+                Map.of(
+                        "lost_shards",
+                        lost.keySet(),
+                        "rebuilt",
+                        rebuilt,
+                        "left_lost",
+                        leftLost,
+                        "doubts",
+                        doubts,
+                        "in_doubt",
+                        inDoubt));
         return rebuilt || lost.isEmpty() ? Exit.OK : Exit.UNHEALTHY;
     }
 
     private int recoverVolumes(
-            Operator operator,
-            Rescue rescue,
-            boolean acts,
-            BackupFile.@Nullable Heading saved,
-            boolean rosterMayBeOlder)
+            Operator operator, Rescue rescue, boolean acts, @Nullable BackupFile file, boolean rosterMayBeOlder)
             throws InterruptedException {
+        BackupFile.Heading saved = file == null ? null : file.cover().heading();
         var harvester = new Harvester(operator, console);
         ShutOuts shutOuts = harvester.shutOuts();
         var toClear = new TreeMap<String, VolumeRecord>();
@@ -178,10 +182,11 @@ public final class RecoverCommand extends ClusterCommand {
                 .map(Wreck::name)
                 .toList();
         var losses = new Losses(silent.stream().filter(Wreck::isLost).toList());
-        if (backup != null && saved != null) {
-            losses.compareWith(backup, saved, cluster.read().clusterId());
+        if (file != null) {
+            losses.compareWith(file, cluster.read().clusterId());
         }
-        copies.writePlan(rows -> losses.all().forEach(loss -> rows.accept(loss.image(), loss.note())));
+        copies.writePlan(rows ->
+                losses.all().forEach(loss -> rows.add(loss.image(), loss.wreck().decidedRecord(), loss.note())));
         var text = new StringBuilder(losses.all().size() + " volumes have lost their majority\n");
         losses.all().forEach(loss -> text.append(loss.describe()));
         waiting.forEach(name -> text.append(
@@ -191,7 +196,7 @@ public final class RecoverCommand extends ClusterCommand {
         var result = new TreeMap<String, Object>(
                 Map.of("lost", losses.names(), "left_alone", waiting, "unlisted_shards", gaps.unlistedShards()));
         List<Loss> chosen = losses.all().stream()
-                .filter(loss -> acts && copies.of(loss.image()) != null)
+                .filter(loss -> acts && copiesOf(loss) != null)
                 .toList();
         boolean whole = waiting.isEmpty() && gaps.unlistedShards().isEmpty();
         // A backup's bars and revocations count even if no volume is lost.
@@ -202,6 +207,7 @@ public final class RecoverCommand extends ClusterCommand {
             whole &= tally.problems().isEmpty();
         }
         if (acts) {
+            text.append(copies.describeStrayClaims("the catalog"));
             withoutCopy.forEach(note -> text.append(note + "\n"));
             result.put("without_copy", withoutCopy);
             // The cluster may not have taken each of the backup's bars.
@@ -214,11 +220,14 @@ public final class RecoverCommand extends ClusterCommand {
         }
         int unnamed = losses.all().size() - chosen.size();
         if (unnamed > 0) {
-            text.append(unnamed + " stay lost until --copies names their copies"
-                    + (acts ? "" : ", or --trust-records is given"));
+            text.append(unnamed + " stay lost until --claims, --copies or --trust-records tells who holds them");
         }
         console.result(text.toString(), result);
         return whole && unnamed == 0 ? Exit.OK : Exit.UNHEALTHY;
+    }
+
+    private @Nullable Copies copiesOf(Loss loss) {
+        return copies.of(loss.image(), loss.wreck().decidedRecord());
     }
 
     private Reviver.Tally replace(
@@ -228,13 +237,13 @@ public final class RecoverCommand extends ClusterCommand {
             BackupFile.@Nullable Heading saved,
             boolean rosterMayBeOlder)
             throws InterruptedException {
-        Function<Loss, Reviver.Copies> holders = loss -> Objects.requireNonNull(copies.of(loss.image()));
-        var needs = new Reviver.Needs();
+        Function<Loss, Copies> holders = loss -> Objects.requireNonNull(copiesOf(loss));
+        Reviver.Needs needs = copies.needs();
         chosen.forEach(loss -> needs.add(loss.image(), holders.apply(loss)));
         rescue.requireNodes();
         var reviver = Reviver.begin(operator, saved, needs, copies.past(saved), rosterMayBeOlder);
         List<Loss> admitted = chosen.stream()
-                .filter(loss -> reviver.admits(loss.image(), holders.apply(loss), /* lost= */ true))
+                .filter(loss -> reviver.admits(loss.image(), holders.apply(loss)))
                 .toList();
         admitted.forEach(loss -> loss.wreck().markReplaced(reviver.nowUs()));
         rescue.seal(admitted.stream().map(Loss::wreck).toList());

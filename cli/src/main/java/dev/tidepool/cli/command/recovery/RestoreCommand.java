@@ -1,6 +1,7 @@
 package dev.tidepool.cli.command.recovery;
 
 import dev.tidepool.cli.admin.BackupFile;
+import dev.tidepool.cli.admin.Copies;
 import dev.tidepool.cli.admin.Operator;
 import dev.tidepool.cli.admin.Reviver;
 import dev.tidepool.cli.command.ClusterCommand;
@@ -27,16 +28,25 @@ public final class RestoreCommand extends ClusterCommand {
     @Mixin
     private final CopiesOptions copies = new CopiesOptions();
 
-    @Parameters(paramLabel = "FILE", description = "A backup. It is checked whole before anything is done.")
+    @Parameters(
+            paramLabel = "FILE",
+            description = "A backup, as a file or a pipe. It is checked whole before anything is done.")
     private Path file = Path.of("");
 
     @Override
     public Integer call() throws IOException, InterruptedException {
         boolean acts = copies.decide();
-        var needs = new Reviver.Needs();
+        try (BackupFile backup = BackupFile.open(file)) {
+            return restore(backup, acts);
+        }
+    }
+
+    private int restore(BackupFile backup, boolean acts) throws IOException, InterruptedException {
+        BackupFile.Cover cover = backup.cover();
+        Reviver.Needs needs = copies.needs();
         var leftOut = new AtomicLong();
-        BackupFile.Cover cover = BackupFile.read(file, image -> {
-            Reviver.Copies holders = copies.of(image);
+        backup.forEach(image -> {
+            Copies holders = copies.of(image, image.record());
             if (holders == null) {
                 leftOut.incrementAndGet();
             } else {
@@ -46,13 +56,13 @@ public final class RestoreCommand extends ClusterCommand {
         copies.requireAllRowsIn("the backup");
         Instant begun = cover.heading().begun();
         String about = "the backup is sound, and holds " + cover.summary().volumes() + " volumes\n"
-                + BackupCommand.gapsOf(cover.summary())
+                + BackupCommand.gapsOf(cover.summary()) + copies.describeStrayClaims("the backup")
                 + "promotes, attaches, key writes, creations and deletions since " + begun
                 + " may be missing from it\n";
         if (!acts) {
-            copies.writePlan(rows -> BackupFile.read(file, image -> rows.accept(image, "")));
+            copies.writePlan(rows -> backup.forEach(image -> rows.add(image, image.record(), "")));
             console.result(
-                    about + "nothing was changed; to restore, give --copies or --trust-records",
+                    about + "nothing was changed; to restore, give --claims, --copies or --trust-records",
                     Map.of("begun", begun.toString(), "backup", cover.summary()));
             return Exit.OK;
         }
@@ -63,11 +73,8 @@ public final class RestoreCommand extends ClusterCommand {
                     operator, cover.heading(), needs, copies.past(cover.heading()), /* rosterMayBeOlder= */ false);
             reviver.bindCreations();
             var seen = new AtomicLong();
-            BackupFile.read(file, image -> {
-                Reviver.Copies holders = copies.of(image);
-                if (holders != null && reviver.admits(image, holders, /* lost= */ false)) {
-                    reviver.add(image, holders, null);
-                }
+            backup.forEach(image -> {
+                reviver.restore(image, copies.of(image, image.record()));
                 progress.reach(seen.incrementAndGet());
             });
             Reviver.Tally tally = reviver.finish();

@@ -44,6 +44,7 @@ public enum MethodCode {
     CATALOG_VACANCIES(51, "catalog.vacancies"),
     CATALOG_CLAIM(52, "catalog.claim"),
     WATCH_LEVEL(53, "watch.level"),
+    RECOVERY_ERASE(54, "recovery.erase"),
     CENSUS(60, "census"),
     REPAIR_STEPS(62, "repair.steps"),
     REPAIR_ABANDON(63, "repair.abandon"),

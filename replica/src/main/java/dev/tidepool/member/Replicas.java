@@ -176,9 +176,14 @@ public final class Replicas {
 
     /** A state without its slot, keys and receipts, even in quarantine. Null if not even that can be read. */
     public @Nullable CellState head(long cell) {
+        Replica head = headOnly(cell);
+        return head == null ? null : head.state();
+    }
+
+    private @Nullable Replica headOnly(long cell) {
         try {
             ReplicaRow row = row(cell);
-            return row == null ? null : row.headOnly().state();
+            return row == null ? null : row.headOnly();
         } catch (RuntimeException | AssertionError unreadable) {
             return null;
         }
@@ -199,9 +204,18 @@ public final class Replicas {
     /** Forgets the cell. To the others that is a dead member, which costs slack and never safety. */
     public void drop(long cell) {
         Replica before = get(cell);
-        if (quarantine.holds(cell)) {
-            return;
+        if (!quarantine.holds(cell)) {
+            forget(cell, before);
         }
+    }
+
+    /** As {@link #drop}, even in quarantine, which ends at its next probe. Only an operator may give such rows up. */
+    public void erase(long cell) {
+        Replica before = get(cell);
+        forget(cell, before != null ? before : headOnly(cell));
+    }
+
+    private void forget(long cell, @Nullable Replica before) {
         if (before != null) {
             listeners.forEach(listener -> quarantine.run(cell, () -> listener.dropped(cell, before)));
         }

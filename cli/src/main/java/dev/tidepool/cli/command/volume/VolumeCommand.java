@@ -20,7 +20,7 @@ import picocli.CommandLine.Parameters;
 /** A command that asks one thing of one volume. */
 abstract class VolumeCommand extends ClusterCommand {
     @Parameters(index = "0", paramLabel = "VOLUME", description = "The volume's name.")
-    private String volume = "";
+    String volume = "";
 
     @Option(names = "--timeout", paramLabel = "SECONDS", description = "How long to keep trying. Default: 10.")
     private double timeoutSeconds = 10;
@@ -29,11 +29,11 @@ abstract class VolumeCommand extends ClusterCommand {
     abstract Action action();
 
     @Override
-    public Integer call() throws IOException {
+    public Integer call() throws IOException, InterruptedException {
         AccessFile file = cluster.readEither();
         Action action = BadInput.guard(this::action);
-        ClientBuilder options = BadInput.guard(() ->
-                TidepoolClient.builder().rehearse(false).timeout(Duration.ofMillis((long) (timeoutSeconds * 1000))));
+        ClientBuilder options =
+                BadInput.guard(() -> TidepoolClient.builder().rehearse(false).timeout(timeout()));
         try (TidepoolClient client = options.open(file)) {
             Reply reply = BadInput.guard(() -> client.blocking().submit(volume, action));
             Answer answer =
@@ -46,6 +46,10 @@ abstract class VolumeCommand extends ClusterCommand {
             }
             return exitCode;
         }
+    }
+
+    Duration timeout() {
+        return Duration.ofMillis((long) (timeoutSeconds * 1000));
     }
 
     /** An empty value would delete the key, which nobody who leaves a shell variable unset has in mind. */

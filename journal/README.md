@@ -49,6 +49,9 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | page | decision | status |
 | --- | --- | --- |
 | [roster](roster.md) | The roster is gossiped, and not agreed | Current |
+| [labels](labels.md) | A rack is known by its zone and name, and no label or file stops a known node | Current |
+| [unknown-servers](unknown-servers.md) | An attach of a server that no node knows is not applied, and is no refusal | Current |
+| [late-bars](late-bars.md) | A change of a server names its version, and an unbar raises epochs | Current |
 | [failure-detection](failure-detection.md) | A dead node is repaired at once, and a silent rack is waited for | Current |
 | [news-of-a-rack](news-of-a-rack.md) | Nodes take in the news of a silent rack slowly | Current |
 | [placement](placement.md) | One cost function and a hash place a cell near its copies | Current |

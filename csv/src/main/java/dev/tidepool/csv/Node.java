@@ -48,6 +48,7 @@ public record Node(String name, String zone, String rack, String machine, String
                     row.nonEmpty("machine"),
                     row.text("address"));
             labels.unique("node", node.name);
+            labels.oneSpelling(node.zone);
             labels.machineInOneZone(node.machine, node.zone);
             if (!node.address.isEmpty()) {
                 var parts = ADDRESS.matcher(node.address);

@@ -14,6 +14,7 @@ public record Server(String name, String zone, String rack) {
         CsvInput.read(file, COLUMNS, row -> {
             var server = new Server(row.nonEmpty("server"), row.nonEmpty("zone"), row.nonEmpty("rack"));
             labels.unique("server", server.name);
+            labels.oneSpelling(server.zone);
             servers.add(server);
         });
         return List.copyOf(servers);

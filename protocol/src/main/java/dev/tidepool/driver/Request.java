@@ -4,7 +4,6 @@ import dev.tidepool.cell.Action;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Command;
 import dev.tidepool.cell.Transaction;
-import dev.tidepool.cell.Verdict;
 import dev.tidepool.rpc.Priority;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -14,16 +13,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param key given if other tries of the same request may have gone, or may yet go, through other drivers
  * @param server given if a party with the cluster key asks for a storage server, whose rights it must not exceed
- * @param refusal given if it names a server that may have no copy. It is then proposed as a refusal, so that the answer
- *     settles its earlier tries too
  */
 public record Request(
         Action action,
         Priority priority,
         long timeoutNs,
         @Nullable Key key,
-        @Nullable String server,
-        @Nullable Verdict refusal) {
+        @Nullable String server) {
     /** Keeps a vote, next to the largest state, within one message. */
     public static final int MAX_ACTION_BYTES = 128 * 1024;
 
@@ -32,24 +28,20 @@ public record Request(
     }
 
     public Request(Action action, Priority priority, long timeoutNs, @Nullable Key key) {
-        this(action, priority, timeoutNs, key, null, null);
+        this(action, priority, timeoutNs, key, null);
     }
 
     /** With this much time left, or none. */
     public Request within(long leftNs) {
-        return new Request(action, priority, Math.max(0, leftNs), key, server, refusal);
+        return new Request(action, priority, Math.max(0, leftNs), key, server);
     }
 
     public Request withKey(@Nullable Key other) {
-        return new Request(action, priority, timeoutNs, other, server, refusal);
+        return new Request(action, priority, timeoutNs, other, server);
     }
 
     public Request forServer(String name) {
-        return new Request(action, priority, timeoutNs, key, name, refusal);
-    }
-
-    public Request refusedAs(Verdict why) {
-        return new Request(action, priority, timeoutNs, key, server, why);
+        return new Request(action, priority, timeoutNs, key, name);
     }
 
     /** The size of the action, or a little more. Throws {@link IllegalArgumentException} if that is too large. */

@@ -16,7 +16,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ServerRefusal {
     private static final Bytes NO_SUCH_SERVER_KEY = Bytes.utf8("\0no such server");
-    private static final Transaction NO_SUCH_SERVER = reading(NO_SUCH_SERVER_KEY);
     private static final Transaction BARRED = reading(NO_SUCH_SERVER_KEY, Bytes.utf8("\0barred"));
 
     private ServerRefusal() {}
@@ -26,10 +25,8 @@ public final class ServerRefusal {
     }
 
     /** What to propose in the place of the change. One with no key reads its own receipt, and may have only an outline. */
-    static Action spell(Action change, Verdict why, boolean keyed) {
-        if (why == Verdict.NO_SUCH_SERVER) {
-            return NO_SUCH_SERVER;
-        }
+    static Action spell(Action change, boolean keyed) {
+
         return keyed && change instanceof Action.Attach ? BARRED : Transaction.REFUSAL;
     }
 
@@ -54,6 +51,6 @@ public final class ServerRefusal {
         if (reads == 0 && action instanceof Action.Attach) {
             return found;
         }
-        return reads == NO_SUCH_SERVER.reads().size() ? Verdict.NO_SUCH_SERVER : Verdict.BARRED;
+        return reads == 1 ? Verdict.NO_SUCH_SERVER : Verdict.BARRED; // Only 0.6.0 stored the former.
     }
 }

@@ -32,7 +32,7 @@ final class VolumeRequest {
     private final Consumer<Outcome> done;
     private final long deadlineNs;
 
-    private Request request;
+    private final Request request;
 
     /** Whether nothing but a route and its turn is needed. */
     private boolean checked;
@@ -80,8 +80,7 @@ final class VolumeRequest {
         }
     }
 
-    void start(Request asChecked) {
-        request = asChecked;
+    void start() {
         checked = true;
         Route route = resolver.routes.get(name);
         if (route == null) {

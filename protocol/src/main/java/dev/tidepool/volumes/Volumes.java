@@ -98,7 +98,7 @@ public final class Volumes {
             volumeRequest.takePlace();
             attaches.check(name, request, attach, volumeRequest);
         } else {
-            volumeRequest.start(request);
+            volumeRequest.start();
         }
     }
 

@@ -21,6 +21,7 @@ import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +38,7 @@ final class Backlog {
     private final Rpc rpc;
     private final Scheduler scheduler;
     private final Route route;
-    private final Proposer proposer;
+    private final Consumer<Operation> onExpiry;
     private final List<Operation> waiting = new ArrayList<>(2);
     private Effort spent = Effort.NONE;
     private long lastHintNs;
@@ -45,11 +46,12 @@ final class Backlog {
     /** A veto names no command, so after one that fits several, each gets a slot of its own. */
     private boolean oneChangeToASlot;
 
-    Backlog(Rpc rpc, Route route, Proposer proposer) {
+    /** {@code onExpiry} gets each operation that leaves because its time is up, and must call {@link #timeOut}. */
+    Backlog(Rpc rpc, Route route, Consumer<Operation> onExpiry) {
         this.rpc = rpc;
         this.scheduler = rpc.scheduler();
         this.route = route;
-        this.proposer = proposer;
+        this.onExpiry = onExpiry;
     }
 
     void add(Operation operation) {
@@ -392,14 +394,16 @@ final class Backlog {
 
     private void expire(Operation operation) {
         waiting.remove(operation);
-        proposer.onExpiry();
-        long hintNs = proposer.overloadHintNs(operation.request.timeoutNs());
+        onExpiry.accept(operation);
+    }
+
+    /** {@code hintNs} says when to try again if overload may be the cause, and is 0 otherwise. */
+    void timeOut(Operation operation, long hintNs) {
         if (hintNs > 0) {
             hintAlone(operation, hintNs);
         }
         boolean hinted = spent.hints() > operation.effortAtStart.hints();
         giveUp(operation, hinted ? Outcome.Reason.OVERLOADED : Outcome.Reason.NO_MAJORITY);
-        proposer.endIfIdle();
     }
 
     private void answer(Operation operation, Result result, CellState state) {

@@ -16,6 +16,9 @@ public final class Driver {
 
     public static final long FULL_RETRY_NS = 50 * Scheduler.MS;
 
+    /** The locator is asked about one cell no more often. */
+    static final long LOCATE_INTERVAL_NS = Scheduler.SECOND / 2;
+
     final Rpc rpc;
     final DecisionBroadcaster decisions;
     final BarRelay bars;

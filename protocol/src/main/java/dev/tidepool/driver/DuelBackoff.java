@@ -2,6 +2,7 @@ package dev.tidepool.driver;
 
 import dev.tidepool.consensus.Ballot;
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.rpc.Rpc;
 import java.util.random.RandomGenerator;
 
 /**
@@ -45,6 +46,9 @@ final class DuelBackoff {
     private static final double MOST_SHARE = 0.9;
 
     private final RandomGenerator random;
+    private final Scheduler scheduler;
+    private final Route route;
+    private final Backlog backlog;
 
     /** The first durable round, once light ballots are known not to do. */
     private long leastRound;
@@ -60,22 +64,24 @@ final class DuelBackoff {
 
     private long promisesNs;
 
-    DuelBackoff(RandomGenerator random, ProtocolMode mode) {
-        this.random = random;
+    DuelBackoff(Rpc rpc, ProtocolMode mode, Route route, Backlog backlog) {
+        this.random = rpc.random();
+        this.scheduler = rpc.scheduler();
+        this.route = route;
+        this.backlog = backlog;
         this.leastRound = mode == ProtocolMode.NONE ? Ballot.FIRST_DURABLE_ROUND : 0;
     }
 
-    Ballot ordinaryBallot(long waitedNs, long passedRound) {
-        roundToBeat = Math.max(roundToBeat, passedRound);
+    Ballot ordinaryBallot() {
+        roundToBeat = Math.max(roundToBeat, route.standoff.passedRound());
         urgentRound = 0; // This ballot replaces the urgent promise, so later slots need not outrank that.
-        return Ballot.draw(Math.max(leastRound + seniority(waitedNs), roundToBeat) + 1, false, random);
+        Ballot ballot = Ballot.draw(Math.max(leastRound + seniority(backlog.ageNs()), roundToBeat) + 1, false, random);
+        route.standoff.drewOrdinary(ballot);
+        return ballot;
     }
 
-    /**
-     * @param slownessNs no less than the proposer's round trip, if it has seen one
-     * @param ownRound of a promise that an earlier try has left, to which this one would otherwise give way
-     */
-    Ballot urgentBallot(boolean promote, long slownessNs, long ownRound) {
+    Ballot urgentBallot(boolean promote) {
+        long slownessNs = Math.max(route.phaseNs(), backlog.ageNs());
         // Members carry an urgent promise into the next slot, so the next one must outrank it.
         if (givingWay && !promote && urgentRound > 0) {
             roundToBeat++;
@@ -83,8 +89,10 @@ final class DuelBackoff {
             long leads = Math.max(leastRound, roundToBeat) / ATTACH_LEAD;
             roundToBeat = leads * ATTACH_LEAD + (promote ? PROMOTE_LEAD : ATTACH_LEAD) + seniority(slownessNs);
         }
-        roundToBeat = Math.max(roundToBeat, ownRound + 1);
+        // An earlier try may have left a promise, to which this one would otherwise give way.
+        roundToBeat = Math.max(roundToBeat, route.openUrgentRound() + 1);
         urgentRound = roundToBeat;
+        route.drewUrgent(urgentRound);
         return Ballot.draw(roundToBeat, true, random);
     }
 
@@ -97,26 +105,23 @@ final class DuelBackoff {
         return Math.min(GIVE_WAY_NS + GIVE_WAY_ROUND_TRIPS * slownessNs, MAX_GIVE_WAY_NS);
     }
 
-    /** Some members have promised this twin of the proposer's own ballot. The pause lets either find a quorum. */
-    long lifted(Ballot twin, long graceNs) {
-        roundToBeat = Math.max(roundToBeat, twin.round());
-        return graceNs;
-    }
-
     /** The longest that a writer waits behind one ordinary ballot. It may pause twice before it sees that, and must then write. */
     static long turnNs(long timeoutNs) {
         return Math.min(MAX_TURN_NS, timeoutNs / 4);
     }
 
-    /** The pause before trying again. {@code waitedOut} is the word of the {@link Standoff}. */
-    long outbidBy(
-            Ballot rival,
-            boolean waitedOut,
-            Ballot own,
-            boolean promote,
-            long phaseNs,
-            boolean proposed,
-            long timeoutNs) {
+    /** The pause before the round that follows one which was outbid. */
+    long pauseNs(Round outbid, QuorumCall<?> call, boolean promote) {
+        Ballot rival = outbid.highestPromise();
+        Ballot own = outbid.ballot();
+        long timeoutNs = backlog.timeoutNs();
+        boolean waitedOut = route.standoff.hasRunOut(rival, scheduler.nowNs(), timeoutNs, backlog.leftNs());
+        if (rival.equals(own.lifted())) {
+            roundToBeat = Math.max(roundToBeat, rival.round());
+            return call.graceNs(); // The rival is the ballot's own twin, and either may yet find a quorum.
+        }
+        boolean proposed = backlog.any(Operation::isProposed);
+        long phaseNs = call.ageNs();
         long unitNs = unitNs(phaseNs);
         boolean needsDurable = own.isLight() && !Ballot.TOP_LIGHT.outranks(rival);
         // A rival that has not moved for so long has gone, and left only its promise.

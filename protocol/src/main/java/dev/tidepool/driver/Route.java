@@ -4,7 +4,6 @@ import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Location;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.consensus.AcceptorState;
-import dev.tidepool.consensus.Ballot;
 import dev.tidepool.env.Invariant;
 import org.jspecify.annotations.Nullable;
 
@@ -99,8 +98,8 @@ public final class Route {
         return openUrgentRound;
     }
 
-    void drewUrgent(Ballot ballot) {
-        openUrgentRound = ballot.round();
+    void drewUrgent(long round) {
+        openUrgentRound = round;
     }
 
     void decided(long nowNs) {

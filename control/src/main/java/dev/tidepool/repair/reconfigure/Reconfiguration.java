@@ -6,15 +6,13 @@ import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Command;
 import dev.tidepool.cell.Membership;
 import dev.tidepool.cell.Seat;
-import dev.tidepool.consensus.Accept;
 import dev.tidepool.consensus.AcceptorState;
 import dev.tidepool.consensus.Ballot;
-import dev.tidepool.consensus.Prepare;
 import dev.tidepool.consensus.Vote;
 import dev.tidepool.driver.BallotCustody;
-import dev.tidepool.driver.MemberReply;
-import dev.tidepool.driver.ReplyLife;
-import dev.tidepool.driver.Tally;
+import dev.tidepool.driver.Replies;
+import dev.tidepool.driver.Round;
+import dev.tidepool.driver.Round.Finding;
 import dev.tidepool.env.FaultHandler;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.repair.batch.Links;
@@ -22,7 +20,6 @@ import dev.tidepool.repair.batch.Step;
 import dev.tidepool.repair.batch.StepCall;
 import dev.tidepool.repair.detect.Plan;
 import dev.tidepool.rpc.Rpc;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -114,22 +111,17 @@ final class Reconfiguration {
     }
 
     private void prepare(Ballot rival) {
-        Ballot ballot = Ballot.draw(rival.round() + 1, false, rpc.random());
+        var round =
+                new Round(state.cell(), Ballot.draw(rival.round() + 1, false, rpc.random()), Action.ANY_EPOCH, false);
         custody.ballotDrawn();
         CellState carried = ballots++ == 0 ? null : state;
-        Supplier<Step> ask = () ->
-                new Step.AskPromise(new Prepare(state.cell(), known().slot(), ballot, Action.ANY_EPOCH, null, carried));
-        begin(new Phase(ballot, null, carried != null, ask));
+        begin(new Phase(
+                round, carried != null, () -> new Step.AskPromise(round.prepare(known().slot(), null, carried))));
     }
 
     /** A shard is written while its steps wait. Every member would send this node a large state that it holds itself. */
     private CellState known() {
         return state.isSystem() ? driver.newestHeld(state) : state;
-    }
-
-    private void accept(Ballot ballot, Batch value) {
-        var accept = new Accept(state.cell(), state.slot() + 1, new Vote(ballot, value), null);
-        begin(new Phase(ballot, value, false, () -> new Step.AskVote(accept)));
     }
 
     private void begin(Phase next) {
@@ -153,43 +145,36 @@ final class Reconfiguration {
     }
 
     private void count(Phase counted, @Nullable Membership next) {
-        Tally tally = counted.tally();
-        Ballot ballot = counted.ballot;
-        Vote earlier = tally.highestVoteAmongPromises(ballot);
-        if (counted.value != null) {
-            if (state.slot() == counted.slot && tally.votedIn(ballot)) {
-                if (decide(counted.value)) {
-                    tryAgain(Ballot.NONE);
-                }
-                return;
+        Round round = counted.round;
+        Finding finding = counted.count();
+        if (finding == Finding.DECIDED) {
+            // The first phase finds one after a takeover, whose decision nobody has announced yet.
+            if (decide(round.decision().value())) {
+                tryAgain(Ballot.NONE);
             }
-        } else if (tally.promised(ballot) && !isForTheDriver(earlier) && tally.chosen() == null) {
+        } else if (finding == Finding.FREE || (finding == Finding.BOUND && !isForTheDriver(round.boundValue()))) {
             counted.stopTimer();
-            if (!custody.isUnbroken()) {
-                end(null);
-            } else if (earlier != null) {
-                accept(ballot, earlier.value());
-            } else if (next != null) {
-                accept(ballot, new Batch(List.of(new Command(Command.ANONYMOUS, 0, new Action.Reseat(next)))));
-            }
-            return;
-        } else {
-            // As after a takeover, whose decision nobody has announced yet.
-            Vote chosen = tally.chosen();
-            if (chosen != null) {
-                if (decide(chosen.value())) {
-                    tryAgain(Ballot.NONE);
-                }
-                return;
-            }
+            askForVotes(round, finding, next);
+        } else if (counted.awaited == 0) {
+            missedQuorum(counted, finding);
+        } else if (counted.timer == null && !counted.mayYetBeVotedIn() && mayDoBetter(counted, finding)) {
+            counted.timer = rpc.scheduler().after(GRACE_NS, () -> guard(() -> missedQuorum(counted, counted.count())));
         }
-        if (counted.awaited == 0) {
-            missedQuorum(counted);
-        } else if (counted.timer == null
-                && counted.replies().size() >= Seat.MAJORITY
-                && !counted.mayYetBeVotedIn()
-                && mayDoBetter(counted, tally)) {
-            counted.timer = rpc.scheduler().after(GRACE_NS, () -> guard(() -> missedQuorum(counted)));
+    }
+
+    /** A free slot waits until the offers have made the next membership. */
+    private void askForVotes(Round round, Finding finding, @Nullable Membership next) {
+        if (!custody.isUnbroken()) {
+            end(null);
+            return;
+        }
+        if (finding == Finding.BOUND) {
+            round.adopt();
+        } else if (next != null) {
+            round.propose(new Batch(List.of(new Command(Command.ANONYMOUS, 0, new Action.Reseat(next)))));
+        }
+        if (round.phase() == Round.Phase.ACCEPTING) {
+            begin(new Phase(round, false, () -> new Step.AskVote(round.accept(null))));
         }
     }
 
@@ -197,8 +182,8 @@ final class Reconfiguration {
      * The driver takes a few cells at a time, and has no relay. So swaps, which a fault leaves half voted in groups, are
      * finished here, and so is any value of a cell with no slack.
      */
-    private boolean isForTheDriver(@Nullable Vote vote) {
-        return vote != null && !hasNoSlack && isOfAClient(vote.value());
+    private boolean isForTheDriver(Batch value) {
+        return !hasNoSlack && isOfAClient(value);
     }
 
     private static boolean isOfAClient(Batch value) {
@@ -206,25 +191,27 @@ final class Reconfiguration {
         return commands.size() != 1 || !(commands.get(0).action() instanceof Action.Reseat);
     }
 
-    private boolean mayDoBetter(Phase counted, Tally tally) {
+    /** Whether a majority has answered, and another round could get what this one has not. */
+    private boolean mayDoBetter(Phase counted, Finding finding) {
         boolean carried = counted.carries && counted.slot == state.slot();
         // With no slack, any other ballot would await the same late member.
-        boolean mayPassAVote = !hasNoSlack && tally.highestVote(status -> true) != null;
-        return tally.highestPromise().outranks(counted.ballot)
-                || (counted.value == null ? mayPassAVote : state.slot() > counted.slot)
-                || (!carried && counted.replies().stream().anyMatch(status -> status.slot() < state.slot()));
+        boolean mayPassAVote = !hasNoSlack && counted.round.openVote() != null;
+        boolean mayCatchUp = !carried && counted.replies.count(reply -> reply.slot() < state.slot()) > 0;
+        return counted.replies.areMajority()
+                && (finding == Finding.OUTBID || finding == Finding.OVERTAKEN || mayPassAVote || mayCatchUp);
     }
 
-    private void missedQuorum(Phase counted) {
-        Tally tally = counted.tally();
-        if (counted.value != null && isOfAClient(counted.value)) {
+    private void missedQuorum(Phase counted, Finding finding) {
+        Round round = counted.round;
+        Vote open = round.openVote();
+        if (round.phase() == Round.Phase.ACCEPTING && isOfAClient(round.value())) {
             leaveToDriver(); // Members may have refused it, and only the driver gets past a veto.
-        } else if (counted.replies().size() < Seat.MAJORITY || !mayDoBetter(counted, tally)) {
+        } else if (!mayDoBetter(counted, finding)) {
             end(null);
-        } else if (counted.value == null && isForTheDriver(tally.highestVote(status -> true))) {
+        } else if (open != null && isForTheDriver(open.value())) {
             leaveToDriver(); // Another's value may have to be finished first.
         } else {
-            tryAgain(tally.highestPromise());
+            tryAgain(round.highestPromise());
         }
     }
 
@@ -286,59 +273,34 @@ final class Reconfiguration {
         }
     }
 
-    /** One phase of one ballot, and the members' replies. Only the second has a value. */
+    /** The exchange of one phase of a round with the members. */
     private final class Phase {
-        final Ballot ballot;
-        final @Nullable Batch value;
+        final Round round;
         final boolean carries;
         final long slot = state.slot();
         final StepCall call;
-        final MemberReply[] members =
-                state.membership().nodes().stream().map(MemberReply::new).toArray(MemberReply[]::new);
-        final ReplyLife life = new ReplyLife();
+        final Replies<Replies.Member> replies = Replies.from(state.membership().nodes());
         int awaited;
         Scheduler.@Nullable Timer timer;
 
-        Phase(Ballot ballot, @Nullable Batch value, boolean carries, Supplier<Step> step) {
-            this.ballot = ballot;
-            this.value = value;
+        Phase(Round round, boolean carries, Supplier<Step> step) {
+            this.round = round;
             this.carries = carries;
             call = new StepCall(step, hasNoSlack, (node, answer) -> guard(() -> heard(node, answer)));
         }
 
-        Tally tally() {
-            int dropped = life.dropOld(members, rpc.scheduler().nowNs());
-            for (; dropped != 0; dropped &= dropped - 1) {
-                awaited += links.send(List.of(members[Integer.numberOfTrailingZeros(dropped)].node), call);
+        Finding count() {
+            for (Replies.Member expired : replies.dropOld(rpc.scheduler().nowNs())) {
+                awaited += links.send(List.of(expired.node), call);
             }
-            return new Tally(state, node -> member(node).reply);
-        }
-
-        List<AcceptorState> replies() {
-            var replies = new ArrayList<AcceptorState>(members.length);
-            for (MemberReply member : members) {
-                if (member.reply != null) {
-                    replies.add(member.reply);
-                }
-            }
-            return replies;
+            return round.count(state, replies, List.of());
         }
 
         /** A new ballot would meet this one's votes, and leave the cell to the driver, which shares no messages. */
         boolean mayYetBeVotedIn() {
-            long votes = replies().stream()
-                    .filter(reply ->
-                            reply.vote() != null && reply.vote().ballot().equals(ballot))
-                    .count();
-            return value != null && votes + awaited >= Seat.MAJORITY;
-        }
-
-        private MemberReply member(int node) {
-            int at = 0;
-            while (members[at].node != node) {
-                at++;
-            }
-            return members[at];
+            int votes = replies.count(
+                    reply -> reply.vote() != null && reply.vote().ballot().equals(round.ballot()));
+            return round.phase() == Round.Phase.ACCEPTING && votes + awaited >= Seat.MAJORITY;
         }
 
         void stopTimer() {
@@ -359,10 +321,9 @@ final class Reconfiguration {
                 return;
             }
             if (status != null && status.slot() <= state.slot()) {
-                member(node).reply = status;
-                member(node).heardNs = rpc.scheduler().nowNs();
+                replies.keep(node, status, rpc.scheduler().nowNs());
             }
-            if (awaited == 0 || replies().size() >= Seat.MAJORITY) {
+            if (awaited == 0 || replies.areMajority()) {
                 advance();
             }
         }

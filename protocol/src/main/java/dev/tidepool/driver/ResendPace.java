@@ -1,0 +1,140 @@
+package dev.tidepool.driver;
+
+import dev.tidepool.cell.Seat;
+import dev.tidepool.driver.AskedMembers.Asked;
+import dev.tidepool.env.Scheduler;
+import dev.tidepool.rpc.Congestion;
+import dev.tidepool.rpc.Pacing;
+import dev.tidepool.rpc.Priority;
+import dev.tidepool.rpc.Rpc;
+import java.util.List;
+
+/** Tells a {@link QuorumCall} when a request is more likely lost than queued. It affects only waits, never answers. */
+final class ResendPace {
+    /** After this many sends, silence may mean that the cell has moved, and a reply heard long ago is asked again. */
+    private static final int PATIENCE = 3;
+
+    /** A request is taken for lost only after this many times the delay that its nodes report, which may be growing. */
+    private static final int QUEUE_MARGIN = 2;
+
+    /** A failover's request is taken for lost only after this many times what the slowest reply took. */
+    private static final int SLOWER_THAN_OTHERS = 3;
+
+    /** Loss rarely takes nearly all replies, but the queues of a burst do, and asking again only lengthens them. */
+    private static final int FEW_REPLIES = 3;
+
+    private static final long SILENCE_NS = 250 * Scheduler.MS;
+
+    /** Client work waits as much longer each time, up to this many times as long. It may be behind a crowd. */
+    private static final int MAX_SILENCES = 4;
+
+    private final Rpc rpc;
+    private final Priority priority;
+    private final AskedMembers members;
+    private long sentNs;
+    private int sends;
+    private long silenceNs = SILENCE_NS;
+    private boolean passesQueues;
+
+    ResendPace(Rpc rpc, Priority priority, AskedMembers members) {
+        this.rpc = rpc;
+        this.priority = priority;
+        this.members = members;
+    }
+
+    /** Nodes serve a failover's second phase before the queue that they report, so it is no slower than the first. */
+    void passQueues(long firstPhaseNs) {
+        passesQueues = true;
+        silenceNs = Math.min(firstPhaseNs, SILENCE_NS);
+    }
+
+    boolean passesQueues() {
+        return passesQueues;
+    }
+
+    /** Notes a send, and returns how long it is until the first look at its replies. */
+    long sent() {
+        sentNs = rpc.scheduler().nowNs();
+        int doublings = ++sends + (priority == Priority.FAILOVER ? 0 : Pacing.UNHURRIED_DOUBLINGS);
+        return Pacing.pauseNs(doublings, rpc.random());
+    }
+
+    int sends() {
+        return sends;
+    }
+
+    boolean isImpatient() {
+        return sends >= PATIENCE;
+    }
+
+    /** How long it is until the next look, or 0 if the request is to be repeated now. */
+    long furtherWaitNs(List<Integer> nodes) {
+        int silences = priority == Priority.CLIENT ? Math.min(sends, MAX_SILENCES) : 1;
+        long dueNs = Math.max(
+                passesQueues ? 0 : quorumMayBeQueuedNs(nodes),
+                members.heard() < FEW_REPLIES ? silences * silenceNs : 0);
+        if (priority == Priority.FAILOVER) {
+            dueNs = Math.max(dueNs, Math.min(SLOWER_THAN_OTHERS * slowestReplyNs(), 2 * SILENCE_NS));
+        }
+        long earlyNs = dueNs - (rpc.scheduler().nowNs() - sentNs);
+        return earlyNs <= 0 ? 0 : Math.min(earlyNs, Pacing.pauseNs(PATIENCE, rpc.random()));
+    }
+
+    /** For how long an awaited member's silence may be only the queue that it has reported. */
+    long mayBeQueuedNs() {
+        return QUEUE_MARGIN * longestQueueNs();
+    }
+
+    /** The same, but one long queue does not hold up the members that could do without it. */
+    private long quorumMayBeQueuedNs(List<Integer> nodes) {
+        long queueNs = longestQueueNs();
+        if (queueNs > Congestion.AVOIDABLE_NS && priority != Priority.BACKGROUND) {
+            int needed = Seat.MAJORITY - members.heard();
+            queueNs = rpc.congestion().worthWaitingNs(queueNs, nodes, members.silentNodes(), needed, priority);
+        }
+        return QUEUE_MARGIN * queueNs;
+    }
+
+    boolean mayRepeatTo(Asked member) {
+        long nowNs = rpc.scheduler().nowNs();
+        long queueNs = passesQueues || member.spared ? 0 : rpc.congestion().delayNs(member.node, priority);
+        boolean stillQueued = priority != Priority.BACKGROUND
+                && queueNs > Congestion.AVOIDABLE_NS
+                && nowNs - member.askedNs < QUEUE_MARGIN * queueNs
+                && member.reply == null;
+        return !stillQueued && !member.isLeftAloneAt(nowNs);
+    }
+
+    /** Whether the first send was enough, and a reply to it came from behind a queue. */
+    boolean metOnlyQueues() {
+        return sends == 1 && members.where(each -> each.reply != null && queueNs(each.node) > 0) > 0;
+    }
+
+    long queueNs(int node) {
+        return priority == Priority.CLIENT
+                ? rpc.congestion().guessNs(node)
+                : rpc.congestion().delayNs(node, priority);
+    }
+
+    /** Since the last send. A wait for a socket or a core is never reported, so this is the only sign of one. */
+    private long slowestReplyNs() {
+        long slowestNs = 0;
+        for (Asked member : members.all) {
+            if (member.reply != null) {
+                slowestNs = Math.max(slowestNs, member.heardNs - sentNs);
+            }
+        }
+        return slowestNs;
+    }
+
+    /** Among the members that have yet to reply. A shorter one may be that of a dead node. */
+    private long longestQueueNs() {
+        long longestNs = 0;
+        for (Asked member : members.all) {
+            if (member.isAwaited()) {
+                longestNs = Math.max(longestNs, queueNs(member.node));
+            }
+        }
+        return longestNs;
+    }
+}

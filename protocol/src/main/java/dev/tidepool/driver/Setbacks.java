@@ -1,0 +1,81 @@
+package dev.tidepool.driver;
+
+import dev.tidepool.cell.Batch;
+import dev.tidepool.cell.VolumeRecord;
+import dev.tidepool.env.Scheduler;
+import dev.tidepool.rpc.Priority;
+import java.util.ArrayList;
+import java.util.List;
+
+/** What has stopped a {@link Proposer}'s rounds in the open slot, other than rivals, and what its next round does about it. */
+final class Setbacks {
+    /** A reader that has repeated another's vote this often in vain finishes the slot with a ballot of its own. */
+    private static final int MAX_HELPS = 2;
+
+    /** A phase that members answer and do not grant is given this long, and twice as long each time, for a slow disk. */
+    private static final long FIRST_STUCK_NS = Scheduler.SECOND / 2;
+
+    private static final int MAX_STUCK_DOUBLINGS = 4;
+
+    private final BarRelay bars;
+    private final Route route;
+    private final Backlog backlog;
+
+    /** The values that members will not vote for. */
+    final List<Batch> vetoed = new ArrayList<>(0);
+
+    /** The slower members have had time to promise, and still no quorum got around those values. */
+    boolean overrides;
+
+    /** How often a read has repeated another's vote. */
+    int helps;
+
+    private int relays;
+    private int stuckPhases;
+
+    Setbacks(BarRelay bars, Route route, Backlog backlog) {
+        this.bars = bars;
+        this.route = route;
+        this.backlog = backlog;
+    }
+
+    void slotClosed() {
+        vetoed.clear();
+        overrides = false;
+        helps = 0;
+        relays = 0;
+        stuckPhases = 0;
+    }
+
+    boolean readsNeedABallot() {
+        return helps >= MAX_HELPS;
+    }
+
+    boolean isStuck(QuorumCall<?> call) {
+        long limitNs = FIRST_STUCK_NS << stuckPhases;
+        return call.ageNs() > limitNs && call.ageNs() - call.pace.mayBeQueuedNs() > limitNs;
+    }
+
+    void gotStuck() {
+        stuckPhases = Math.min(stuckPhases + 1, MAX_STUCK_DOUBLINGS);
+    }
+
+    /** The next round closes the slot with another value. One that members have only deferred is proposed again. */
+    void giveUpOnVetoed(Round round, QuorumCall<?> call, VolumeRecord record, Priority priority) {
+        Batch value = round.value();
+        boolean vetoedOutright = call.members.where(each -> each.vetoes) > 0;
+        if (!vetoed.contains(value)) {
+            vetoed.add(value);
+        }
+        // A party that has ballots gets past another's value without the members' consent.
+        boolean needsConsent = round.hasOwnValue() || backlog.isDeniedBallots(record);
+        if (!vetoedOutright && needsConsent && bars.start(route, value, priority, relays)) {
+            relays++;
+        }
+        if (round.hasOwnValue() && vetoedOutright) {
+            backlog.blameVetoOf(value);
+        } else if (round.hasOwnValue() && priority == Priority.FAILOVER) {
+            backlog.abandonAttaches();
+        }
+    }
+}

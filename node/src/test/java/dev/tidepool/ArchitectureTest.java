@@ -45,6 +45,15 @@ class ArchitectureTest {
             .because("a seed must replay exactly");
 
     @ArchTest
+    static final ArchRule A_ROUND_IS_PURE = noClasses()
+            .that()
+            .haveNameMatching("dev\\.tidepool\\.driver\\.(Round|Tally)")
+            .should()
+            .dependOnClassesThat()
+            .haveNameMatching("dev\\.tidepool\\.(rpc\\..*|env\\.Scheduler|driver\\.(Route|QuorumCall|Proposer))")
+            .because("what replies prove must not depend on how they were fetched");
+
+    @ArchTest
     static final ArchRule HAS_NO_CYCLES =
             slices().matching("dev.tidepool.(*)..").should().beFreeOfCycles();
 

@@ -4,28 +4,22 @@ import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Batch;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Command;
-import dev.tidepool.cell.Condition;
 import dev.tidepool.cell.Effect;
 import dev.tidepool.cell.Result;
-import dev.tidepool.cell.Transaction;
 import dev.tidepool.cell.Verdict;
 import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.consensus.Ballot;
-import dev.tidepool.env.Claims;
-import dev.tidepool.env.Invariant;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.limits.Growth;
 import dev.tidepool.limits.Pressure;
-import dev.tidepool.limits.Shortages;
 import dev.tidepool.rpc.Priority;
-import dev.tidepool.rpc.Rpc;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** The operations that wait for one cell, in order, and the rules for what each may be told. */
+/** The operations that wait for one cell, in order, and what they need of the next round. */
 final class Backlog {
     private static final int PROMOTE_RESERVE = 16;
 
@@ -35,36 +29,36 @@ final class Backlog {
     /** For the actions of one slot and the values they read. The command that passes it is the last. */
     private static final int MAX_BATCH_BYTES = 8 * 1024;
 
-    private final Rpc rpc;
     private final Scheduler scheduler;
     private final Route route;
+    private final Outcomes outcomes;
     private final Consumer<Operation> onExpiry;
     private final List<Operation> waiting = new ArrayList<>(2);
-    private Effort spent = Effort.NONE;
-    private long lastHintNs;
 
     /** A veto names no command, so after one that fits several, each gets a slot of its own. */
     private boolean oneChangeToASlot;
 
-    /** {@code onExpiry} gets each operation that leaves because its time is up, and must call {@link #timeOut}. */
-    Backlog(Rpc rpc, Route route, Consumer<Operation> onExpiry) {
-        this.rpc = rpc;
-        this.scheduler = rpc.scheduler();
+    /** {@code onExpiry} gets each operation that leaves because its time is up, and must end it. */
+    Backlog(Scheduler scheduler, Route route, Outcomes outcomes, Consumer<Operation> onExpiry) {
+        this.scheduler = scheduler;
         this.route = route;
+        this.outcomes = outcomes;
         this.onExpiry = onExpiry;
     }
 
     void add(Operation operation) {
-        operation.effortAtStart = spent;
+        operation.effortAtStart = outcomes.spent();
         operation.startNs = scheduler.nowNs();
         boolean urgent = operation.request.priority() == Priority.FAILOVER;
         if (waiting.size() >= Driver.MAX_WAITING + (urgent ? PROMOTE_RESERVE : 0)) {
-            hintAlone(operation, Driver.FULL_RETRY_NS);
-            giveUp(operation, Outcome.Reason.OVERLOADED);
+            outcomes.turnAway(operation, Driver.FULL_RETRY_NS);
             return;
         }
         waiting.add(operation);
-        operation.deadline = scheduler.after(operation.request.timeoutNs(), () -> expire(operation));
+        operation.deadline = scheduler.after(operation.request.timeoutNs(), () -> {
+            waiting.remove(operation);
+            onExpiry.accept(operation);
+        });
     }
 
     boolean isEmpty() {
@@ -168,7 +162,7 @@ final class Backlog {
                 && first.action.lastEpoch() == before.record().epoch()
                 && after.record().epoch() > before.record().epoch()
                 && first.isFresh(after)) {
-            answer(waiting.remove(0), new Result(Verdict.OK, after.record(), List.of()), after);
+            outcomes.answer(waiting.remove(0), new Result(Verdict.OK, after.record(), List.of()), after);
         }
     }
 
@@ -178,12 +172,7 @@ final class Backlog {
         int kept = 0;
         for (int i = 0; i < waiting.size(); i++) {
             Operation operation = waiting.get(i);
-            boolean settled = operation.canUse(state)
-                    && (settleByReceipt(operation, state)
-                            || settleAsRead(operation, state, behindWrite)
-                            || settleAsOutsider(operation, state)
-                            || (!behindWrite && settleAsWithheld(operation, state)));
-            if (!settled) {
+            if (!outcomes.settle(operation, state, behindWrite)) {
                 behindWrite |= !operation.action.readOnly();
                 waiting.set(kept++, operation);
             }
@@ -193,94 +182,10 @@ final class Backlog {
         }
     }
 
-    private boolean settleByReceipt(Operation operation, CellState state) {
-        Result receipt = operation.receiptIn(state);
-        if (receipt != null) {
-            Result result = ServerRefusal.read(operation.action, receipt, state, operation.refusal);
-            if (result != null) {
-                answer(operation, result, state);
-            } else {
-                giveUp(operation, Outcome.Reason.FORGOTTEN);
-            }
-            return true;
-        }
-        if (operation.forgottenBy(state)) {
-            Result repeat = operation.grantAsRepeatIn(state);
-            if (repeat != null) {
-                answer(operation, repeat, state);
-            } else {
-                giveUp(operation, Outcome.Reason.FORGOTTEN);
-            }
-            return true;
-        }
-        // A sealed state does not show what the lost members decided.
-        if (!state.membership().isSealed()) {
-            operation.missingFrom(state);
-        }
-        return false;
-    }
-
-    /** A write stays behind the earlier ones, which may be about to make its condition hold. */
-    private boolean settleAsRead(Operation operation, CellState state, boolean behindWrite) {
-        if (operation.inPlay() || !operation.isFresh(state) || (behindWrite && !operation.action.readOnly())) {
-            return false;
-        }
-        Effect effect = operation.action.applyTo(state);
-        boolean unchanged = effect.unchangedFrom(state);
-        if (unchanged) {
-            answer(operation, effect.result(), state);
-        }
-        return unchanged;
-    }
-
-    /** A server that the record does not name gets no slot, under its credential or its token. */
-    private boolean settleAsOutsider(Operation operation, CellState state) {
-        if (operation.isProposed() || !operation.isFresh(state) || mayChange(operation, state.record())) {
-            return false;
-        }
-        Effect effect = operation.action.applyTo(state);
-        if (effect.unchangedFrom(state) && (!operation.inPlay() || canNeverApply(operation.action, state))) {
-            answer(operation, effect.result(), state);
-        } else {
-            giveUp(operation, Outcome.Reason.FORBIDDEN);
-        }
-        return true;
-    }
-
-    /** It leaves no receipt, so that its key works once its epoch has come or its server is unbarred. */
-    private boolean settleAsWithheld(Operation operation, CellState state) {
-        boolean withheld = !operation.isProposed() && operation.isFresh(state) && operation.isWithheldIn(state);
-        if (withheld) {
-            boolean early = state.record().epoch() < operation.action.lastEpoch();
-            giveUp(operation, early ? Outcome.Reason.EARLY : Outcome.Reason.BARRED);
-        }
-        return withheld;
-    }
-
-    private boolean mayChange(Operation operation, VolumeRecord record) {
-        Claims own = rpc.claims();
-        return own == null ? !operation.isOutsiderTo(record) : !isDeniedBallots(record);
-    }
-
-    /** Whether the party has a credential, and no copy. */
-    boolean isDeniedBallots(VolumeRecord record) {
-        Claims own = rpc.claims();
-        return own != null && !own.isServer(record.primary()) && !own.isServer(record.secondary());
-    }
-
-    /** Of an action that this state refuses: whether that binds the other tries of its key, as an epoch has one record. */
-    private static boolean canNeverApply(Action action, CellState state) {
-        boolean byRecord = !(action instanceof Transaction transaction)
-                || transaction.conditions().stream()
-                        .anyMatch(each -> each instanceof Condition.PrimaryIs && !each.holdsIn(state));
-        long epoch = state.record().epoch();
-        return state.deleted() || action.lastEpoch() < epoch || (action.lastEpoch() == epoch && byRecord);
-    }
-
     /** Ends the writes that members under this pressure have no room for. Returns whether any write is left. */
     boolean refuseGrowth(CellState before, Pressure pressure) {
         for (Operation operation : growth(before, pressure)) {
-            giveUp(operation, Outcome.Reason.FULL);
+            outcomes.giveUp(operation, Outcome.Reason.FULL);
             waiting.remove(operation);
         }
         return lastEpochToWrite() > 0;
@@ -350,105 +255,20 @@ final class Backlog {
             boolean attaches =
                     operation.action instanceof Action.Attach || operation.action instanceof Action.Switchover;
             if (attaches) {
-                giveUp(operation, Outcome.Reason.NO_MAJORITY);
+                outcomes.giveUp(operation, Outcome.Reason.NO_MAJORITY);
             }
             return attaches;
         });
     }
 
     void abandon(Outcome.Reason reason) {
-        waiting.forEach(operation -> giveUp(operation, reason));
+        waiting.forEach(operation -> outcomes.giveUp(operation, reason));
         waiting.clear();
     }
 
     /** After a fault, which may have struck in the middle of any method here. Nothing is claimed of any operation. */
     void abort() {
-        for (Operation operation : waiting) {
-            if (!operation.finished) {
-                finish(
-                        operation,
-                        new Outcome.Unknown(Outcome.Reason.NO_MAJORITY, spent.since(operation.effortAtStart)));
-            }
-        }
+        waiting.forEach(outcomes::abort);
         waiting.clear();
-    }
-
-    void spendAttempt() {
-        spent = spent.plus(new Effort(1, 0, 0));
-    }
-
-    void spendRedirect() {
-        spent = spent.plus(new Effort(0, 1, 0));
-    }
-
-    void spendHint(long retryAfterNs) {
-        spent = spent.plus(new Effort(0, 0, 1));
-        lastHintNs = retryAfterNs;
-    }
-
-    /** The hint counts for this operation, and not for the others that wait. */
-    private void hintAlone(Operation operation, long retryAfterNs) {
-        operation.effortAtStart = operation.effortAtStart.plus(new Effort(0, 0, -1));
-        lastHintNs = retryAfterNs;
-    }
-
-    private void expire(Operation operation) {
-        waiting.remove(operation);
-        onExpiry.accept(operation);
-    }
-
-    /** {@code hintNs} says when to try again if overload may be the cause, and is 0 otherwise. */
-    void timeOut(Operation operation, long hintNs) {
-        if (hintNs > 0) {
-            hintAlone(operation, hintNs);
-        }
-        boolean hinted = spent.hints() > operation.effortAtStart.hints();
-        giveUp(operation, hinted ? Outcome.Reason.OVERLOADED : Outcome.Reason.NO_MAJORITY);
-    }
-
-    private void answer(Operation operation, Result result, CellState state) {
-        Effort effort = spent.since(operation.effortAtStart);
-        var answered = new Outcome.Answered(result, state, effort, operation.isFresh(state));
-        if (result.verdict() == Verdict.OK || !operation.mayHaveTakenOver(state)) {
-            finish(operation, answered);
-            return;
-        }
-        // Refusing a promote whose own takeover went through and was then overtaken, or may yet go through, would be a
-        // lie.
-        var unknown = new Outcome.Unknown(Outcome.Reason.FORGOTTEN, effort);
-        if (operation.isOpenIn(state)) {
-            route.barredIn(operation.action.lastEpoch());
-            finish(operation, unknown);
-        } else {
-            retire(operation);
-            TakeoverInquiry.ask(rpc, operation, state, another -> operation.done.accept(another ? answered : unknown));
-        }
-    }
-
-    private void giveUp(Operation operation, Outcome.Reason reason) {
-        Effort effort = spent.since(operation.effortAtStart);
-        long hintNs = switch (reason) {
-            case OVERLOADED -> lastHintNs;
-            case FULL -> Shortages.KEPT_NS;
-            default -> 0;
-        };
-        if (operation.isProposed() || operation.mayHaveTakenOver(route.stateOrOutline())) {
-            finish(operation, new Outcome.Unknown(reason, effort));
-        } else if (operation.inPlay()) {
-            finish(operation, new Outcome.Unknown(reason, hintNs, effort, true));
-        } else {
-            finish(operation, new Outcome.NotApplied(reason, hintNs, effort));
-        }
-    }
-
-    private void finish(Operation operation, Outcome outcome) {
-        retire(operation);
-        scheduler.soon(() -> operation.done.accept(outcome));
-    }
-
-    private static void retire(Operation operation) {
-        Invariant.check(!operation.finished, "an operation ended twice");
-        operation.finished = true;
-        operation.deadline.cancel();
     }
 }

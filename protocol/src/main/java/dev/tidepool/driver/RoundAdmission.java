@@ -51,7 +51,7 @@ final class RoundAdmission implements ClientLimiter.Round {
 
     @Override
     public void refuse(long retryAfterNs) {
-        backlog.spendHint(retryAfterNs);
+        proposer.onHint(retryAfterNs);
         proposer.abandon(Outcome.Reason.OVERLOADED);
     }
 }

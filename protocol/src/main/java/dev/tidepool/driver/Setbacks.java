@@ -1,7 +1,6 @@
 package dev.tidepool.driver;
 
 import dev.tidepool.cell.Batch;
-import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.rpc.Priority;
 import java.util.ArrayList;
@@ -61,14 +60,14 @@ final class Setbacks {
     }
 
     /** The next round closes the slot with another value. One that members have only deferred is proposed again. */
-    void giveUpOnVetoed(Round round, QuorumCall<?> call, VolumeRecord record, Priority priority) {
+    void giveUpOnVetoed(Round round, QuorumCall<?> call, boolean deniedBallots, Priority priority) {
         Batch value = round.value();
         boolean vetoedOutright = call.members.where(each -> each.vetoes) > 0;
         if (!vetoed.contains(value)) {
             vetoed.add(value);
         }
         // A party that has ballots gets past another's value without the members' consent.
-        boolean needsConsent = round.hasOwnValue() || backlog.isDeniedBallots(record);
+        boolean needsConsent = round.hasOwnValue() || deniedBallots;
         if (!vetoedOutright && needsConsent && bars.start(route, value, priority, relays)) {
             relays++;
         }

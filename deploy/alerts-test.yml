@@ -125,6 +125,20 @@ tests:
               summary: 40 cells are short of members, and none is being repaired
               action: "`tidepool status` says why. Bring back the silent nodes, or add some."
 
+  - name: one report of a rollback pages at once
+    input_series:
+      - {series: 'tidepool_rollback_reported{instance="a"}', values: 0x5}
+      - {series: 'tidepool_rollback_reported{instance="b"}', values: 0 0 1x3}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: TidepoolRolledBack}
+      - eval_time: 2m
+        alertname: TidepoolRolledBack
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations:
+              summary: A storage server has seen a record that the cluster has forgotten, so a volume may get two primaries
+              action: "`tidepool status` names it. Follow the runbook, under: The cluster has forgotten decisions."
+
   - name: an upgrade may take hours, but not days
     interval: 1m
     input_series:
@@ -137,7 +151,7 @@ tests:
           - exp_labels: {severity: ticket}
             exp_annotations:
               summary: The new release's protocol level has been off for a day, and with it the features that need it
-              action: "`tidepool status` says which nodes it waits for, or that an operator holds it."
+              action: "`tidepool status` says which nodes or old callers it waits for, or that an operator holds it."
 
   - name: a node near a limit is a ticket, and one that refuses growth pages
     interval: 1m

@@ -157,6 +157,12 @@ groups:
         annotations:
           summary: "{{ $labels.server }} runs, but has been barred for a day"
           action: "`tidepool unbar` lets it take copies again, and `tidepool remove-server` forgets it."
+      - alert: TidepoolRolledBack
+        expr: max(tidepool_rollback_reported) > 0
+        labels: {severity: page}
+        annotations:
+          summary: A storage server has seen a record that the cluster has forgotten, so a volume may get two primaries
+          action: "`tidepool status` names it. Follow the runbook, under: The cluster has forgotten decisions."
       - alert: TidepoolTwinRefused
         expr: tidepool_twin_refused == 1
         labels: {severity: ticket}
@@ -263,4 +269,4 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: The new release's protocol level has been off for a day, and with it the features that need it
-          action: "`tidepool status` says which nodes it waits for, or that an operator holds it."
+          action: "`tidepool status` says which nodes or old callers it waits for, or that an operator holds it."

@@ -139,8 +139,7 @@ public final class ClientBuilder {
 
     /** Opens a client on a shared loop. It sends nothing and sets no timer until it is used. */
     public TidepoolClient openOn(ClientLoop shared) {
-        return new TidepoolClient(this, shared, false, null)
-                .holding(saved(shared.cluster()).routes());
+        return new TidepoolClient(this, shared, false, null).holding(saved(shared.cluster()));
     }
 
     private TidepoolClient openAlone(AccessFile cluster, @Nullable Path clusterFile) throws IOException {
@@ -148,7 +147,7 @@ public final class ClientBuilder {
         if (rehearse) {
             var unused = Rehearsal.once(Rehearsal.VOLUMES_FOR_A_CLIENT);
         }
-        return new TidepoolClient(this, saved.openLoop(cluster, bind), true, clusterFile).holding(saved.routes());
+        return new TidepoolClient(this, saved.openLoop(cluster, bind), true, clusterFile).holding(saved);
     }
 
     private SavedLocations saved(AccessFile cluster) {

@@ -2,6 +2,7 @@ package dev.tidepool.client;
 
 import dev.tidepool.rpc.Denial;
 import dev.tidepool.transport.Daemons;
+import dev.tidepool.volumes.Rollback;
 import java.lang.System.Logger.Level;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.Executor;
@@ -28,6 +29,10 @@ final class ClientLog {
 
     static void refused(Denial why) {
         log(Level.WARNING, "A node refuses this client's credential or cluster file, as " + why.because());
+    }
+
+    static void rolledBack(Rollback rollback) {
+        log(Level.ERROR, "The cluster has forgotten a decision. This client " + rollback.sentence());
     }
 
     static void log(Level level, String line) {

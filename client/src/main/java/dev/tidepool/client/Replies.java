@@ -42,6 +42,7 @@ final class Replies {
             case CREDENTIAL_EXPIRED -> Reply.Reason.CREDENTIAL_EXPIRED;
             case CREDENTIAL_REVOKED -> Reply.Reason.CREDENTIAL_REVOKED;
             case KEY_UNKNOWN -> Reply.Reason.KEY_UNKNOWN;
+            case ROLLED_BACK -> Reply.Reason.ROLLED_BACK;
         };
     }
 }

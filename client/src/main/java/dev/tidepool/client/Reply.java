@@ -57,6 +57,8 @@ public sealed interface Reply {
         /** The key of the client's credential or cluster file has been retired, or is of another cluster. */
         KEY_UNKNOWN,
         /** No node in reach knows the server to attach. It is mistyped, was never added, or was added beyond a cut. */
-        NO_SUCH_SERVER
+        NO_SUCH_SERVER,
+        /** The cluster has forgotten a record that this client saw, so its answer is withheld. It needs an operator. */
+        ROLLED_BACK
     }
 }

@@ -5,6 +5,7 @@ import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.driver.Route;
 import dev.tidepool.transport.AccessFile;
 import dev.tidepool.transport.ClusterFile.Seed;
+import dev.tidepool.wire.Fields;
 import dev.tidepool.wire.MalformedException;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
@@ -18,16 +19,23 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.zip.CRC32C;
 
 /**
- * What a storage server keeps across a restart, so that its first promote needs no discovery. Stale is harmless.
+ * What a storage server keeps across a restart, so that its first promote needs no discovery. A stale
+ * location is harmless. The records let it notice a cluster that has gone back in time.
  *
  * @param lastFound the numeric address of each one that has a host name
+ * @param earlier the records of volumes that have left a cell, and have shown none in their next
  */
-record SavedLocations(List<Seed> nodes, List<Route> routes, Map<String, String> lastFound) {
-    static final SavedLocations NONE = new SavedLocations(List.of(), List.of(), Map.of());
+record SavedLocations(
+        List<Seed> nodes, List<Route> routes, Map<String, String> lastFound, Map<String, VolumeRecord> earlier) {
+    static final SavedLocations NONE = new SavedLocations(List.of(), List.of(), Map.of(), Map.of());
+
+    private static final int EARLIER_TAG = 0;
 
     private static final int VERSION = 1;
 
@@ -63,10 +71,18 @@ record SavedLocations(List<Seed> nodes, List<Route> routes, Map<String, String> 
                         (each, route) -> each.text(route.name())
                                 .value(route.location())
                                 .optional(route.record(), WireWriter::value));
-        if (!lastFound.isEmpty()) {
+        Fields fields = Fields.NONE.with(
+                EARLIER_TAG,
+                earlier.isEmpty()
+                        ? null
+                        : to -> to.list(
+                                earlier.entrySet(),
+                                (each, name) -> each.text(name.getKey()).value(name.getValue())));
+        if (!lastFound.isEmpty() || !earlier.isEmpty()) {
             out.list(
-                    List.copyOf(lastFound.entrySet()),
+                    lastFound.entrySet(),
                     (each, name) -> each.text(name.getKey()).text(name.getValue()));
+            fields.writeTrailing(out);
         }
         return out.int32(checksum(out.toArray(), out.size())).toArray();
     }
@@ -83,14 +99,18 @@ record SavedLocations(List<Seed> nodes, List<Route> routes, Map<String, String> 
             return new SavedLocations(
                     in.list(each -> new Seed(each.text(), each.text())),
                     in.list(each -> new Route(each.text(), Location.read(each), each.optional(VolumeRecord::read))),
-                    in.hasMore() ? readFound(in) : Map.of());
+                    in.hasMore() ? readMap(in, WireReader::text) : Map.of(),
+                    Objects.requireNonNullElse(
+                            Fields.readTrailing(in).get(EARLIER_TAG, field -> readMap(field, VolumeRecord::read)),
+                            Map.of()));
         });
     }
 
-    private static Map<String, String> readFound(WireReader in) {
-        var found = new TreeMap<String, String>();
-        in.list(each -> Map.entry(each.text(), each.text())).forEach(name -> found.put(name.getKey(), name.getValue()));
-        return found;
+    private static <T> Map<String, T> readMap(WireReader in, Function<WireReader, T> value) {
+        var byName = new TreeMap<String, T>();
+        in.list(each -> Map.entry(each.text(), value.apply(each)))
+                .forEach(name -> byName.put(name.getKey(), name.getValue()));
+        return byName;
     }
 
     private static int checksum(byte[] bytes, int length) {

@@ -5,7 +5,6 @@ import dev.tidepool.cell.Action;
 import dev.tidepool.creation.Creation;
 import dev.tidepool.creation.NewVolume;
 import dev.tidepool.driver.Request;
-import dev.tidepool.driver.Route;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.topology.Names;
@@ -14,6 +13,7 @@ import dev.tidepool.transport.CredentialFile;
 import dev.tidepool.transport.KeyWatcher;
 import dev.tidepool.transport.Party;
 import dev.tidepool.transport.Traffic;
+import dev.tidepool.volumes.RecordGuard;
 import dev.tidepool.volumes.Volumes;
 import dev.tidepool.volumes.WaitReporter;
 import dev.tidepool.watch.Watcher;
@@ -50,6 +50,7 @@ public final class TidepoolClient implements Operations<CompletableFuture<Reply>
     private final Pending pending;
     final Rpc rpc;
     final Volumes volumes;
+    final RecordGuard guard;
     private final InventoryClient inventory;
     private @Nullable Creations creations;
     private @Nullable Watcher watcher;
@@ -69,7 +70,10 @@ public final class TidepoolClient implements Operations<CompletableFuture<Reply>
         if (options.credential == null) {
             rpc.refusals().shareWith(home.rpc().refusals());
         }
-        volumes = new Volumes(rpc, Contacts.of(home.directory(), options.site));
+        Contacts contacts = Contacts.of(home.directory(), options.site);
+        volumes = new Volumes(rpc, contacts);
+        guard = new RecordGuard(rpc, contacts, volumes, home::nodesToAsk, ClientLog::rolledBack);
+        volumes.guardWith(guard);
         volumes.driver().keepStatesWithin(HEAP_FOR_STATES);
         volumes.onFailover(new WaitReporter(rpc, home.directory()::nodeIds));
         volumes.holdLazily(options.preloaded);
@@ -191,7 +195,7 @@ public final class TidepoolClient implements Operations<CompletableFuture<Reply>
         saver.save();
     }
 
-    /** Drops every cached and preloaded location. Volumes stay held. */
+    /** Drops every cached and preloaded location, and the records that answers are checked against. Volumes stay held. */
     public void forget() {
         home.run(volumes::forget);
     }
@@ -215,10 +219,11 @@ public final class TidepoolClient implements Operations<CompletableFuture<Reply>
         }
     }
 
-    TidepoolClient holding(List<Route> saved) {
-        if (!saved.isEmpty()) {
+    TidepoolClient holding(SavedLocations saved) {
+        if (!saved.routes().isEmpty() || !saved.earlier().isEmpty()) {
             Runnable hold = () -> {
-                saved.forEach(volumes::hold);
+                saved.routes().forEach(volumes::hold);
+                saved.earlier().forEach(volumes::holdEarlier);
                 volumes.keepFresh(refreshNs);
             };
             home.run(hold, /* urgent= */ true); // No promote may overtake its volume's route.
@@ -258,7 +263,8 @@ public final class TidepoolClient implements Operations<CompletableFuture<Reply>
         return new SavedLocations(
                         home.knownNodes(),
                         volumes.export(),
-                        home.transport().addresses().found())
+                        home.transport().addresses().found(),
+                        volumes.exportEarlierRecords())
                 .encode(home.cluster().clusterId());
     }
 

@@ -6,6 +6,8 @@ public enum Fact {
     VERSION(1),
     /** Some of the callers lately heard that lack the latest level, one to a line. */
     OLD_CALLERS(2),
+    /** Some of the rollbacks that clients have lately reported, one to a line. */
+    ROLLBACKS(3),
     /** What the node is short of, in words. */
     SHORTAGE(20),
     /** 1 if it refuses growth for that. */

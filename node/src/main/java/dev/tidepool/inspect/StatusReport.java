@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param healthy whether every node is fit, every cell whole, and no client locked out. There may be advice even so
  * @param headline the most pressing finding, in a few words
  * @param nodes in the order of zone, rack and name
+ * @param rollbacks some of the records that clients have seen, and the cluster has forgotten
  * @param cannotSee the limits of this report, in sentences
  */
 public record StatusReport(
@@ -43,6 +44,7 @@ public record StatusReport(
         Failovers failovers,
         UpgradeStatus upgrade,
         RefusedCallers refused,
+        List<String> rollbacks,
         List<String> cannotSee) {
 
     /** The most pressing thing about a node. */
@@ -208,6 +210,10 @@ public record StatusReport(
         List<String> cannotSee = roll.blindSpots(sighting);
         boolean whole = cannotSee.isEmpty() && repair.cellsShort() == 0;
         List<Advice> advice = Advisor.on(nodes, whole, stuck, unproven, repair, upgrade, obstacles, refused);
+        List<String> rollbacks = sighting.lines(Fact.ROLLBACKS);
+        if (!rollbacks.isEmpty()) {
+            advice.add(0, Rollbacks.advice(rollbacks));
+        }
         long quarantined = nodes.stream().mapToLong(NodeStatus::quarantined).sum();
         boolean healthy = whole
                 && quarantined == 0
@@ -215,13 +221,14 @@ public record StatusReport(
                 && nodes.stream().allMatch(node -> node.narrowPathTo() == null)
                 && nodes.stream()
                         .allMatch(node -> node.condition() == Condition.UP || node.condition() == Condition.DRAINING);
+        String headline = healthy && refused.requests() > 0
+                ? "Every cell is whole, but callers are refused"
+                : headline(healthy, sighting.uncounted().isEmpty(), cells, stuck, quarantined, advice);
         return new StatusReport(
                 seenFrom,
                 nowMs - sighting.ageMs(),
-                healthy && refused.requests() == 0,
-                healthy && refused.requests() > 0
-                        ? "Every cell is whole, but callers are refused"
-                        : headline(healthy, sighting.uncounted().isEmpty(), cells, stuck, quarantined, advice),
+                healthy && refused.requests() == 0 && rollbacks.isEmpty(),
+                rollbacks.isEmpty() ? headline : Rollbacks.HEADLINE,
                 advice,
                 nodes,
                 cells,
@@ -230,6 +237,7 @@ public record StatusReport(
                 failovers(sighting),
                 upgrade,
                 refused,
+                rollbacks,
                 cannotSee);
     }
 

@@ -66,6 +66,8 @@ public sealed interface Outcome {
         CREDENTIAL_EXPIRED,
         CREDENTIAL_REVOKED,
         /** The nodes lack the key of the party's credential or cluster file. */
-        KEY_UNKNOWN
+        KEY_UNKNOWN,
+        /** The cell has forgotten a record that this party saw, so its answer is withheld. */
+        ROLLED_BACK
     }
 }

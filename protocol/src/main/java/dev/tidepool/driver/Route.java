@@ -61,8 +61,7 @@ public final class Route {
         return hasOutline() ? null : state;
     }
 
-    @Nullable
-    CellState stateOrOutline() {
+    public @Nullable CellState stateOrOutline() {
         return state;
     }
 

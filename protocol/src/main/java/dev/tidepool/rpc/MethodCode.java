@@ -74,6 +74,7 @@ public enum MethodCode {
     INSPECT_TIME(99, "inspect.time"),
     INSPECT_OUT_OF_REACH(100, "inspect.out-of-reach"),
     UPGRADE_OLD_CALLERS(104, "upgrade.old-callers"),
+    INSPECT_ROLLBACK(105, "inspect.rollback"),
     ATTEST(111, "attest"),
     RELAY(112, "relay"),
     INSPECT_TOKENS(113, "inspect.tokens"),

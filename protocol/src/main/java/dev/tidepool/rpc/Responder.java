@@ -31,6 +31,11 @@ public final class Responder<R extends Writable> {
         return callerLevel;
     }
 
+    /** Null if the asker is a node. */
+    public @Nullable String clientHost() {
+        return caller.clientHost();
+    }
+
     public Priority priority() {
         return priority;
     }

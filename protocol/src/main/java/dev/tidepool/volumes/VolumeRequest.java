@@ -260,6 +260,7 @@ final class VolumeRequest {
 
     /** Another try of a keyed write may have reached the name's last volume, or may yet reach its next. */
     private void noSuchVolume(CatalogEntry free) {
+        resolver.routes.forgetEarlier(name);
         Request.Key key = writeKey();
         // No horizon stops one that ends an epoch.
         boolean inDoubt = key != null

@@ -5,6 +5,7 @@ import dev.tidepool.catalog.Contacts;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Location;
+import dev.tidepool.cell.VolumeRecord;
 import dev.tidepool.driver.Driver;
 import dev.tidepool.driver.Effort;
 import dev.tidepool.driver.Outcome;
@@ -16,6 +17,7 @@ import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.topology.Names;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +46,7 @@ public final class Volumes {
     private final AttachGuard attaches;
     private final WriteOrder order = new WriteOrder();
     private FailoverListener failovers = (waitNs, answered) -> {};
+    private @Nullable RecordGuard guard;
     private boolean refreshing;
 
     /** Hears of each promote, after its caller has. A refusal is an answer, and so is "no such volume". */
@@ -82,6 +85,7 @@ public final class Volumes {
             Names.check("volume", name);
         }
         request.checkedSizeBytes();
+        Consumer<Outcome> tell = CredentialGuard.explaining(rpc, timed(request, done));
         var volumeRequest = new VolumeRequest(
                 rpc.scheduler(),
                 driver,
@@ -89,7 +93,7 @@ public final class Volumes {
                 order,
                 name,
                 request,
-                CredentialGuard.explaining(rpc, timed(request, done)));
+                guard == null ? tell : guard.around(this, name, request, tell));
         boolean mayWait =
                 request.priority() != Priority.FAILOVER && !request.action().readOnly();
         if (mayWait && order.waiting(name) >= Driver.MAX_WAITING) {
@@ -105,6 +109,16 @@ public final class Volumes {
     /** Lets a primary attach its own stand-in, which only a bar may do. */
     public void admitStandIns() {
         attaches.admitStandIns();
+    }
+
+    /** Call it before any request. */
+    public void guardWith(RecordGuard records) {
+        guard = records;
+    }
+
+    /** The newest that this party remembers of the name, or null. It asks nobody. */
+    public @Nullable VolumeRecord newestRecord(String name) {
+        return routes.newestRecord(name);
     }
 
     public void onFailover(FailoverListener listener) {
@@ -178,7 +192,17 @@ public final class Volumes {
         return routes.heldRoutes();
     }
 
-    /** Drops every route, and the function of {@link #holdLazily}. Volumes stay held. */
+    /** The records of held volumes that are newer than their routes', since they come from an earlier cell. */
+    public Map<String, VolumeRecord> exportEarlierRecords() {
+        return routes.earlierRecords();
+    }
+
+    /** Holds a volume with a record from {@link #exportEarlierRecords}. */
+    public void holdEarlier(String name, VolumeRecord record) {
+        routes.holdEarlier(Names.check("volume", name), record);
+    }
+
+    /** Drops every route and record, and the function of {@link #holdLazily}. Volumes stay held. */
     public void forget() {
         routes.forget();
     }

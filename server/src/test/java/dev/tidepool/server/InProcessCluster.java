@@ -7,10 +7,13 @@ import dev.tidepool.client.ClientLoop;
 import dev.tidepool.creation.Founder;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterEditor;
+import dev.tidepool.server.disk.FolderOrigin;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.topology.Site;
 import dev.tidepool.transport.ClusterFile;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -19,6 +22,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
 
 /** Seven nodes with real sockets and disks in this JVM, and the storage servers east, west and spare. */
 public final class InProcessCluster implements AutoCloseable {
@@ -73,6 +77,32 @@ public final class InProcessCluster implements AutoCloseable {
 
     public void stop(NodeInfo node) {
         running.remove(node).close();
+    }
+
+    /** Returns what puts every node back on an image of its disk as it is now. No node can notice that. */
+    public AutoCloseable takeImages(Path images) throws IOException {
+        nodes.forEach(this::stop);
+        for (NodeInfo node : nodes) {
+            Path image = Files.createDirectories(images.resolve(node.name()));
+            try (Stream<Path> files = Files.list(folder.resolve(node.name()))) {
+                for (Path file : files.toList()) {
+                    Files.copy(file, image.resolve(file.getFileName()), LinkOption.NOFOLLOW_LINKS);
+                }
+            }
+            start(node);
+        }
+        return () -> {
+            nodes.forEach(this::stop);
+            Files.move(folder.resolve("marks"), images.resolve("marks"));
+            for (NodeInfo node : nodes) {
+                Path data = folder.resolve(node.name());
+                Files.move(data, images.resolve("lost-" + node.name()));
+                try (var origin = new FolderOrigin(Files.move(images.resolve(node.name()), data))) {
+                    origin.start();
+                }
+                start(node);
+            }
+        };
     }
 
     public void change(RosterChange change) {

@@ -8,7 +8,6 @@ import dev.tidepool.creation.Creation;
 import dev.tidepool.creation.NewVolume;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.driver.Request;
-import dev.tidepool.driver.Route;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.inventory.Inventory;
 import dev.tidepool.inventory.VolumeQuery;
@@ -131,10 +130,9 @@ final class ClientBackend implements Backend {
         }
     }
 
-    /** Answers may overtake each other, so this goes by the route, which has the newest record. */
+    /** Answers may overtake each other, so this goes by the newest record. */
     private void review(String volume, Outcome outcome) {
-        Route route = volumes().route(volume);
-        VolumeRecord record = route == null ? null : route.record();
+        VolumeRecord record = volumes().newestRecord(volume);
         boolean gone = outcome instanceof Outcome.NotApplied failed && failed.reason() == Outcome.Reason.GONE;
         if (record != null && record.hasCopyOn(server)) {
             hold(volume);

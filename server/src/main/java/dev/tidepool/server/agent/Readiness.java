@@ -67,6 +67,7 @@ final class Readiness {
         held = client.volumes();
         directory = client.loop().directory();
         probes = new Volumes(rpc, Contacts.of(directory, null), ProtocolMode.LIGHT_PROMISES, CELLS_TRIED);
+        probes.guardWith(client.guard());
     }
 
     /** {@code done} hears what would stop a promote, if anything. */
@@ -85,7 +86,13 @@ final class Readiness {
         if (!routes.isEmpty()) {
             Route route = routes.get(Math.floorMod(turn++, routes.size()));
             name = route.name();
+            // With no state of its own, the read shows the members' record, and so any rollback.
+            Route probed = probes.route(name);
+            probes.forget();
             probes.adopt(name, route.location());
+            if (probed != null) {
+                probes.adopt(name, probed.location());
+            }
         }
         String asked = name;
         Scheduler.Timer doubt = rpc.scheduler().after(DOUBT_NS, () -> {

@@ -64,6 +64,10 @@ final class Metrics {
                 "Whether this node cannot reach most of the others.",
                 reading.vitals().cutOff());
         out.flag(
+                "rollback_reported",
+                "Whether a client has lately told this node that the cluster has forgotten a record.",
+                reading.vitals().facts().text(Fact.ROLLBACKS) != null);
+        out.flag(
                 "twin_refused",
                 "Whether another process was refused this node's name within the last hour.",
                 reading.vitals().facts().text(Fact.TWIN) != null);

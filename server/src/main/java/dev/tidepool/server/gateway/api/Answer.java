@@ -56,7 +56,8 @@ record Answer(Code code, Reply reply) {
                 case NO_SUCH_SERVER -> retryable(Code.UNAVAILABLE, failed.reason(), 0);
                 case OVERLOADED -> retryable(Code.OVERLOADED, failed.reason(), failed.retryAfterNs());
                 case FULL -> retryable(Code.FULL, failed.reason(), failed.retryAfterNs());
-                case NO_MAJORITY, FORGOTTEN, BARRED, EARLY -> retryable(Code.UNAVAILABLE, failed.reason(), 0);
+                case NO_MAJORITY, FORGOTTEN, BARRED, EARLY, ROLLED_BACK ->
+                    retryable(Code.UNAVAILABLE, failed.reason(), 0);
                 case FORBIDDEN ->
                     new Answer(
                             Code.FORBIDDEN,
@@ -76,7 +77,7 @@ record Answer(Code code, Reply reply) {
         }
         return switch (reason) {
             case OVERLOADED, FULL, NO_MAJORITY -> retryable(Code.TIMED_OUT, reason, 0);
-            case GONE, FORGOTTEN, BARRED, EARLY -> unknown(reason);
+            case GONE, FORGOTTEN, BARRED, EARLY, ROLLED_BACK -> unknown(reason);
             // Nothing binds the key, and the server may have a copy when another try arrives.
             case FORBIDDEN -> plain(Code.UNKNOWN, "forbidden", NO_COPY_YET);
             case CREDENTIAL_EXPIRED, CREDENTIAL_REVOKED, KEY_UNKNOWN, NO_SUCH_SERVER ->
@@ -215,6 +216,11 @@ record Answer(Code code, Reply reply) {
             case FORBIDDEN -> reply(code, "forbidden", "a server changes only the volumes of which it has a copy");
             case CREDENTIAL_EXPIRED -> reply(code, "credential_expired", REFUSED + Denial.EXPIRED.because());
             case CREDENTIAL_REVOKED -> reply(code, "credential_revoked", REFUSED + Denial.REVOKED.because());
+            case ROLLED_BACK ->
+                reply(
+                        code,
+                        "rolled_back",
+                        "the cluster has forgotten a record that this agent saw; `tidepool status` says more");
             case KEY_UNKNOWN -> reply(code, "key_unknown", REFUSED + Denial.UNKNOWN_KEY.because());
         };
     }

@@ -125,7 +125,10 @@ final class Steward {
 
     private void takeIn(Question asked) throws IOException {
         Reply reply = asked.reply.join();
-        Duration pause = reply.retryAfter();
+        // The attach is repeated until an operator adds the recruit to the cluster, or unbars it.
+        boolean recruitUnknown =
+                reply instanceof Reply.NotApplied unsent && unsent.reason() == Reply.Reason.NO_SUCH_SERVER;
+        Duration pause = recruitUnknown ? PEER_LOST_AFTER : reply.retryAfter();
         if (reply instanceof Reply.Ok ok) {
             asked.onOk.take(ok);
         }
@@ -134,7 +137,6 @@ final class Steward {
             boolean news = answer.record().epoch() > latestEpoch;
             latestEpoch = Math.max(latestEpoch, answer.record().epoch());
             promotingFromEpoch = -1;
-            // The attach is repeated until an operator adds the recruit to the cluster, or unbars it.
             boolean recruitRefused =
                     answer instanceof Reply.Refused refused && refused.why().refusesServer();
             boolean leftOut = !answer.record().hasCopyOn(self)

@@ -109,7 +109,7 @@ class ClientAndNodesTest {
         List<Creation.Status> ends = client.createAll(volumes, ended -> {}).join().stream()
                 .map(Creation::status)
                 .toList();
-        assertThat(ends).startsWith(Creation.Status.EXISTS, Creation.Status.BAD_INPUT);
+        assertThat(ends).startsWith(Creation.Status.EXISTS, Creation.Status.FAILED);
         assertThat(ends.subList(2, 302)).containsOnly(Creation.Status.CREATED);
     }
 

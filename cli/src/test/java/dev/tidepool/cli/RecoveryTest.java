@@ -468,6 +468,7 @@ class RecoveryTest {
             yard.ok(Yard.UP);
             yard.awaitOk("promote v1 --server s2 --epoch 1");
             yard.awaitOk("promote v2 --server s2 --epoch 1");
+            yard.awaitOk("promote v4 --server s2 --epoch 1");
             yard.awaitOk("bar s3");
             yard.awaitOk("credential revoke server s1");
             Path backup = folder.resolve("backup");
@@ -485,11 +486,15 @@ class RecoveryTest {
             Path plan = Files.writeString(folder.resolve("plan.csv"), "volume,primary,secondary\nv1,s2,\n");
             yard.run("recover volumes --copies", plan).exitsWith(Exit.UNHEALTHY);
             Path claims = Files.writeString(
-                    folder.resolve("claims.csv"), CLAIMS + "s1,v2,1,s1,s2,s2,1\ns2,v2,2,s2,,,1\ns1,v3,1,s1,s2,s2,1\n");
-            assertThat(yard.run("recover volumes --claims", claims).exitsWith(Exit.UNHEALTHY))
+                    folder.resolve("claims.csv"),
+                    CLAIMS + "s1,v2,1,s1,s2,s2,1\ns2,v2,2,s2,,,1\ns1,v3,1,s1,s2,s2,1\n"
+                            + "s1,v4,1,s1,s2,s2,1\ns2,v4,1,s1,s2,,1\n");
+            assertThat(yard.run("recover volumes --claims", claims, "--backup", backup)
+                            .exitsWith(Exit.UNHEALTHY))
                     .contains(
                             "1 volumes recovered",
-                            "not recovered: v3: s1 was primary in epoch 1, but s2 made no claim");
+                            "not recovered: v3: s1 was primary in epoch 1, but s2 made no claim",
+                            "not recovered: v4: s1 was primary in epoch 1, but Tidepool has s2");
             assertThat(recordOf(yard, "v2").primary())
                     .as("which no node's folder knows")
                     .isEqualTo("s2");

@@ -73,7 +73,7 @@ public final class CatalogClient {
         lookUp(new LookUp(names, fresh), priority, hedgeNs(priority), timeoutNs, done);
     }
 
-    /** Looks up names of one shard for their creator. It needs level 4. */
+    /** Looks up names of one shard for their creator. */
     public void vacancies(
             List<String> names, Priority priority, long timeoutNs, Consumer<CatalogReply<Vacancies>> done) {
         var request = new LookUp(names, true);

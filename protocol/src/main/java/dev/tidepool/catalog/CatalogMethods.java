@@ -35,7 +35,7 @@ final class CatalogMethods {
     static final Method<LookUp, Routed<Entries>> BURY =
             new Method<>(MethodCode.CATALOG_BURY, LookUp::read, Routed.reader(Entries::read)).openTo(Role.READER);
 
-    /** A creator's look-up, which is always fresh. It needs level 4. */
+    /** A creator's look-up, which is always fresh. */
     static final Method<LookUp, Routed<Vacancies>> VACANCIES =
             new Method<>(MethodCode.CATALOG_VACANCIES, LookUp::read, Routed.reader(Vacancies::read));
 

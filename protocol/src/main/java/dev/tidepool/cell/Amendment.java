@@ -149,7 +149,8 @@ public sealed interface Amendment extends Writable {
     /**
      * Keeps every later volume of a free name from applying commands up to this stamp.
      *
-     * @param atLevel4 whether all members can keep refused creations apart from other {@link UnusedNames}
+     * @param atLevel4 whether refused creations are kept apart from other {@link UnusedNames}. Members propose only
+     *     that form, but a stored vote may have the other
      */
     record Fence(String name, long horizon, boolean atLevel4) implements Amendment {
         static final int CODE = 5;

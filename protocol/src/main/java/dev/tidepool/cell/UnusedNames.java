@@ -38,7 +38,7 @@ public final class UnusedNames {
         return merged(shard, MAX_ENTRIES, MAX_ENTRIES / 2, atLevel4);
     }
 
-    /** For a shard that has no room to spare. It needs level 4. */
+    /** For a shard that has no room to spare. */
     static Keys allMerged(Keys shard) {
         return merged(shard, 0, 0, true);
     }

@@ -133,16 +133,27 @@ public final class Reviver {
         return objection == null;
     }
 
-    /** Makes the volume if its name is free and its copies are known. With no copies, the plan has left it out. */
-    public void restore(Image image, @Nullable Copies copies) {
-        String objection = copies == null ? null : objection(image, copies);
-        if (copies != null && objection == null) {
+    /** Makes the volume if its name is free and its copies are known. */
+    public void restore(Image image, Copies copies) {
+        String objection = objection(image, copies);
+        if (objection == null) {
             add(image, copies, null);
-        } else if (copies != null || !sameCluster) {
-            unmade.add(new Unmade(image, copies == null ? 0 : copies.lastEpoch(), objection));
-            if (unmade.size() >= BATCH) {
-                flush();
-            }
+        } else {
+            addUnmade(new Unmade(image, copies.lastEpoch(), objection));
+        }
+    }
+
+    /** A new cluster may have used the name too early, though the operator has not asked for the volume. */
+    public void leaveOut(Image image) {
+        if (!sameCluster) {
+            addUnmade(new Unmade(image, 0, null));
+        }
+    }
+
+    private void addUnmade(Unmade volume) {
+        unmade.add(volume);
+        if (unmade.size() >= BATCH) {
+            flush();
         }
     }
 

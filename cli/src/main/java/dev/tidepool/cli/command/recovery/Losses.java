@@ -17,9 +17,10 @@ final class Losses {
     /**
      * One lost volume, and what it would come back with.
      *
+     * @param decided the last record that is known to have been granted, which the image's may not be
      * @param note what else the operator must know of that image, or empty
      */
-    record Loss(Wreck wreck, Image image, String note) {
+    record Loss(Wreck wreck, Image image, VolumeRecord decided, String note) {
         String describe() {
             VolumeRecord record = image.record();
             return "lost: " + image.name() + ", " + wreck.survivors() + " survivors: "
@@ -32,7 +33,8 @@ final class Losses {
     }
 
     Losses(List<Wreck> lost) {
-        lost.forEach(wreck -> byName.put(wreck.name(), new Loss(wreck, wreck.image(), noteOn(wreck))));
+        lost.forEach(wreck ->
+                byName.put(wreck.name(), new Loss(wreck, wreck.image(), wreck.decidedRecord(), noteOn(wreck))));
     }
 
     private static String noteOn(Wreck wreck) {
@@ -45,12 +47,13 @@ final class Losses {
     void compareWith(BackupFile backup, long clusterId) {
         backup.forEach(saved -> byName.computeIfPresent(saved.name(), (name, loss) -> {
             if (loss.wreck().yieldsTo(saved, backup.cover().heading().clusterId() == clusterId)) {
-                return new Loss(loss.wreck(), saved, "");
+                return new Loss(loss.wreck(), saved, saved.record(), "");
             }
             return loss.image().isBlank()
                     ? new Loss(
                             loss.wreck(),
                             loss.image(),
+                            loss.decided(),
                             "the backup has it from an earlier cell, perhaps a deleted volume's. If you want"
                                     + " that, `delete --force` this one, and restore it")
                     : loss;

@@ -185,8 +185,7 @@ public final class RecoverCommand extends ClusterCommand {
         if (file != null) {
             losses.compareWith(file, cluster.read().clusterId());
         }
-        copies.writePlan(rows ->
-                losses.all().forEach(loss -> rows.add(loss.image(), loss.wreck().decidedRecord(), loss.note())));
+        copies.writePlan(rows -> losses.all().forEach(loss -> rows.add(loss.image(), loss.decided(), loss.note())));
         var text = new StringBuilder(losses.all().size() + " volumes have lost their majority\n");
         losses.all().forEach(loss -> text.append(loss.describe()));
         waiting.forEach(name -> text.append(
@@ -227,7 +226,7 @@ public final class RecoverCommand extends ClusterCommand {
     }
 
     private @Nullable Copies copiesOf(Loss loss) {
-        return copies.of(loss.image(), loss.wreck().decidedRecord());
+        return copies.of(loss.image(), loss.decided());
     }
 
     private Reviver.Tally replace(

@@ -68,15 +68,27 @@ public final class RestoreCommand extends ClusterCommand {
         }
         try (Operator operator = cluster.operator();
                 Progress progress =
-                        console.progress("volumes restored", cover.summary().volumes())) {
+                        console.progress("volumes handled", cover.summary().volumes())) {
             var reviver = Reviver.begin(
                     operator, cover.heading(), needs, copies.past(cover.heading()), /* rosterMayBeOlder= */ false);
             reviver.bindCreations();
             var seen = new AtomicLong();
             backup.forEach(image -> {
-                reviver.restore(image, copies.of(image, image.record()));
-                progress.reach(seen.incrementAndGet());
+                Copies holders = copies.of(image, image.record());
+                if (holders != null) {
+                    reviver.restore(image, holders);
+                    progress.reach(seen.incrementAndGet());
+                }
             });
+            // Last, so that a short plan's volumes do not wait for a look at all the others.
+            if (leftOut.get() > 0) {
+                backup.forEach(image -> {
+                    if (copies.of(image, image.record()) == null) {
+                        reviver.leaveOut(image);
+                        progress.reach(seen.incrementAndGet());
+                    }
+                });
+            }
             Reviver.Tally tally = reviver.finish();
             console.result(
                     about

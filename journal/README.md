@@ -21,6 +21,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | [clocks](clocks.md) | Keys and tokens are judged by the median of the nodes' clocks | Current |
 | [memory-snapshots](memory-snapshots.md) | Ids, ballots and nonces come from the kernel at each use | Current |
 | [protocol-level](protocol-level.md) | New messages and stored forms go on for the whole cluster at once | Current |
+| [level-5](level-5.md) | Requests name their caller's level, and the level waits for old callers unless an operator asks | Current |
 
 ## A node
 
@@ -74,6 +75,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | [agent](agent.md) | The Java client, as a local process, serves other languages | Current, but for its [warm-up](agent-warm-up.md) |
 | [agent-readiness](agent-readiness.md) | An agent's readiness is a real read of one of its volumes | Current. It now [sees a bar](false-alarms.md#a-barred-server) too |
 | [agent-warm-up](agent-warm-up.md) | An agent warms up briefly, with the quick compiler alone | Current |
+| [rollback-alarm](rollback-alarm.md) | A client withholds a record that is older than one it has seen, and raises an alarm | Current |
 | [server-credentials](server-credentials.md) | Each server has a credential that members enforce, with no handshake | Current, but agents now [renew theirs](credential-renewal.md) |
 | [ending-tokens](ending-tokens.md) | Any token can be revoked, what has expired stays so, and tokens need TLS | Current |
 | [credential-renewal](credential-renewal.md) | Agents renew their own credentials, and keep what works | Current |

@@ -26,7 +26,7 @@ final class TakeoverInquiry {
         long leftNs = operation.startNs
                 + operation.request.timeoutNs()
                 - rpc.scheduler().nowNs();
-        new Canvass<>(rpc, Consensus.CLAIM, operation.request.priority(), question, TakeoverClaim.UNKNOWN)
+        new Canvass<>(rpc, Consensus.CLAIM, operation.request.priority(), question)
                 .start(
                         state.membership().nodes(),
                         Math.min(leftNs, PATIENCE_NS),

@@ -8,14 +8,8 @@ import dev.tidepool.roster.Kind.Setting;
  * news of a rise reaches nodes at different moments. It sends and stores only what {@link RosterView#protocol} allows.
  */
 public final class Protocol {
-    /** Releases up to 0.3.0, whose data folders still open. */
+    /** That of a roster or folder that names no level. Folders of every level still open. */
     public static final int V1 = 1;
-
-    /** Release 0.4.0. */
-    public static final int V2 = 2;
-
-    /** Release 0.5.0. */
-    public static final int V3 = 3;
 
     /** Release 0.6.0. */
     public static final int V4 = 4;

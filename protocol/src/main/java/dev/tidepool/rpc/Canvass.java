@@ -17,18 +17,15 @@ public final class Canvass<Q extends Writable, R extends Writable> {
     private final Method<Q, R> method;
     private final Priority priority;
     private final Q question;
-    private final @Nullable R ofOlderRelease;
     private final List<R> replies = new ArrayList<>();
     private int awaited;
     private boolean ended;
 
-    /** {@code ofOlderRelease} stands for the reply of a node that lacks the method. With null it counts as silent. */
-    public Canvass(Rpc rpc, Method<Q, R> method, Priority priority, Q question, @Nullable R ofOlderRelease) {
+    public Canvass(Rpc rpc, Method<Q, R> method, Priority priority, Q question) {
         this.rpc = rpc;
         this.method = method;
         this.priority = priority;
         this.question = question;
-        this.ofOlderRelease = ofOlderRelease;
     }
 
     /** {@code done} runs once, later, with one reply from each node that was heard; or with null if they are not enough. */
@@ -61,13 +58,6 @@ public final class Canvass<Q extends Writable, R extends Writable> {
                 heard.accept(reply);
             }
         };
-        rpc.askOrElse(
-                node,
-                method,
-                priority,
-                question,
-                Math.min(leftNs, TURN_NS),
-                orAgain,
-                () -> heard.accept(ofOlderRelease));
+        rpc.ask(List.of(node), method, priority, question, Math.min(leftNs, TURN_NS), orAgain);
     }
 }

@@ -25,7 +25,7 @@ final class Fragments {
     /** How much of a message each fragment but the last holds. */
     static final int PIECE_BYTES = Header.MAX_PAYLOAD_BYTES - PREFIX_BYTES;
 
-    /** Always set in the index. Without it, 0.4.0 would expect the longer pieces of 0.3.0. */
+    /** Always set in the index, as level 4 expects. */
     private static final int INDEX_FLAG = 0x8000;
 
     /** Sixteen of the largest messages. Beyond it, the one that has gone longest without a fragment is given up. */

@@ -5,7 +5,7 @@ import java.util.List;
 
 /**
  * Packs the messages of one turn into as few payloads as their routes allow. A payload starts with an empty message,
- * without which 0.4.0 would take this peer for 0.3.0. Loop thread only.
+ * as those of level 4 do. Loop thread only.
  */
 final class Outbox {
     /** What is left of a payload after the empty first message and this one's length. */

@@ -156,7 +156,7 @@ public final class RolloutFile {
     }
 
     int protocolAtOutset() {
-        return outset == null ? Protocol.V2 : outset.protocol;
+        return outset == null ? Protocol.V1 : outset.protocol;
     }
 
     boolean isTouched(Unit unit) {

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
 import dev.tidepool.inspect.Scope;
-import dev.tidepool.roster.Protocol;
 import dev.tidepool.topology.Site;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -16,7 +15,7 @@ public final class SampleRecord {
     private static final RolloutFile.Change CHANGE =
             new RolloutFile.Change(List.of("./install", "next"), new Settings(2, 50, 90, 3, 40, "next"));
     private static final RolloutFile.Outset OUTSET =
-            new RolloutFile.Outset(Protocol.V3, List.of(new Site("z", "r1")), new Traffic.Usual(0.25, 0.5));
+            new RolloutFile.Outset(3, List.of(new Site("z", "r1")), new Traffic.Usual(0.25, 0.5));
     private static final Stage FIRST = new Stage("rack r1", List.of());
 
     private SampleRecord() {}

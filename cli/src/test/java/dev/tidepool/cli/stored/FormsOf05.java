@@ -12,7 +12,6 @@ import dev.tidepool.cli.rollout.SampleRecord;
 import dev.tidepool.client.Reply;
 import dev.tidepool.client.TidepoolClient;
 import dev.tidepool.env.Role;
-import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.roster.RosterView;
 import dev.tidepool.server.NodeProcess;
@@ -82,7 +81,7 @@ final class FormsOf05 {
     /** On the node's loop, before it has heard from any other. */
     static void checkTables(NodeProcess process) {
         RosterView roster = process.node().roster().view();
-        assertThat(roster.protocol()).isGreaterThanOrEqualTo(Protocol.V3);
+        assertThat(roster.protocol()).isGreaterThanOrEqualTo(3);
         assertThat(roster.barred(BARRED)).isTrue();
     }
 

@@ -1,0 +1,54 @@
+# A client withholds a record that is older than one it has seen
+
+## The problem
+
+Nodes cannot notice some rollbacks: two old disks of one cell, a whole cluster on disk images, a vouch for an old disk, or a snapshot of a node's memory.
+They then hold the very bytes that a true history could have left, and can give an epoch a second primary (`LimitsOfWitnessesTest`).
+The storage server that was granted the forgotten epoch still knows of it. But its client passed on the older record, and nobody was told.
+
+## The rule
+
+When a request begins, the client notes the newest record that it has of the name. It withholds the answer if the cell's state has a lower epoch, or another record for the same epoch.
+It then reports both records to some node each minute, until a read agrees. The locations file has always held each held volume's record, so a promote pays no write and no message.
+
+| choice | why |
+| --- | --- |
+| Compare with what was known at the start | Concurrent answers overtake each other |
+| Compare the cell's state, and not the result | A retried grant rightly gets its first record |
+| Read again if the state is not known to be current | After a client's restart, one member that is behind can answer a retry from its receipt. Only such a retry pays the round trip |
+| Go by the name, and not by the cell or the volume's identity | A name's epoch rises through a deletion, `recover` and `restore`, so they need no exception. And a deleted volume that a rollback brings back is caught |
+| Judge each answer, and latch nothing | A latch would also catch a cell that later passes the lost epoch. But it would block failovers after the true members have returned, and it would need a command to clear it on every server |
+| Withhold `forbidden` from a write too | A server that was attached after the image would be told that it has no copy |
+
+A route is dropped when its cell goes, so the record of a held volume's earlier cell is kept beside the routes. It is an optional field of the locations file.
+Gateways have no guard, since they save no records and go back in time with their nodes.
+
+## What it catches
+
+`RollbackCatchTest` has five faults: two old disks, all disks old, a vouch, the standing vouch, and a memory snapshot. In each, s1 is granted epoch 2 and the nodes forget that. Then s1 checks its epoch.
+The table gives the faults, of five, in which `status` shows the alarm. Without the guard it is none.
+
+| what s0 has done meanwhile | s1's client has restarted | it kept running |
+| --- | ---: | ---: |
+TABLE
+
+MISSES
+
+**It does not prevent the second grant.** s0 never saw epoch 2, so its client has nothing to object to. In all 30 cases in which s0 asked, it was granted the epoch.
+The guard keeps s1 from acting on the wrong record, and it calls an operator. If s1 asks first, that can be before any harm.
+
+It also misses a forgotten `put` or `cas`, a volume that was created after the image, and a record from the last second before a client was killed. Lists are not checked.
+
+## A wrong guess
+
+I expected a running client to do better than a restarted one. It did worse, with 8 alarms in 20 cases against 15.
+A driver tells the members which slot it knows, and they send no state unless they are ahead. So members that were behind never showed their record, and the request just timed out.
+Now a timeout is followed by one read with no cached state, at most once a minute for each client. That gained 3 cases.
+
+Members that have reached the same slot by another history still look like agreement. A digest of the state in each reply would show that, at the price of bytes in every promote. It was not built.
+An agent's `/readyz` and `/metrics` read one of its volumes with no cached state, so an agent that is scraped finds what a restarted client would (`AgentRollbackTest`).
+
+## False alarms
+
+For one run, every party in the tests of `node` and in the seeded simulator got a guard that only counted. FALSE
+`RecordGuardTest` and `RollbackTest` keep the cases that could misfire: overtaking answers, a retried grant, a reused name, `recover` and `restore`.

@@ -17,6 +17,6 @@
 **Cost.** One more pass over each node's shards for `what-if`, `remove --lost` and each check of a rollout.
 
 **Test.** `UnclaimedCellsTest`.
-`UnclaimedCellsTest.notEvenBeforeTheUpgradeIsFinished` is the expected failure for what is left.
+What was left needed a level below 4, at which 0.7.0 does not run.
 
 **The expected failure was checked** by a model that wrote none of it. It now first shows that the volume is counted without the unclaimed cell, so that cell is what hides it.

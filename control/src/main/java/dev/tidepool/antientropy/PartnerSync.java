@@ -1,31 +1,27 @@
 package dev.tidepool.antientropy;
 
 import dev.tidepool.antientropy.SyncRequest.Known;
+import dev.tidepool.antientropy.SyncRequest.Reply;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.health.Health;
 import dev.tidepool.health.NodeState;
 import dev.tidepool.health.Returns;
+import dev.tidepool.health.WorkWindow;
 import dev.tidepool.member.Replica;
 import dev.tidepool.member.ReplicaRow;
 import dev.tidepool.member.Replicas;
-import dev.tidepool.rpc.Priority;
-import dev.tidepool.rpc.Rpc;
 import dev.tidepool.store.Store;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
-import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,26 +32,21 @@ public final class PartnerSync {
     /** About a millisecond of the loop. */
     private static final int SLICE_ROWS = 1_024;
 
-    /** The pass over the table waits while this many questions do, at some 40 bytes each. */
-    private static final int MOST_QUEUED = 128 * 1024;
-
     private static final long FIRST_ANSWER_NS = 800 * Scheduler.MS;
 
     /** A partner that has answered is busy, and not dead. */
     private static final long LATER_ANSWER_NS = 3 * Scheduler.SECOND;
 
     private static final long PROBE_NS = 200 * Scheduler.MS;
-    private static final long PROBE_EVERY_NS = Scheduler.SECOND;
-
-    /** Each round for partners that are back costs a pass, and those of a zone return one after another. */
-    private static final int PAUSE_PER_PASS = 10;
 
     /** A node that returns is asked by all that missed it, who must not come at once. */
     private static final long PAUSE_NS_PER_PARTNER = 5 * Scheduler.MS;
 
+    /** In the pause, so many questions that are put again count as one partner. */
+    private static final int QUESTIONS_PER_PARTNER = 10;
+
     private static final long LONGEST_PAUSE_NS = 15 * Scheduler.SECOND;
-    private static final int MOST_REQUESTS = 32;
-    private static final long PLACE_NS = 40 * Scheduler.MS;
+    private static final int FEW_PARTNERS = 32;
     private static final int ALLOWANCE_PER_LATENESS = 4;
 
     private final Store store;
@@ -63,41 +54,48 @@ public final class PartnerSync {
     private final Health health;
     private final Scheduler scheduler;
     private final Mode mode;
-    private final RequestWindow window;
 
-    /** Those of the pass under way. */
+    /** Those that have questions left. */
     private final Map<Integer, Partner> partners = new LinkedHashMap<>();
 
-    /** Partners that were silent. They are caught up with when they return, whether or not the node votes by then. */
-    private final Set<Integer> missed = new LinkedHashSet<>();
+    /** The partners that those who wait are waiting for, each with the questions that it has yet to answer for them. */
+    private final Map<Partner, Integer> awaited = new HashMap<>();
 
-    private final ArrayDeque<Runnable> waiting = new ArrayDeque<>();
+    private final List<Runnable> waiting = new ArrayList<>();
     private LongConsumer onOpenSlot = cell -> {};
-    private IntPredicate wanted = node -> true;
-    private Scheduler.Timer nextRound = () -> {};
-    private @Nullable Runnable heldSlice;
-    private long passNs;
     private int mostPartners;
-    private int queued;
-    private int probes;
-    private boolean begun;
-    private boolean scanned;
-    private boolean firstSlice;
-    private boolean stopped;
+    private int passes;
 
-    /** Whom a round asks, for what, and how fast. */
+    private int requests;
+
+    private boolean retryDue;
+
+    /** Whom a node asks, for what, and how fast. */
     public interface Mode {
         List<Integer> partnersAmong(List<Seat> seats);
 
         /** {@code done} hears null if the node does not answer in time. */
-        void ask(int node, List<Known> cells, long patienceNs, Consumer<SyncRequest.@Nullable Reply> done);
+        void ask(int node, List<Known> cells, long patienceNs, Consumer<@Nullable Reply> done);
 
-        /** How many may be under way. */
-        default int mostRequests() {
-            return MOST_REQUESTS;
-        }
+        WorkWindow.Rank rank();
 
         void pause(Runnable nextSlice);
+
+        /** Whether a pass is to ask about the row. */
+        default boolean wants(ReplicaRow row) {
+            return true;
+        }
+
+        /** Hears each reply, once its news has been taken. */
+        default void answered(int node, List<Known> cells, Reply reply) {}
+
+        /** Whether a partner that has answered for the cell is to be asked again later. */
+        default boolean needsMoreOf(int node, long cell) {
+            return false;
+        }
+
+        /** No request is under way any more. */
+        default void idle() {}
     }
 
     public PartnerSync(Store store, Replicas replicas, Health health, Scheduler scheduler, Mode mode) {
@@ -106,94 +104,59 @@ public final class PartnerSync {
         this.health = health;
         this.scheduler = scheduler;
         this.mode = mode;
-        window = new RequestWindow(scheduler, mode.mostRequests());
     }
 
-    /** Takes every partner's states, promises and votes, at full speed. Whatever an old disk has lost was also on three of them. */
-    public static Mode everything(Rpc rpc) {
-        return new Mode() {
-            @Override
-            public List<Integer> partnersAmong(List<Seat> seats) {
-                var nodes = new ArrayList<Integer>(seats.size());
-                seats.forEach(seat -> nodes.add(seat.node()));
-                return nodes;
-            }
-
-            @Override
-            public void ask(int node, List<Known> cells, long patienceNs, Consumer<SyncRequest.@Nullable Reply> done) {
-                // A probe goes to a node that may be swamped, so it is not soon repeated.
-                Priority priority = cells.isEmpty() ? Priority.BACKGROUND : Priority.CLIENT;
-                rpc.ask(List.of(node), SyncRequest.METHOD, priority, new SyncRequest(cells), patienceNs, done);
-            }
-
-            @Override
-            public void pause(Runnable nextSlice) {
-                rpc.scheduler().after(0, nextSlice);
-            }
-        };
-    }
-
-    public void onOpenSlot(LongConsumer listener) {
+    void onOpenSlot(LongConsumer listener) {
         onOpenSlot = listener;
     }
 
-    /** {@code done} runs once the node has synced all that it can learn from the partners that answer from now on. */
+    /** Asks about all rows. {@code done} runs once the node has synced all that it learns from the partners that answer. */
     public void catchUp(Runnable done) {
         waiting.add(done);
-        if (waiting.size() == 1) {
-            beginRound();
+        stop();
+        passes++;
+        replicas.pass(this::whenSliceIsDue, this::visit, () -> {
+            passes--;
+            mostPartners = Math.max(mostPartners, partners.size());
+            askAll();
+        });
+    }
+
+    /** The same for the questions that are left, with a fresh try of each partner that has not answered them. */
+    void finish(Runnable done) {
+        waiting.add(done);
+        askAll();
+    }
+
+    /** Drops all questions. */
+    void stop() {
+        partners.clear();
+        awaited.clear();
+    }
+
+    /** Asks about one more cell, together with any others of this turn of the loop. */
+    void askAbout(CellState state) {
+        for (int node : mode.partnersAmong(state.membership().seats())) {
+            if (node != replicas.node()) {
+                askSoon(node, state.cell());
+            }
         }
     }
 
-    /** As {@link #catchUp}, but the partners that earlier rounds heard are asked again too. */
-    public void catchUpAfresh(Runnable done) {
-        begun = false;
-        catchUp(done);
-    }
-
-    /** A missed partner that is fit again is asked without the pause, unless it is one of a rack or zone that returns. */
-    public void healthChanged(int node) {
-        boolean few = missed.size() <= MOST_REQUESTS && health.returns() != Returns.UNDER_WAY;
-        if (few && missed.contains(node) && mayBeBack(node) && waiting.size() <= 1 && !stopped) {
-            catchUp(() -> {});
+    void askAgain(int node) {
+        Partner partner = partners.get(node);
+        if (partner != null) {
+            partner.silent = false;
+            partner.retry();
         }
     }
 
-    public void stop() {
-        stopped = true;
-    }
-
-    private void beginRound() {
-        nextRound.cancel();
-        passNs = 0;
-        scanned = false;
-        if (!begun) {
-            begun = true;
-            wanted = node -> true;
-            missed.clear();
-            scheduler.soon(this::scan);
-            return;
-        }
-        // A pass over the table is made only for partners that are back.
-        var back = new HashSet<Integer>();
-        wanted = back::contains;
-        List<Integer> asked = missed.stream().filter(this::mayBeBack).toList();
-        probes = asked.size();
-        for (int node : asked) {
-            ask(node, List::of, PROBE_NS, reply -> {
-                if (reply != null) {
-                    back.add(node);
-                    missed.remove(node);
-                }
-                if (--probes == 0 && back.isEmpty()) {
-                    endRound();
-                } else if (probes == 0) {
-                    scan();
-                }
-            });
-        }
-        if (asked.isEmpty()) {
-            endRound();
+    /** A silent partner that is fit again is asked without the pause, unless it is one of a rack or zone that returns. */
+    void healthChanged(int node) {
+        Partner partner = partners.get(node);
+        boolean few = partners.size() <= FEW_PARTNERS && health.returns() != Returns.UNDER_WAY;
+        if (partner != null && partner.silent && few && mayBeBack(node)) {
+            partner.ask();
         }
     }
 
@@ -201,108 +164,71 @@ public final class PartnerSync {
         return health.state(node) != NodeState.DOWN && !health.diagnosis(node).silent();
     }
 
-    private void ask(
-            int node, Supplier<List<Known>> cells, long patienceNs, Consumer<SyncRequest.@Nullable Reply> done) {
-        window.add(
-                () -> PLACE_NS + allowanceNs(node),
-                ended -> mode.ask(node, cells.get(), patienceNs + allowanceNs(node) + queueNs(node), reply -> {
-                    ended.run();
-                    done.accept(reply);
-                }));
-    }
-
-    /** A partner that is given less time than its queue takes would be missed, and asked again, for ever. */
-    private long queueNs(int node) {
-        return 2 * health.reportedWaitNs(node);
-    }
-
-    /** On a late loop every answer seems late. */
-    private long allowanceNs(int node) {
-        return health.diagnosis(node).silent()
-                ? 0
-                : ALLOWANCE_PER_LATENESS * health.load().lateNs();
-    }
-
-    private void endRound() {
-        mostPartners = Math.max(mostPartners, partners.size());
-        partners.clear();
-        store.whenDurable(() -> scheduler.soon(() -> {
-            Runnable done = waiting.remove();
-            if (!waiting.isEmpty()) {
-                beginRound();
-            } else if (!missed.isEmpty() && !stopped) {
-                long wantedNs = Math.max(PAUSE_PER_PASS * passNs, mostPartners * PAUSE_NS_PER_PARTNER);
-                long pauseNs = Math.max(PROBE_EVERY_NS, Math.min(wantedNs, LONGEST_PAUSE_NS));
-                nextRound = scheduler.after(pauseNs, () -> catchUp(() -> {}));
-            }
-            done.run();
-        }));
-    }
-
-    private void scan() {
-        firstSlice = true;
-        long fromNs = scheduler.nowNs();
-        replicas.pass(this::whenSliceIsDue, this::visit, () -> {
-            passNs = scheduler.nowNs() - fromNs;
-            endScan();
-        });
-    }
-
     private void whenSliceIsDue(IntConsumer slice) {
-        Runnable next = () -> slice.accept(SLICE_ROWS);
-        if (firstSlice) {
-            firstSlice = false;
-            next.run();
-        } else if (stopped) {
-            endScan();
-        } else {
-            if (queued >= MOST_QUEUED) {
-                heldSlice = next;
-            } else {
-                mode.pause(next);
-            }
-            goOn();
-        }
+        mode.pause(() -> slice.accept(SLICE_ROWS));
     }
 
     private void visit(long cell, byte[] bytes) {
         ReplicaRow row = ReplicaRow.of(bytes, replicas.node());
-        if (row != null) {
-            var known = new Known(cell, row.slot());
+        if (row != null && mode.wants(row)) {
+            Long shared = cell; // Boxed once, for all its partners' queues.
             for (int node : mode.partnersAmong(row.seats())) {
-                if (node != replicas.node() && wanted.test(node)) {
-                    enqueue(node, known);
+                if (node != replicas.node()) {
+                    partners.computeIfAbsent(node, Partner::new).questions.add(shared);
                 }
             }
         }
     }
 
-    private void endScan() {
-        scanned = true;
-        goOn();
-    }
-
-    private Partner enqueue(int node, Known known) {
+    private Partner askSoon(int node, long cell) {
         Partner partner = partners.computeIfAbsent(node, Partner::new);
-        if (!partner.silent) {
-            partner.questions.add(known);
-            queued++;
+        partner.questions.add(cell);
+        if (partner.questions.size() == 1) {
+            scheduler.soon(partner::ask);
         }
         return partner;
     }
 
-    private void goOn() {
-        List.copyOf(partners.values()).forEach(Partner::askIfWorthIt);
-        finishIfDone();
+    private void askAll() {
+        for (Partner partner : List.copyOf(partners.values())) {
+            partner.retry();
+            partner.await();
+        }
+        review();
     }
 
-    private void finishIfDone() {
-        if (heldSlice != null && queued < MOST_QUEUED / 2) {
-            mode.pause(heldSlice);
-            heldSlice = null;
-        } else if (scanned && queued == 0) {
-            endRound();
+    private void review() {
+        if (passes > 0) {
+            return;
         }
+        if (awaited.isEmpty()) {
+            waiting.forEach(done -> store.whenDurable(() -> scheduler.soon(done)));
+            waiting.clear();
+        }
+        if (requests == 0) {
+            mode.idle();
+        }
+        if (!retryDue && awaited.isEmpty() && !partners.isEmpty()) {
+            retryDue = true;
+            List.copyOf(partners.values()).forEach(Partner::dropNeedless);
+            scheduler.after(pauseNs(), () -> {
+                List.copyOf(partners.values()).stream()
+                        .filter(partner -> !partner.asking && (!partner.silent || mayBeBack(partner.node)))
+                        .forEach(Partner::retry);
+                retryDue = false;
+                if (requests == 0) {
+                    review();
+                }
+            });
+        }
+    }
+
+    private long pauseNs() {
+        long repeats = partners.values().stream()
+                .mapToLong(partner -> partner.later.size())
+                .sum();
+        long weight = repeats > 0 ? repeats / QUESTIONS_PER_PARTNER : mostPartners;
+        return Math.max(Scheduler.SECOND, Math.min(weight * PAUSE_NS_PER_PARTNER, LONGEST_PAUSE_NS));
     }
 
     private void take(SyncRequest.News news) {
@@ -320,16 +246,25 @@ public final class PartnerSync {
             List<Integer> asked = mode.partnersAmong(before.membership().seats());
             for (int node : mode.partnersAmong(state.membership().seats())) {
                 if (node != replicas.node() && !asked.contains(node)) {
-                    enqueue(node, new Known(state.cell(), state.slot())).askIfWorthIt();
+                    askSoon(node, state.cell()).await();
                 }
             }
         }
     }
 
+    /** It gets one request at a time. */
     private final class Partner {
         private final int node;
-        private final ArrayDeque<Known> questions = new ArrayDeque<>();
-        private boolean asked;
+        private final ArrayDeque<Long> questions = new ArrayDeque<>();
+
+        /** The cells for which its answers were not enough. */
+        private final List<Long> later = new ArrayList<>(0);
+
+        private boolean asking;
+
+        /** The request under way may have been lost before the cause of a retry. */
+        private boolean owedATry;
+
         private boolean heard;
         private boolean silent;
 
@@ -337,33 +272,98 @@ public final class PartnerSync {
             this.node = node;
         }
 
-        /** The first request does not wait for the pass, so that silent partners are waited for meanwhile. */
-        void askIfWorthIt() {
-            boolean worthIt = !heard || scanned || heldSlice != null || questions.size() >= SyncRequest.MAX_CELLS;
-            if (asked || questions.isEmpty() || !worthIt) {
-                return;
-            }
-            asked = true;
-            Supplier<List<Known>> cells =
-                    () -> questions.stream().limit(SyncRequest.MAX_CELLS).toList();
-            ask(node, cells, heard ? LATER_ANSWER_NS : FIRST_ANSWER_NS, this::answered);
+        void retry() {
+            dropNeedless();
+            questions.addAll(later);
+            later.clear();
+            owedATry = true;
+            ask();
         }
 
-        private void answered(SyncRequest.@Nullable Reply reply) {
+        void await() {
+            if (!questions.isEmpty() && (asking || !silent)) {
+                awaited.put(this, questions.size());
+            }
+        }
+
+        void dropNeedless() {
+            later.removeIf(cell -> !mode.needsMoreOf(node, cell));
+            if (!asking && questions.isEmpty() && later.isEmpty()) {
+                partners.remove(node, this);
+            }
+        }
+
+        /** A pass is awaited, so that one request has all of a partner's cells. */
+        void ask() {
+            if (!asking && passes == 0 && !questions.isEmpty() && equals(partners.get(node))) {
+                asking = true;
+                requests++;
+                health.window().add(mode.rank(), this::send);
+            }
+        }
+
+        /** A partner that was silent is first only probed, with no cells. */
+        private void send(Runnable freePlace) {
+            owedATry = false;
+            List<Known> cells = silent
+                    ? List.of()
+                    : questions.stream()
+                            .limit(SyncRequest.MAX_CELLS)
+                            .map(this::known)
+                            .toList();
+            long sentNs = scheduler.nowNs();
+            boolean expected = !silent && mayBeBack(node);
+            if (!expected) {
+                freePlace.run(); // So that silent partners are waited for together.
+            }
+            mode.ask(node, cells, patienceNs(), reply -> {
+                if (reply != null || (expected && mayBeBack(node))) {
+                    health.window().answered(node, scheduler.nowNs() - sentNs);
+                }
+                if (expected) {
+                    freePlace.run();
+                }
+                silent = reply == null;
+                if (reply != null) {
+                    answered(cells.subList(0, Math.min(reply.compared(), cells.size())), reply);
+                }
+                asking = false;
+                if (reply != null || owedATry) {
+                    ask();
+                }
+                if (!asking) {
+                    awaited.remove(this);
+                }
+                requests--;
+                review();
+            });
+        }
+
+        private Known known(long cell) {
+            ReplicaRow row = replicas.quarantine().callOrNull(cell, () -> replicas.row(cell));
+            return new Known(cell, row == null ? -1 : row.slot());
+        }
+
+        /** On a late loop every answer seems late, and a partner with less time than its queue takes is missed for ever. */
+        private long patienceNs() {
+            long lateNs = health.diagnosis(node).silent() ? 0 : health.load().lateNs();
+            return (silent ? PROBE_NS : heard ? LATER_ANSWER_NS : FIRST_ANSWER_NS)
+                    + ALLOWANCE_PER_LATENESS * lateNs
+                    + 2 * health.reportedWaitNs(node);
+        }
+
+        private void answered(List<Known> cells, Reply reply) {
             heard = true;
-            silent = reply == null || reply.compared() == 0;
-            if (silent) {
-                missed.add(node);
+            awaited.computeIfPresent(this, (same, left) -> left > cells.size() ? left - cells.size() : null);
+            replicas.boots().learn(reply.boots());
+            reply.news().forEach(PartnerSync.this::take);
+            mode.answered(node, cells, reply);
+            for (int left = cells.size(); left > 0; left--) {
+                Long cell = questions.remove();
+                if (mode.needsMoreOf(node, cell)) {
+                    later.add(cell);
+                }
             }
-            for (int left = silent || reply == null ? questions.size() : reply.compared(); left > 0; left--) {
-                queued -= questions.poll() == null ? 0 : 1;
-            }
-            if (reply != null) {
-                reply.news().forEach(PartnerSync.this::take);
-            }
-            asked = false;
-            askIfWorthIt();
-            finishIfDone();
         }
     }
 }

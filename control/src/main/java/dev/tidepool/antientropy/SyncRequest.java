@@ -1,6 +1,9 @@
 package dev.tidepool.antientropy;
 
 import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Seat;
+import dev.tidepool.consensus.Boots;
+import dev.tidepool.consensus.Standing;
 import dev.tidepool.member.Pledge;
 import dev.tidepool.member.ReplicaRow;
 import dev.tidepool.member.Replicas;
@@ -11,16 +14,27 @@ import dev.tidepool.rpc.Rpc;
 import dev.tidepool.store.Store;
 import dev.tidepool.store.Table;
 import dev.tidepool.wire.Bytes;
+import dev.tidepool.wire.Fields;
 import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import dev.tidepool.wire.Writable;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Asks a partner for all that it has of some cells beyond the asker's states. */
-public record SyncRequest(List<Known> cells) implements Writable {
+/**
+ * Asks a partner for all that it has of some cells beyond the asker's states.
+ *
+ * @param claims the boots under which the asker holds its seats in them, if it is rejoining
+ */
+public record SyncRequest(List<Known> cells, Boots claims) implements Writable {
     public static final Method<SyncRequest, Reply> METHOD =
             new Method<>(19, "witness.sync", SyncRequest::read, Reply::read);
 
@@ -29,6 +43,9 @@ public record SyncRequest(List<Known> cells) implements Writable {
 
     /** The news that passes this is the reply's last. */
     private static final int MAX_REPLY_BYTES = 8 * 1024;
+
+    private static final int BOOTS_TAG = 0;
+    private static final int SEATS_TAG = 1;
 
     /** A slot of -1 is no state. */
     public record Known(long cell, long slot) {}
@@ -50,30 +67,65 @@ public record SyncRequest(List<Known> cells) implements Writable {
         }
     }
 
-    /** Answers for the first {@code compared} cells. */
-    public record Reply(int compared, List<News> news) implements Writable {
+    /** The partner's seat in one cell, in the state of this generation and slot. */
+    public record Seated(Standing standing, long generation, long slot) implements Writable {
+        /** It has no seat, or cannot read the row. */
+        static final Seated NOT = new Seated(Standing.VOID, 0, 0);
+
+        static Seated read(WireReader in) {
+            return new Seated(in.oneOf(Standing.ALL), in.varint(), in.varint());
+        }
+
+        @Override
+        public void write(WireWriter out) {
+            out.varint(Standing.ALL.indexOf(standing)).varint(generation).varint(slot);
+        }
+    }
+
+    /**
+     * Answers for the first {@code compared} cells.
+     *
+     * @param seats one for each of them, if the asker has claimed a boot
+     * @param boots all that the partner knows of their seats, and has synced
+     */
+    public record Reply(int compared, List<News> news, List<Seated> seats, Boots boots) implements Writable {
         public static Reply read(WireReader in) {
-            return new Reply(in.upTo(MAX_CELLS), in.list(News::read));
+            int compared = in.upTo(MAX_CELLS);
+            List<News> news = in.list(News::read);
+            Fields fields = Fields.readTrailing(in);
+            List<Seated> seats = fields.get(SEATS_TAG, list -> list.list(Seated::read));
+            return new Reply(compared, news, seats == null ? List.of() : seats, bootsIn(fields));
+        }
+
+        /** Picks out the boots of one cell's seats. */
+        Function<List<Seat>, Boots> bootsByCell() {
+            Map<Integer, List<Boots.Claim>> byNode =
+                    boots.claims().stream().collect(Collectors.groupingBy(Boots.Claim::node));
+            return ofCell -> new Boots(ofCell.stream()
+                    .flatMap(seat -> byNode.getOrDefault(seat.node(), List.of()).stream())
+                    .toList());
         }
 
         private Reply withoutPledges() {
-            return new Reply(
-                    compared,
-                    news.stream()
-                            .filter(each -> each.state() != null)
-                            .map(each -> new News(each.cell(), each.state(), null))
-                            .toList());
+            List<News> states = news.stream()
+                    .filter(each -> each.state() != null)
+                    .map(each -> new News(each.cell(), each.state(), null))
+                    .toList();
+            return new Reply(compared, states, seats, boots);
         }
 
         @Override
         public void write(WireWriter out) {
             out.varint(compared).list(news);
+            fieldsOf(boots)
+                    .with(SEATS_TAG, seats.isEmpty() ? null : list -> list.list(seats))
+                    .writeTrailing(out);
         }
     }
 
     /** For as many of the cells as one request takes. */
     public static SyncRequest ofFirst(List<Known> cells) {
-        return new SyncRequest(cells.subList(0, Math.min(cells.size(), MAX_CELLS)));
+        return new SyncRequest(cells.subList(0, Math.min(cells.size(), MAX_CELLS)), Boots.NONE);
     }
 
     /** Asks in the background, for decided states alone. {@code done} hears null if the node does not answer in time. */
@@ -88,39 +140,67 @@ public record SyncRequest(List<Known> cells) implements Writable {
                 reply -> done.accept(reply == null ? null : reply.withoutPledges()));
     }
 
-    public static void serve(Dispatcher dispatcher, Store store, Replicas replicas) {
-        dispatcher.serve(METHOD, (request, responder) -> responder.answer(request.answer(store, replicas)));
+    /** The listener hears of each asker's claims, once they are kept. */
+    public static void serve(Dispatcher dispatcher, Store store, Replicas replicas, Consumer<Boots> onClaims) {
+        dispatcher.serve(METHOD, (request, responder) -> {
+            replicas.boots().learn(request.claims);
+            Reply reply = request.answer(store, replicas);
+            if (reply.boots.isEmpty() || !replicas.canVote()) {
+                responder.answer(new Reply(reply.compared, reply.news, List.of(), Boots.NONE));
+            } else {
+                store.whenDurable(() -> responder.answer(reply));
+            }
+            if (!request.claims.isEmpty()) {
+                onClaims.accept(request.claims);
+            }
+        });
     }
 
     private Reply answer(Store store, Replicas replicas) {
         var found = new ArrayList<News>();
+        var seats = new ArrayList<Seated>();
+        var boots = new LinkedHashSet<Boots.Claim>();
         var size = new WireWriter();
-        int compared = 0;
-        for (; compared < Math.min(cells.size(), MAX_CELLS) && size.size() < MAX_REPLY_BYTES; compared++) {
-            Known known = cells.get(compared);
-            replicas.quarantine().run(known.cell(), () -> {
-                ReplicaRow row = ReplicaRow.of(store.get(Table.REPLICAS, known.cell()), replicas.node());
-                long slot = row == null ? -1 : row.slot();
-                byte[] pledge = slot < known.slot() ? null : store.get(Table.PLEDGES, known.cell());
-                if (slot > known.slot() || pledge != null) {
+        while (seats.size() < Math.min(cells.size(), MAX_CELLS) && size.size() < MAX_REPLY_BYTES) {
+            Known known = cells.get(seats.size());
+            Supplier<Seated> compare = () -> {
+                ReplicaRow row = replicas.row(known.cell());
+                if (row == null) {
+                    return Seated.NOT;
+                }
+                byte[] pledge = row.slot() < known.slot() ? null : store.get(Table.PLEDGES, known.cell());
+                if (row.slot() > known.slot() || pledge != null) {
                     var news = new News(
                             known.cell(),
-                            row != null && slot > known.slot() ? row.state() : null,
+                            row.slot() > known.slot() ? row.state() : null,
                             pledge == null ? null : Pledge.decode(pledge));
                     size.value(news);
                     found.add(news);
                 }
-            });
+                boots.addAll(replicas.bootsIn(row).claims());
+                return new Seated(replicas.standing(row), row.generation(), row.slot());
+            };
+            seats.add(replicas.quarantine().call(known.cell(), compare, Seated.NOT));
         }
-        return new Reply(compared, found);
+        return new Reply(seats.size(), found, claims.isEmpty() ? List.of() : seats, new Boots(List.copyOf(boots)));
     }
 
     public static SyncRequest read(WireReader in) {
-        return new SyncRequest(in.list(each -> new Known(each.int64(), each.varint())));
+        return new SyncRequest(
+                in.list(each -> new Known(each.int64(), each.varint())), bootsIn(Fields.readTrailing(in)));
     }
 
     @Override
     public void write(WireWriter out) {
         out.list(cells, (each, known) -> each.int64(known.cell()).varint(known.slot()));
+        fieldsOf(claims).writeTrailing(out);
+    }
+
+    private static Fields fieldsOf(Boots boots) {
+        return Fields.NONE.with(BOOTS_TAG, boots.isEmpty() ? null : boots);
+    }
+
+    private static Boots bootsIn(Fields fields) {
+        return Objects.requireNonNullElse(fields.get(BOOTS_TAG, Boots::read), Boots.NONE);
     }
 }

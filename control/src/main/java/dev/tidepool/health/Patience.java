@@ -34,7 +34,7 @@ final class Patience {
         return overall.ns();
     }
 
-    /** It runs cold code on a full machine, and all its seats are about to be renewed. */
+    /** It runs cold code on a full machine, and is about to ask all its partners. */
     void rebooted(int node) {
         waitFor(node).raiseTo(AFTER_REBOOT_NS);
     }

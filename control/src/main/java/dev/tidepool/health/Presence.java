@@ -19,6 +19,10 @@ public enum Presence {
     /** Its seat is gone for good. */
     LOST;
 
+    public boolean votes() {
+        return this == VOTING || this == SUSPECT || this == UNWITNESSED;
+    }
+
     /** Whether it runs, and would count in full if an operator vouched for its disk. */
     public boolean isUnproven() {
         return this == SUSPECT || this == UNWITNESSED || this == WITHHELD;

@@ -1,18 +1,25 @@
 package dev.tidepool.witness;
 
-import dev.tidepool.antientropy.PartnerSync;
+import dev.tidepool.antientropy.Rejoin;
+import dev.tidepool.antientropy.SyncRequest;
+import dev.tidepool.consensus.Boot;
 import dev.tidepool.consensus.Standing;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.health.Health;
 import dev.tidepool.health.NodeState;
+import dev.tidepool.member.KnownBoots;
 import dev.tidepool.member.Replicas;
+import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.Roster;
+import dev.tidepool.roster.RosterListener;
+import dev.tidepool.roster.Standings;
 import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.store.Store;
 import dev.tidepool.topology.NodeInfo;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
@@ -39,7 +46,8 @@ public final class DiskCheck {
     private final DiskTrust trust;
     private final WitnessService witnessed;
     private final Ticker ticker;
-    private final PartnerSync partners;
+    private final KnownBoots boots;
+    private final Rejoin partners;
     private final Evidence evidence;
     private Consumer<Finding> onFinding = finding -> {};
     private Finding finding = Finding.ASKING;
@@ -47,6 +55,8 @@ public final class DiskCheck {
     private boolean recorded;
     private boolean voting;
     private boolean proving;
+    private Map<Integer, Boot> claimed = Map.of();
+    private boolean catchUpBegun;
     private boolean lastCatchUpBegun;
     private int catchUpsUnderWay;
     private boolean stopped;
@@ -55,9 +65,9 @@ public final class DiskCheck {
     public enum Finding {
         ASKING("it is asking its witnesses about its disk"),
         TRUSTED("nothing speaks against the seats that its disk now holds, so they count"),
-        UNWITNESSED("it started with no mark, as after a reboot, so until they are renewed its seats count only in a"
+        UNWITNESSED("it started with no mark, as after a reboot, so until they have rejoined its seats count only in a"
                 + " quorum of 5"),
-        SUSPECT("its disk has moved, or too few witnesses can speak for it, so until they are renewed its seats count"
+        SUSPECT("its disk has moved, or too few witnesses can speak for it, so until they have rejoined its seats count"
                 + " only in a quorum of 5 to 7"),
         COPY("its folder is a copy that no witnesses confirm, so the seats in it do not vote"),
         OLD("a witness heard it later than its disk remembers, so the disk is old and the seats on it are void");
@@ -100,7 +110,10 @@ public final class DiskCheck {
         startedNs = rpc.scheduler().nowNs();
         witnessed = new WitnessService(store, trust.rebooted(), rpc, dispatcher);
         ticker = new Ticker(store, rpc, roster, health, trust, witnessed);
-        partners = new PartnerSync(store, replicas, health, rpc.scheduler(), PartnerSync.everything(rpc));
+        partners = new Rejoin(store, replicas, health, rpc, trust);
+        SyncRequest.serve(dispatcher, store, replicas, partners::heard);
+        boots = replicas.boots();
+        boots.onOutbid(trust::outbid);
         evidence = new Evidence(trust.lineage);
         StandingVouch.follow(roster, trust::followStandingVouch);
         trust.onChange(new StandingsPublisher(trust, roster, rpc.scheduler())::changed);
@@ -128,9 +141,22 @@ public final class DiskCheck {
                 askOnce(node, LAST_CALL_NS, () -> {});
             }
         });
-        health.onChange(partners::healthChanged);
+        roster.view().listen(new RosterListener() {
+            /** The level or the standing vouch may have changed. */
+            @Override
+            public void settingChanged(String name) {
+                if (Standings.nodeOf(name) == null) {
+                    tookName();
+                }
+            }
+
+            @Override
+            public void tookName() {
+                rpc.scheduler().soon(DiskCheck.this::review);
+            }
+        });
         trust.onChange(() -> rpc.scheduler().soon(this::review));
-        if (trust.lineage.behind && !evidence.awaited().isEmpty()) {
+        if (trust.lineage.behind && !evidence.awaited().isEmpty() && !rejoins()) {
             catchUp(() -> {});
         }
         store.whenDurable(() -> {
@@ -142,6 +168,7 @@ public final class DiskCheck {
     /** Ends all voting. Once {@code done} has run, the log holds every promise, so a start with the mark loses no shortcut. */
     public void stop(Runnable done) {
         stopped = true;
+        partners.stop();
         trust.withhold(true);
         ticker.stop(done);
     }
@@ -227,9 +254,14 @@ public final class DiskCheck {
         if (waitedEnough || evidence.heardAll() || (!trust.awaitsProof() && evidence.confirmed())) {
             beginVoting();
             advance();
-            // A renewed seat needs ticks, and those move the end that the witnesses are asked about.
+            // A seat that counts in full needs ticks, and those move the end that the witnesses are asked about.
             if (!trust.awaitsProof() || (!proving && !awaitsReturningWitnesses())) {
-                trust.askForRenewalUnlessProven();
+                trust.beginIncarnationUnlessProven();
+                rejoinIfDue();
+            }
+            if (!trust.awaitsProof() && trust.lineage.behind && !lastCatchUpBegun) {
+                lastCatchUpBegun = true;
+                catchUp(() -> unlessEnded(trust::noteCaughtUp));
             }
             Standing standing = trust.ofOldSeats();
             if (standing.isProven() || !expectsBetterSoon()) {
@@ -263,7 +295,7 @@ public final class DiskCheck {
         }
     }
 
-    /** Takes a suspect seat towards unwitnessed: first by the witnesses' word, and then by the partners' votes. */
+    /** Takes a suspect seat towards unwitnessed: by the witnesses' word. The partners' votes do the rest. */
     private void advance() {
         if (trust.awaitsProof()) {
             if (!proving && (evidence.confirmed() || (evidence.sharedOutage() && !trust.lineage.copied))) {
@@ -272,9 +304,27 @@ public final class DiskCheck {
                 evidence.unheard().forEach(witness -> askOnce(witness, LAST_CALL_NS, () -> {}));
                 rpc.scheduler().after(evidence.heardAll() ? 0 : LAST_CALL_NS, () -> unlessEnded(trust::prove));
             }
-        } else if (trust.lineage.behind && !lastCatchUpBegun) {
-            lastCatchUpBegun = true;
-            catchUp(() -> unlessEnded(trust::noteCaughtUp));
+        }
+    }
+
+    /** Under the standing vouch a boot would gain nothing, and callers of level 4 would then need five answers. */
+    private boolean rejoins() {
+        return roster.view().protocol() >= Protocol.V5
+                && (!StandingVouch.isGiven(roster.view()) || roster.freshness().isCrossChecked());
+    }
+
+    /** The boot of a twin that is about to be refused would silence the real node. */
+    private boolean isListed() {
+        return roster.self().equals(roster.view().node(self));
+    }
+
+    private void rejoinIfDue() {
+        Map<Integer, Boot> claims = rejoins() && isListed() ? trust.claimSeats() : claimed;
+        if (!claims.equals(claimed)) {
+            claimed = claims;
+            claims.forEach(boots::hold);
+            catchUpBegun = false;
+            catchUp(() -> {});
         }
     }
 
@@ -304,11 +354,17 @@ public final class DiskCheck {
 
     private void catchUp(Runnable then) {
         catchUpsUnderWay++;
-        partners.catchUp(() -> {
+        Runnable done = () -> {
             catchUpsUnderWay--;
             then.run();
             review();
-        });
+        };
+        if (catchUpBegun) {
+            partners.finish(done);
+        } else {
+            catchUpBegun = true;
+            partners.start(trust.lineage.behind, done);
+        }
     }
 
     private void unlessEnded(Runnable step) {

@@ -1,17 +1,21 @@
 package dev.tidepool.witness;
 
+import dev.tidepool.antientropy.Rejoin;
 import dev.tidepool.cell.Seat;
+import dev.tidepool.consensus.Boot;
+import dev.tidepool.consensus.Boots;
 import dev.tidepool.consensus.Standing;
 import dev.tidepool.member.Replica;
 import dev.tidepool.member.Serials;
-import dev.tidepool.roster.Standings;
 import dev.tidepool.store.Store;
 import dev.tidepool.store.Trust;
 import dev.tidepool.topology.Names;
 import dev.tidepool.witness.Lineage.Incarnation;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -19,10 +23,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Which of a node's seats count, by all that its mark, its witnesses and its operator have said. A start with no mark
- * leads to a new incarnation, so other nodes renew the earlier seats, and only a vouch makes those count in full before that.
- * See journal/five-until-renewed.md.
+ * leads to a new incarnation, and to a boot under which the earlier seats rejoin. See docs/disks.md.
  */
-public final class DiskTrust implements Trust {
+public final class DiskTrust implements Trust, Rejoin.Progress {
     /** An older one is forgotten once no row names it. */
     private static final int INCARNATIONS_KEPT = 64;
 
@@ -36,6 +39,9 @@ public final class DiskTrust implements Trust {
 
     private static final int MOST_SERIAL_AT_START = 1 << 30;
 
+    /** A process that keeps being outbid has a twin. It then stays a suspect, and repair renews its seats. */
+    private static final int MOST_BOOTS_PER_RUN = 4;
+
     final Lineage lineage;
     private final Store store;
     private final RandomGenerator random;
@@ -48,6 +54,7 @@ public final class DiskTrust implements Trust {
     private boolean withholding = true;
     private boolean waitsLong;
     private boolean standingVouch;
+    private int bootsDrawn;
 
     /**
      * Notes this start. No seat votes until a {@link DiskCheck} has let it.
@@ -123,6 +130,8 @@ public final class DiskTrust implements Trust {
     }
 
     private void doubtAll(boolean copied, boolean atNewAddress) {
+        lineage.holdsBoot = false;
+        lineage.rejoined = false;
         lineage.copied |= copied;
         lineage.others = lineage.others.orWorse(copied ? Standing.WITHHELD : Standing.CURRENT);
         for (Incarnation each : lineage.incarnations) {
@@ -167,6 +176,66 @@ public final class DiskTrust implements Trust {
         return standingOf(serving()).isProven();
     }
 
+    @Override
+    public Boot boot() {
+        return lineage.holdsBoot ? lineage.lastBoot : Boot.NONE;
+    }
+
+    @Override
+    public boolean hasRejoined() {
+        return lineage.rejoined;
+    }
+
+    /** It now needs ticks, as a renewed seat does. */
+    @Override
+    public void seatRejoined() {
+        if (lineage.dormant && !needsTicks()) {
+            lineage.dormant = false;
+            changed();
+        }
+    }
+
+    @Override
+    public void allRejoined(boolean all) {
+        if (lineage.holdsBoot && lineage.rejoined != all) {
+            lineage.rejoined = all;
+            changed();
+        }
+    }
+
+    /** By incarnation, the boot under which the seats that are in doubt are to rejoin. It draws one if that is due. */
+    Map<Integer, Boot> claimSeats() {
+        List<Incarnation> inDoubt = lineage.incarnations.stream()
+                .filter(each -> standingOf(each).votes() && !standingOf(each).isProven())
+                .toList();
+        if (!inDoubt.isEmpty() && !lineage.holdsBoot && bootsDrawn < MOST_BOOTS_PER_RUN) {
+            bootsDrawn++;
+            lineage.lastBoot = lineage.lastBoot.next(random);
+            lineage.holdsBoot = true;
+            changed();
+        }
+        var claims = new TreeMap<Integer, Boot>();
+        inDoubt.forEach(each -> claims.put(each.id, new Boot(boot().count(), each.standing == Standing.SUSPECT)));
+        return claims;
+    }
+
+    /**
+     * Another copy of this disk has claimed its seats, and may have voted with them. Tallies would drop this one's replies
+     * unseen, so it begins again as a suspect, which ends every proof that it has.
+     */
+    void outbid(Boots.Claim claim) {
+        Incarnation claimed = find(claim.incarnation());
+        boolean news = claim.boot().isAfter(lineage.lastBoot);
+        if (claimed == null
+                || !(news || (standingOf(claimed).isProven() && !claim.boot().isSameAs(lineage.lastBoot)))) {
+            return;
+        }
+        lineage.lastBoot = news ? claim.boot() : lineage.lastBoot;
+        doubtAll(false, true);
+        lineage.incarnations.forEach(each -> each.copied = true);
+        changed();
+    }
+
     private Standing standingOf(Incarnation incarnation) {
         Standing stored = incarnation.standing;
         if (stored.isProven() || !stored.votes()) {
@@ -209,17 +278,17 @@ public final class DiskTrust implements Trust {
         listeners.add(listener);
     }
 
-    Standings unusualStandings() {
+    Map<Integer, Standing> unusualStandings() {
         Standing least = withholding && waitsLong ? Standing.WITHHELD : Standing.CURRENT;
         Stream<Incarnation> newest = lineage.incarnations.stream().limit(INCARNATIONS_PUBLISHED);
         Stream<Incarnation> withSeats = lineage.incarnations.stream()
                 .filter(each -> seated.contains(each.id))
                 .limit(MOST_SEATED_PUBLISHED);
-        return new Standings(Stream.concat(newest, withSeats)
+        return Stream.concat(newest, withSeats)
                 .distinct()
                 .filter(each -> each.id != incarnation() || !each.standing.isProven())
                 .collect(Collectors.toMap(
-                        each -> each.id, each -> standingOf(each).orWorse(least))));
+                        each -> each.id, each -> standingOf(each).orWorse(least)));
     }
 
     boolean awaitsProof() {
@@ -277,8 +346,8 @@ public final class DiskTrust implements Trust {
         changed();
     }
 
-    /** Other nodes see the new incarnation, and renew the earlier seats by consensus. */
-    void askForRenewalUnlessProven() {
+    /** The seats that it grants from now on are free of the doubt. */
+    void beginIncarnationUnlessProven() {
         if (!serving().standing.isProven()) {
             beginIncarnation();
             lineage.dormant = true;

@@ -1,5 +1,6 @@
 package dev.tidepool.witness;
 
+import dev.tidepool.consensus.Boot;
 import dev.tidepool.consensus.Standing;
 import dev.tidepool.store.Store;
 import dev.tidepool.store.Table;
@@ -17,6 +18,7 @@ final class Lineage {
     /** Older folders lack this row. */
     private static final long DOUBTS_ROW = 12;
 
+    private static final long BOOT_ROW = 15;
     private static final int BRANCHES_KEPT = 16;
 
     long history;
@@ -47,6 +49,15 @@ final class Lineage {
      * so far, and ticks would make the real disk look old if this one is a copy.
      */
     boolean dormant;
+
+    /** The latest boot of this node that it has drawn or heard of. */
+    Boot lastBoot = Boot.NONE;
+
+    /** Whether this log drew that boot, and has had its mark ever since. */
+    boolean holdsBoot;
+
+    /** Whether all seats that vote were last found to count in full. */
+    boolean rejoined;
 
     List<Integer> witnesses = List.of();
 
@@ -125,6 +136,13 @@ final class Lineage {
             List<Integer> copies = in.list(WireReader::int32);
             lineage.incarnations.forEach(each -> each.copied = copies.contains(each.id));
         }
+        byte[] bootRow = store.get(Table.NODE, BOOT_ROW);
+        if (bootRow != null) {
+            var in = new WireReader(bootRow);
+            lineage.lastBoot = Boot.read(in);
+            lineage.holdsBoot = in.bool();
+            lineage.rejoined = in.bool();
+        }
         return lineage;
     }
 
@@ -169,6 +187,17 @@ final class Lineage {
                 Table.NODE,
                 DOUBTS_ROW,
                 new WireWriter().bool(behind).list(copies, WireWriter::int32).toArray());
+        // Before the standings, so that no log has a reboot recorded and its earlier boot still held.
+        if (!lastBoot.isNone()) {
+            store.put(
+                    Table.NODE,
+                    BOOT_ROW,
+                    new WireWriter()
+                            .value(lastBoot)
+                            .bool(holdsBoot)
+                            .bool(rejoined)
+                            .toArray());
+        }
         store.put(Table.NODE, ROW, out.toArray());
     }
 

@@ -1,6 +1,7 @@
 package dev.tidepool.witness;
 
 import dev.tidepool.env.Scheduler;
+import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.Roster;
 import dev.tidepool.roster.RosterListener;
 import dev.tidepool.roster.Standings;
@@ -31,6 +32,18 @@ final class StandingsPublisher implements RosterListener {
         publish();
     }
 
+    @Override
+    public void protocolRaised() {
+        changed();
+    }
+
+    @Override
+    public void incarnationChanged(int node) {
+        if (node == roster.self().id()) {
+            changed();
+        }
+    }
+
     /** An older disk may have written the entry with too low a version. */
     @Override
     public void settingChanged(String name) {
@@ -51,7 +64,8 @@ final class StandingsPublisher implements RosterListener {
 
     private void publish() {
         if (roster.own().holdsName()) {
-            roster.publishStandings(trust.unusualStandings());
+            int incarnation = roster.view().protocol() >= Protocol.V5 ? trust.incarnation() : 0;
+            roster.publishStandings(new Standings(trust.unusualStandings(), incarnation, trust.hasRejoined()));
         } else {
             publishLater();
         }

@@ -157,12 +157,12 @@ final class Advisor {
                 "A node does so at each start. It ends by itself, seconds after its witnesses are up.");
         warn(
                 unsaid.and(node -> node.disk() == Finding.UNWITNESSED),
-                "Rebooted, and not yet renewed",
-                "Such a member counts in a quorum of 5, not of 4, until repair has renewed its seat. Stop nothing else until then.");
+                "Rebooted, and not yet rejoined",
+                "Such a member counts in a quorum of 5, not of 4, until it has caught up with its partners. Stop nothing else until then.");
         warn(
                 unsaid.and(node -> node.disk() == Finding.SUSPECT),
                 "Too few witnesses speak for the disk",
-                "Or the disk has moved. Such a member counts in a quorum of 5 to 7, not of 4, until repair has renewed its seat. Start any silent node.");
+                "Or the disk has moved. Such a member counts in a quorum of 5 to 7, not of 4, until it has caught up with its partners. Start any silent node.");
         warn(
                 unsaid.and(node -> node.disk() == Finding.COPY),
                 "Running on a copied folder that no witness confirms",

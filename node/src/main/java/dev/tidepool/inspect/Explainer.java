@@ -248,7 +248,7 @@ final class Explainer {
                         Objects.requireNonNull(holding).replica().state(),
                         read);
             case SUSPECT -> "rebooted, so its disk may be an old copy";
-            case UNWITNESSED -> "has rebooted, so it counts only in a quorum of five until its seat is renewed";
+            case UNWITNESSED -> "has rebooted, so it counts only in a quorum of five until it has rejoined";
             case WITHHELD -> "casts no vote: it is asking its witnesses, or its folder is a copy";
             case ABSENT ->
                 holding == null

@@ -104,7 +104,7 @@ public record Forecast(
     private static List<String> onReturn(Roll roll, Sighting sighting) {
         var sentences =
                 new ArrayList<>(List.of("Nodes that reboot on their own disks vote again within seconds, with no"
-                        + " operator. Until repair has renewed their seats, they count only in a quorum of 5, unless the standing"
+                        + " operator. Until they have rejoined, they count only in a quorum of 5, unless the standing"
                         + " vouch is on."));
         List<String> asking = roll.names(sighting.vitals().stream()
                 .filter(vitals -> vitals.disk() == Finding.ASKING)

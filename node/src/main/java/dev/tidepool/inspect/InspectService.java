@@ -7,6 +7,7 @@ import dev.tidepool.env.Scheduler;
 import dev.tidepool.health.Health;
 import dev.tidepool.inspect.InspectMethods.Vouch;
 import dev.tidepool.member.Replica;
+import dev.tidepool.member.ReplicaRow;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.recovery.SeatSearch;
 import dev.tidepool.repair.Repair;
@@ -235,8 +236,11 @@ public final class InspectService {
         if (replicas.quarantine().holds(cell)) {
             return Holding.QUARANTINED;
         }
+        ReplicaRow row = replicas.row(cell);
         List<Standing> standings = replica.grants().stream()
-                .map(grant -> replicas.trust().standing(grant.incarnation(), grant.serial()))
+                .map(grant -> row != null && grant.is(row.seat())
+                        ? replicas.standing(row)
+                        : replicas.trust().standing(grant.incarnation(), grant.serial()))
                 .toList();
         return new Holding(replica, standings, store.fault());
     }

@@ -2,6 +2,7 @@ package dev.tidepool.inspect;
 
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
+import dev.tidepool.consensus.Standing;
 import dev.tidepool.consensus.Vote;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.member.PassPace;
@@ -155,10 +156,15 @@ final class Scanner implements Replicas.Listener {
 
     private List<OldSeats> oldSeats() {
         return seatsByIncarnation.entrySet().stream()
-                .map(old -> new OldSeats(old.getKey(), trust.standing(old.getKey()), old.getValue()))
+                .map(old -> new OldSeats(old.getKey(), standingOf(old.getKey()), old.getValue()))
                 .filter(old -> old.incarnation() != trust.incarnation()
                         || !old.standing().isProven())
                 .toList();
+    }
+
+    private Standing standingOf(int incarnation) {
+        Standing ofDisk = trust.standing(incarnation);
+        return trust.hasRejoined() ? ofDisk.rejoined() : ofDisk;
     }
 
     static <T> void join(ArrayDeque<T> waiters, T waiter) {

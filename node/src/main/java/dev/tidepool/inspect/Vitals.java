@@ -35,7 +35,7 @@ public record Vitals(
                 .sum();
     }
 
-    /** A doubt lasts as long as the seats that it concerns: it can outlive a start, and ends with their renewal. */
+    /** A doubt lasts as long as the seats that it concerns: it can outlive a start, and ends when they rejoin or are renewed. */
     public Finding disk() {
         String found = facts.text(Fact.DISK);
         if (found != null && (found.equals(Finding.ASKING.name()) || found.equals(Finding.OLD.name()))) {

@@ -5,6 +5,7 @@ import dev.tidepool.cell.CatalogEntry;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Location;
 import dev.tidepool.cell.Seat;
+import dev.tidepool.consensus.Standing;
 import dev.tidepool.consensus.Vote;
 import dev.tidepool.env.LongMap;
 import dev.tidepool.env.Scheduler;
@@ -134,10 +135,12 @@ final class CatalogCheck {
             if (known == null || known.slot != shard.slot() || vote != null || !countsOnAll(known)) {
                 byShardCell.put(cell, renew(known, shard, vote == null ? shard.slot() : Holders.UNDECIDED));
             }
+            Standing doubt =
+                    replicas.bootsIn(Objects.requireNonNull(replicas.row(cell))).doubt();
             coverage.checked(new Findings.ShardSeat(
                     Shards.numberOf(shard),
                     cell + shard.membership().hashCode(),
-                    replicas.trust().standing(seat.incarnation())));
+                    replicas.trust().standing(seat.incarnation()).orWorse(doubt)));
         }
 
         private boolean countsOnAll(Holders holders) {

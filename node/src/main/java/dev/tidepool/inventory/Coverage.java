@@ -7,6 +7,7 @@ import dev.tidepool.consensus.Standing;
 import dev.tidepool.env.LongMap;
 import dev.tidepool.health.CellHealth;
 import dev.tidepool.health.Presence;
+import dev.tidepool.member.KnownBoots;
 import dev.tidepool.member.Replica;
 import dev.tidepool.roster.NodeRole;
 import dev.tidepool.roster.RosterView;
@@ -22,6 +23,7 @@ final class Coverage {
     private static final int MAX_DOUBTFUL = VolumeQuery.MAX_LIMIT;
 
     private final RosterView roster;
+    private final KnownBoots boots;
     private final Set<Integer> silent;
     /** If not, the asker confirms what rests on proven seats by their digest alone. */
     private final boolean namesAll;
@@ -37,7 +39,8 @@ final class Coverage {
     private final Set<Bytes> doubtful = new LinkedHashSet<>();
     private final List<Findings.ShardSeat> checked = new ArrayList<>();
 
-    Coverage(RosterView roster, Findings.Inquiry inquiry, ProvenSeats provenSeats) {
+    Coverage(RosterView roster, Findings.Inquiry inquiry, ProvenSeats provenSeats, KnownBoots boots) {
+        this.boots = boots;
         this.roster = roster;
         silent = Set.copyOf(inquiry.search().silent());
         boolean askedOthers = inquiry.asked() != Findings.Inquiry.digestOf(roster.nodeIds());
@@ -69,7 +72,7 @@ final class Coverage {
         if (allAnswer) {
             return;
         }
-        if (needsAll ? members.stream().allMatch(Presence.VOTING::equals) : new CellHealth(members).commits()) {
+        if (needsAll ? seats.stream().allMatch(this::countsInFull) : new CellHealth(members).commits()) {
             for (int i = 0; i < seats.size(); i++) {
                 assume(seats.get(i), members.get(i));
             }
@@ -114,6 +117,13 @@ final class Coverage {
         return barMissedNodes || doubtful.size() > MAX_DOUBTFUL;
     }
 
+    /** No count takes the vote of an earlier run of a seat that has rejoined, so a bar need not reach that run. */
+    private boolean countsInFull(Seat seat) {
+        Presence presence = presenceOf(seat);
+        return presence == Presence.VOTING
+                || (presence.votes() && roster.standings(seat.node()).rejoined());
+    }
+
     private void assume(Seat seat, Presence presence) {
         Standing least = switch (presence) {
             case VOTING -> Standing.INTACT;
@@ -137,6 +147,10 @@ final class Coverage {
                             roster.incarnation(node),
                             roster.standings(node).byIncarnation())
                     : Presence.ABSENT;
+            // A search names no boots, so the answer may be that of a run which the boot has ended.
+            if (presence == Presence.VOTING) {
+                presence = Presence.of(boots.of(seat).doubt());
+            }
             presences.put(key, presence);
         }
         return presence;

@@ -89,7 +89,7 @@ class NameIndexTest {
     @Test
     void asksNothingWhileARebootedNodesCellsAreInNeed() {
         pool.change(new RosterChange().stopRepair(true));
-        pool.losePower(pool.id(1));
+        pool.losePowerOutOfTouch(List.of(pool.id(1)));
         pool.start(pool.id(1));
         NameIndex rebooted = pool.at(pool.id(1)).node().indexNames();
         pool.clock.runFor(20 * SECOND);

@@ -3,6 +3,7 @@ package dev.tidepool.inspect;
 import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidepool.antientropy.SyncRequest;
 import dev.tidepool.cell.Transaction;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.inspect.StatusReport.NodeStatus;
@@ -101,6 +102,7 @@ class AdviceTest {
     void suspectNodesAreNamedButNeedNoVouchWhileTheirCellsCommit() {
         pool.change(new RosterChange().stopRepair(true));
         pool.losePowerOutOfTouch(ids(5, 7));
+        pool.network.cutMethod(SyncRequest.METHOD.code());
         ids(5, 7).forEach(pool::start);
         pool.clock.runFor(5 * SECOND);
 
@@ -133,12 +135,13 @@ class AdviceTest {
     void theCensusBehindTheAlertsAgreesWithStatus(int running, boolean stuck) {
         pool.change(new RosterChange().stopRepair(true));
         pool.losePowerOutOfTouch(ids(0, 7));
+        pool.network.cutMethod(SyncRequest.METHOD.code());
         ids(0, running).forEach(pool::start);
         pool.clock.runFor(20 * SECOND);
 
         assertThat(pool.run(0, Transaction.READ) instanceof Outcome.Answered).isNotEqualTo(stuck);
         if (!stuck) {
-            assertThat(titles()).anyMatch(title -> title.startsWith("Rebooted, and not yet renewed"));
+            assertThat(titles()).anyMatch(title -> title.startsWith("Rebooted, and not yet rejoined"));
         }
         assertThat(pool.census().cellsWithAtMost(3))
                 .isEqualTo(status().cells().withoutQuorum())

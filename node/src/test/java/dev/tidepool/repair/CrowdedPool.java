@@ -170,7 +170,7 @@ final class CrowdedPool {
             }
             pool.clock.runFor(STEP_NS);
             censuses.add(pool.census());
-            ended = pool.census().swapped() > swapped && done.getAsBoolean();
+            ended = done.getAsBoolean();
         }
         return new Course(
                 ended, censuses, calm, clients.take(), takenForDead.size(), messages() - messages, cpuNs() - cpuNs);

@@ -21,7 +21,8 @@ import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
 import dev.tidepool.env.FaultHandler;
 import dev.tidepool.health.HealthSettings;
-import dev.tidepool.member.Replica;
+import dev.tidepool.member.ReplicaRow;
+import dev.tidepool.member.Replicas;
 import dev.tidepool.node.Node;
 import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.RosterChange;
@@ -49,6 +50,7 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Whole simulated nodes on simulated disks, with volumes. Each rack r has one storage server, named "s" + r. */
@@ -301,13 +303,24 @@ public final class Pool {
 
     /** Judged from the disks: the newest state of every cell is held, with a live seat, by seven running nodes. */
     public boolean whole() {
+        return cellIds().allMatch(this::isWhole);
+    }
+
+    public long wholeCells() {
+        return cellIds().filter(this::isWhole).count();
+    }
+
+    private boolean isWhole(long cell) {
+        return newest(cell).membership().seats().stream().allMatch(seat -> isLive(cell, seat));
+    }
+
+    private Stream<Long> cellIds() {
         var cells = new ArrayList<Long>();
         routes.forEach(route -> cells.add(route.cell()));
         for (int shard = 0; shard < shards; shard++) {
             cells.add(Objects.requireNonNull(founder.roster().shard(shard)).cell());
         }
-        return cells.stream()
-                .allMatch(cell -> newest(cell).membership().seats().stream().allMatch(seat -> isLive(cell, seat)));
+        return cells.stream();
     }
 
     /** Fails unless the cells are whole in time, and the census soon says so too. */
@@ -389,11 +402,12 @@ public final class Pool {
 
     private boolean isLive(long cell, Seat seat) {
         Running member = running.get(seat.node());
-        Replica replica = member == null ? null : member.node().replicas().get(cell);
-        return member != null
-                && replica != null
-                && seat.equals(replica.seat(seat.node()))
-                && member.node().replicas().trust().standing(seat.incarnation()).isProven();
+        Replicas replicas = member == null ? null : member.node().replicas();
+        ReplicaRow row = replicas == null || replicas.get(cell) == null ? null : replicas.row(cell);
+        return replicas != null
+                && row != null
+                && seat.equals(row.seat())
+                && replicas.standing(row).isProven();
     }
 
     private void describeNext() {

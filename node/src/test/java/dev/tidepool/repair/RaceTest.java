@@ -44,7 +44,7 @@ class RaceTest {
         reboot(pool, List.copyOf(pool.running.keySet()));
         pool.clock.runFor(45 * MS);
         pool.kill(missing);
-        pool.within(5 * SECOND, () -> pool.census().swapped() >= without);
+        pool.within(5 * SECOND, () -> pool.wholeCells() >= without);
     }
 
     @Test
@@ -201,6 +201,7 @@ class RaceTest {
         int bytes = pool.newest(cell).encode().length;
         for (int repair = 0; repair < 20; repair++) {
             reboot(pool, List.of(pool.id(repair % 7)));
+            pool.clock.runFor(130 * SECOND);
             pool.becomesWholeWithin(5 * SECOND);
         }
         assertThat(pool.newest(cell).generation()).isGreaterThanOrEqualTo(20);
@@ -253,7 +254,10 @@ class RaceTest {
     /** Every node gets 1,000 failover requests a second from now on. */
     static void storm(Pool pool) {
         pool.client.tell(
-                List.copyOf(pool.running.keySet()), SyncRequest.METHOD, Priority.FAILOVER, new SyncRequest(List.of()));
+                List.copyOf(pool.running.keySet()),
+                SyncRequest.METHOD,
+                Priority.FAILOVER,
+                SyncRequest.ofFirst(List.of()));
         pool.clock.after(MS, () -> storm(pool));
     }
 }

@@ -60,7 +60,7 @@ class StarvationTest {
         ClientLoad clients = rebootBesideANeededNodeThatTakes(5 * MS);
         pool.clock.runFor(60 * SECOND);
         ClientLoad.Waits busy = clients.take();
-        assertThat(pool.census().swapped()).isGreaterThan(1_000);
+        assertThat(pool.census().cellsWith(5)).isGreaterThan(1_000);
         assertThat(busy.unanswered()).isZero();
         assertThat(busy.longerNs()).isLessThan(3 * SECOND);
         KnownBug.expect(

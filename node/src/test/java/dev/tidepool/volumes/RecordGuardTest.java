@@ -133,6 +133,7 @@ class RecordGuardTest {
     void aClientThatIsToldToForgetTakesTheClustersWord() {
         Runnable rollBack = takeImages();
         client.run(KEYED_PROMOTE);
+        pool.clock.runFor(30 * SECOND); // Or the client would still hold the decision, and teach it to the nodes again.
         rollBack.run();
         client.volumes.forget();
 

@@ -15,6 +15,7 @@ import dev.tidepool.consensus.Standing;
 import dev.tidepool.repair.Census;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.roster.Freshness;
+import dev.tidepool.roster.Protocol;
 import dev.tidepool.testing.KnownBug;
 import dev.tidepool.witness.DiskCheck.Finding;
 import java.util.List;
@@ -351,16 +352,17 @@ class RebootTest extends DiskStories {
         pool.clock.runFor(2_500 * MS);
         assertThat(nodes).noneMatch(node -> finding(node) == Finding.COPY);
         assertThat(IntStream.range(0, 180)).allMatch(this::commits);
-        pool.becomesWholeWithin(30 * SECOND);
-        for (var route : pool.routes) {
-            assertThat(pool.newest(route.cell()).membership().seats())
-                    .allMatch(seat -> pool.at(seat.node())
-                            .node()
-                            .replicas()
-                            .trust()
-                            .standing(seat.incarnation())
-                            .isProven());
-        }
+        pool.within(
+                30 * SECOND,
+                () -> pool.routes.stream()
+                        .flatMap(route -> pool.newest(route.cell()).membership().seats().stream())
+                        .allMatch(seat -> pool.at(seat.node())
+                                .node()
+                                .replicas()
+                                .trust()
+                                .standing(seat.incarnation())
+                                .isProven()));
+        pool.becomesWholeWithin(SECOND);
     }
 
     /** Nobody outside heard the last ticks, or a member is missing where seven suspects must all answer. */
@@ -570,8 +572,8 @@ class RebootTest extends DiskStories {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aStartWithNoMarkIsRenewedAtOnce(boolean vouched) {
-        pool = new Pool(12, 7, 7, 1, 5);
+    void atLevelFourAStartWithNoMarkIsRenewedAtOnce(boolean vouched) {
+        pool = Pool.heldAt(Protocol.V4, 12, 7, 7, 5);
         setStandingVouch(vouched);
         int node = pool.id(2);
         pool.losePower(node);

@@ -8,6 +8,7 @@ import dev.tidepool.cell.Transaction;
 import dev.tidepool.consensus.Standing;
 import dev.tidepool.driver.Outcome;
 import dev.tidepool.repair.Pool;
+import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.store.Trust;
 import dev.tidepool.topology.NodeInfo;
@@ -31,7 +32,8 @@ class RenewalTest {
         all(pool).forEach(pool::losePower);
         all(pool).stream().filter(node -> !missing.contains(node)).forEach(pool::start);
         missing.forEach(pool::startEmpty);
-        pool.within(5 * SECOND, () -> pool.census().swapped() >= others);
+        pool.clock.runFor(5 * SECOND);
+        assertThat(pool.wholeCells()).isGreaterThanOrEqualTo(others);
         assertThat(pool.run(0, Transaction.READ)).isInstanceOf(Outcome.NotApplied.class);
 
         pool.running.keySet().forEach(node -> trust(pool, node).vouch());
@@ -40,8 +42,8 @@ class RenewalTest {
     }
 
     @Test
-    void anUnwitnessedSeatIsWholeOnlyOnceItIsRenewed() {
-        var pool = new Pool(5, 7, 7, 1, 20);
+    void atLevelFourAnUnwitnessedSeatIsWholeOnlyOnceItIsRenewed() {
+        var pool = Pool.heldAt(Protocol.V4, 5, 7, 7, 20);
         pool.losePowerOutOfTouch(all(pool));
         all(pool).forEach(pool::start);
         pool.becomesWholeWithin(5 * SECOND);

@@ -66,6 +66,15 @@ class RollbackCatchTest extends DiskStories {
         }
         if (rival == Rival.PROMOTES_AND_WRITES) {
             write(0);
+            // While that write is only a vote, the members are still in the client's own slot, as after PROMOTES.
+            long cell = pool.routes.get(0).cell();
+            pool.within(
+                    SECOND,
+                    () -> pool.running.values().stream()
+                            .allMatch(member -> Objects.requireNonNull(
+                                                    member.node().replicas().state(cell))
+                                            .slot()
+                                    > 1));
         } else if (rival == Rival.PASSES_THE_EPOCH) {
             pool.answer(0, new Action.Promote("s0", 2));
         }

@@ -27,8 +27,8 @@ public record Boot(long count, boolean suspect) implements Writable {
         out.varint(count << 1 | (suspect ? 1 : 0));
     }
 
-    public Boot next(boolean isSuspect, RandomGenerator random) {
-        return new Boot(((count >> RANDOM_BITS) + 1) << RANDOM_BITS | random.nextLong(1L << RANDOM_BITS), isSuspect);
+    public Boot next(RandomGenerator random) {
+        return new Boot(((count >> RANDOM_BITS) + 1) << RANDOM_BITS | random.nextLong(1L << RANDOM_BITS), false);
     }
 
     public boolean isNone() {
@@ -37,6 +37,10 @@ public record Boot(long count, boolean suspect) implements Writable {
 
     public boolean isAfter(Boot other) {
         return count > other.count;
+    }
+
+    public boolean isSameAs(Boot other) {
+        return count == other.count;
     }
 
     /** What a seat under this boot is worth to a counter that cannot rely on its having rejoined. */

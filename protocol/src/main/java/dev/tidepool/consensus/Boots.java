@@ -69,11 +69,9 @@ public record Boots(List<Claim> claims) implements Writable {
 
     /**
      * The most that a member which knows these boots of a cell is worth to a counter that reads no boots. Such a counter
-     * may also count each run that they have ended. A quorum of five allows for one, and only all seven for more.
+     * may also count each run that they have ended. A quorum of five allows for one old disk, and a suspect may be a second.
      */
     public Standing doubt() {
-        int suspects = (int) claims.stream().filter(each -> each.boot.suspect()).count();
-        int mayBeOld = Quorum.size(suspects, claims.size() - suspects) - Seat.MAJORITY;
-        return mayBeOld == 0 ? Standing.CURRENT : mayBeOld == 1 ? Standing.UNWITNESSED : Standing.SUSPECT;
+        return claims.stream().map(each -> each.boot.doubt()).reduce(Standing.CURRENT, Standing::orWorse);
     }
 }

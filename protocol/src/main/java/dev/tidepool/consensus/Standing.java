@@ -28,6 +28,11 @@ public enum Standing {
         return this != VOID && this != WITHHELD;
     }
 
+    /** What it becomes once the seat has rejoined. A lost light promise stays lost, so that is never current. */
+    public Standing rejoined() {
+        return votes() && !isProven() ? INTACT : this;
+    }
+
     /** The one that is trusted less. */
     public Standing orWorse(Standing other) {
         return other.doubt() > doubt() ? other : this;

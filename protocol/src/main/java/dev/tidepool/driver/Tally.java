@@ -49,7 +49,7 @@ public final class Tally {
     }
 
     /** A quorum had not voted in the next slot, so it was not decided. A member that is behind has not. */
-    boolean quiet() {
+    public boolean quiet() {
         return quorum(reply -> knownTo(reply) == null);
     }
 

@@ -12,10 +12,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * How far a node trusts its seats, by incarnation, where that is not the usual: those of the announced incarnation in
  * full, and others not at all. It is a setting, and serves only to count cells.
+ *
+ * @param incarnation the announced one, or 0 below level 5. Its own entry may arrive first, and would alone read as the
+ *     loss of all earlier seats
+ * @param rejoined whether all of those that the node has rows for have done so
  */
-public record Standings(Map<Integer, Standing> byIncarnation) {
-    public static final Standings USUAL = new Standings(Map.of());
+public record Standings(Map<Integer, Standing> byIncarnation, int incarnation, boolean rejoined) {
+    public static final Standings USUAL = new Standings(Map.of(), 0, false);
 
+    private static final Pattern INCARNATION = Pattern.compile(" in:(-?\\d{1,10})");
+    private static final String REJOINED = " rejoined";
     private static final String SETTING_PREFIX = "standings.";
     private static final Pattern SETTING = Pattern.compile("standings\\.-?\\d{1,10}");
     private static final Pattern PAIR = Pattern.compile("(-?\\d{1,10})=("
@@ -44,11 +50,20 @@ public record Standings(Map<Integer, Standing> byIncarnation) {
                 known.put((int) Long.parseLong(parts.group(1)), Standing.valueOf(parts.group(2)));
             }
         }
-        return new Standings(known);
+        Matcher announced = INCARNATION.matcher(text);
+        return new Standings(
+                known, announced.find() ? (int) Long.parseLong(announced.group(1)) : 0, text.contains(REJOINED));
+    }
+
+    /** Whether the seats of earlier incarnations rejoin, so that repair need not hurry to renew them. */
+    public boolean keepsSeats() {
+        return incarnation != 0;
     }
 
     String text() {
         return new TreeMap<>(byIncarnation)
-                .entrySet().stream().map(String::valueOf).collect(Collectors.joining(" "));
+                        .entrySet().stream().map(String::valueOf).collect(Collectors.joining(" "))
+                + (keepsSeats() ? " in:" + incarnation : "")
+                + (rejoined ? REJOINED : "");
     }
 }

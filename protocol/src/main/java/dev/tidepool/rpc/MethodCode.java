@@ -87,7 +87,7 @@ public enum MethodCode {
     /** Programs of earlier releases may still send these, so they never get another meaning. */
     static final Set<Integer> RETIRED = Set.of(39, 45, 50, 61, 80, 84, 110, 116, 120, 121, 122, 123, 124);
 
-    final int code;
+    public final int code;
     final String label;
 
     MethodCode(int code, String label) {

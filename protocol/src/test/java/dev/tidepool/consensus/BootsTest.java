@@ -13,9 +13,9 @@ class BootsTest {
     private static final long SLOT = 3;
 
     private final Random random = new Random(1);
-    private final Boot first = Boot.NONE.next(false, random);
-    private final Boot second = first.next(false, random);
-    private final Boot suspect = first.next(true, random);
+    private final Boot first = Boot.NONE.next(random);
+    private final Boot second = first.next(random);
+    private final Boot suspect = new Boot(second.count(), true);
 
     private static Boots.Claim claim(int node, Boot boot) {
         return new Boots.Claim(node, INCARNATION, boot);
@@ -61,14 +61,14 @@ class BootsTest {
 
     @Test
     void twoCopiesOfADiskDrawDifferentBoots() {
-        assertThat(first.next(false, random)).isNotEqualTo(second).matches(other -> other.isAfter(first));
+        assertThat(first.next(random)).isNotEqualTo(second).matches(other -> other.isAfter(first));
     }
 
     @Test
     void counterThatReadsNoBootsAllowsForEachRunThatMayBeAwake() {
         assertThat(reply(3).boots().doubt()).isEqualTo(Standing.CURRENT);
         assertThat(reply(3, claim(1, first), claim(2, first)).boots().doubt()).isEqualTo(Standing.UNWITNESSED);
-        assertThat(reply(3, claim(1, suspect)).boots().doubt()).isEqualTo(Standing.UNWITNESSED);
+        assertThat(reply(3, claim(1, suspect)).boots().doubt()).isEqualTo(Standing.SUSPECT);
         assertThat(reply(3, claim(1, suspect), claim(2, first)).boots().doubt()).isEqualTo(Standing.SUSPECT);
     }
 

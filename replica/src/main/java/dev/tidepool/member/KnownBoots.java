@@ -7,13 +7,20 @@ import dev.tidepool.store.Store;
 import dev.tidepool.store.Table;
 import dev.tidepool.wire.WireReader;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** The latest boot that a node knows for each incarnation of its partners, and the boots under which it holds its own. */
 public final class KnownBoots {
+    /** One for each node of the largest cluster, at some 60 bytes. */
+    private static final int FIRST_SWEEP_ROWS = 4_096;
+
     private final int self;
     private final Store store;
+    private final Set<Long> unused = new LinkedHashSet<>();
+    private int sweepAtRows = FIRST_SWEEP_ROWS;
     private Consumer<Boots.Claim> onOutbid = claim -> {};
 
     KnownBoots(int self, Store store) {
@@ -52,13 +59,30 @@ public final class KnownBoots {
         }
     }
 
-    /** From now on this node's replies name the boot. It must be synced first, and have been drawn by this node. */
+    /** From now on this node's replies name the boot. It must have been drawn by this node. */
     public void hold(int incarnation, Boot boot) {
         keep(new Boots.Claim(self, incarnation, boot));
     }
 
-    /** Names the row of {@link Table#BOOTS}. */
-    public static long key(int node, int incarnation) {
+    /** Begins to note which boots are looked up, if so many have been learned that a sweep is worth a pass over the rows. */
+    public boolean beginSweep() {
+        if (!unused.isEmpty() || store.size(Table.BOOTS) < sweepAtRows) {
+            return false;
+        }
+        store.scan(Table.BOOTS, 0, Integer.MAX_VALUE, (key, row) -> unused.add(key));
+        return true;
+    }
+
+    /** Forgets the partners' boots that no row has named since. A seat of its own may so far be only an offer. */
+    public void endSweep(boolean readAllRows) {
+        if (readAllRows) {
+            unused.stream().filter(key -> key >> Integer.SIZE != self).forEach(key -> store.remove(Table.BOOTS, key));
+        }
+        unused.clear();
+        sweepAtRows = FIRST_SWEEP_ROWS + 2 * store.size(Table.BOOTS);
+    }
+
+    private static long key(int node, int incarnation) {
         return (long) node << Integer.SIZE | Integer.toUnsignedLong(incarnation);
     }
 
@@ -80,6 +104,9 @@ public final class KnownBoots {
     }
 
     private Boot stored(int node, int incarnation) {
+        if (!unused.isEmpty()) {
+            unused.remove(key(node, incarnation));
+        }
         byte[] row = store.get(Table.BOOTS, key(node, incarnation));
         return row == null ? Boot.NONE : new WireReader(row).whole(Boot::read);
     }

@@ -19,7 +19,7 @@ public record Replica(List<Grant> grants, @Nullable CellState state) implements 
 
     /** A seat of this node, and the generation that it was offered for. */
     public record Grant(int incarnation, int serial, long generation) implements Writable {
-        boolean is(@Nullable Seat seat) {
+        public boolean is(@Nullable Seat seat) {
             return seat != null && seat.incarnation() == incarnation && seat.serial() == serial;
         }
 

@@ -109,10 +109,8 @@ public final class Replicas {
     public Standing standing(ReplicaRow row) {
         Seat seat = row.seat();
         Standing ofDisk = seat == null ? Standing.VOID : trust.standing(seat.incarnation(), seat.serial());
-        boolean rejoined = ofDisk.votes()
-                && !ofDisk.isProven()
-                && Arrays.equals(store.get(Table.REJOINED, row.cell()), proofFor(row));
-        return rejoined ? Standing.INTACT : ofDisk;
+        boolean rejoined = !ofDisk.isProven() && Arrays.equals(store.get(Table.REJOINED, row.cell()), proofFor(row));
+        return rejoined ? ofDisk.rejoined() : ofDisk;
     }
 
     /** The seat counts in full until the cell's seats change, or the node's boot does. */
@@ -285,6 +283,10 @@ public final class Replicas {
                         && (old.slot() >= decided.slot()
                                 || (old.slot() + 1 == decided.slot()
                                         && pledge(old).vote() != null)));
+    }
+
+    public boolean canVote() {
+        return !abstains.getAsBoolean() && store.fault() == null;
     }
 
     /** A node whose disk takes no writes refuses all work on cells, so that none piles up. */

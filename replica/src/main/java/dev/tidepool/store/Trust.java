@@ -20,6 +20,11 @@ public interface Trust {
         return Boot.NONE;
     }
 
+    /** Whether every seat that votes has been found to count in full. That is for counting cells, and never for a vote. */
+    default boolean hasRejoined() {
+        return false;
+    }
+
     /** False from a reboot until the next incarnation is drawn. */
     default boolean grantsProvenSeats() {
         return true;

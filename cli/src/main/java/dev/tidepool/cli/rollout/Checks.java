@@ -94,7 +94,7 @@ final class Checks {
             return "runs " + now.version() + ", and not " + release;
         }
         if (now.condition() == Condition.REBOOTED) {
-            return "has rebooted, and repair has yet to renew its seats. `tidepool status` says if repair is stopped";
+            return "has rebooted, and has yet to rejoin its cells. `tidepool status` says what it waits for";
         }
         return isFit(now) ? null : "is " + conditionOf(now);
     }

@@ -34,8 +34,18 @@ public final class ClusterView {
             return state == NodeState.UP && !draining;
         }
 
-        Presence presenceIfUp(Seat seat) {
+        /** To a caller of level 4, for which no seat has rejoined. */
+        Presence presenceOfDisk(Seat seat) {
             return Presence.of(seat, incarnation, standings.byIncarnation());
+        }
+
+        Presence presenceIfUp(Seat seat) {
+            Presence ofDisk = presenceOfDisk(seat);
+            return standings.rejoined() && ofDisk.votes() ? Presence.VOTING : ofDisk;
+        }
+
+        boolean isOfEarlierIncarnation(Seat seat) {
+            return incarnation != 0 && incarnation != seat.incarnation();
         }
     }
 
@@ -43,7 +53,7 @@ public final class ClusterView {
         HEALTHY,
         /** Healthy, but on a node that is being emptied. */
         DRAINING,
-        /** Of an earlier incarnation of a node that is up: suspect, or lost with its disk. */
+        /** Of an earlier incarnation of a node that is up, and not one that can rejoin: it is lost, or came in a copy. */
         STALE,
         HELD,
         DOWN
@@ -128,7 +138,9 @@ public final class ClusterView {
         if (belief.state() == NodeState.DOWN) {
             return SeatHealth.DOWN;
         }
-        if (belief.incarnation() != 0 && belief.incarnation() != seat.incarnation()) {
+        if (belief.isOfEarlierIncarnation(seat)
+                && !(belief.standings().keepsSeats()
+                        && belief.presenceIfUp(seat).votes())) {
             return SeatHealth.STALE;
         }
         return belief.draining() ? SeatHealth.DRAINING : SeatHealth.HEALTHY;

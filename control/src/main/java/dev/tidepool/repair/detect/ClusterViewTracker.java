@@ -5,6 +5,7 @@ import dev.tidepool.health.Health;
 import dev.tidepool.health.NodeState;
 import dev.tidepool.health.Returns;
 import dev.tidepool.roster.NodeRole;
+import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.Roster;
 import dev.tidepool.roster.RosterListener;
 import dev.tidepool.store.Trust;
@@ -148,7 +149,10 @@ public final class ClusterViewTracker {
             NodeInfo info = nodes.get(id);
             if (info != null) {
                 boolean draining = roster.view().role(id) != NodeRole.ACTIVE;
-                int incarnation = id == self ? trust.incarnation() : health.incarnation(id);
+                int announced = roster.view().protocol() >= Protocol.V5
+                        ? health.standings(id).incarnation()
+                        : health.incarnation(id);
+                int incarnation = id == self ? trust.incarnation() : announced;
                 beliefs.add(
                         new ClusterView.Belief(info, health.state(id), draining, incarnation, health.standings(id)));
             }

@@ -17,10 +17,6 @@ import org.jspecify.annotations.Nullable;
  * @param divisible whether any part of it is a gain. Each new seat then has the position of the one that it replaces
  */
 public record Plan(List<Integer> nodes, List<Integer> asked, boolean divisible) {
-    public static Plan sameSeats(CellState state) {
-        return new Plan(state.membership().nodes(), List.of(), false);
-    }
-
     /** The newcomers are asked, and so are the members to renew, if they stay. */
     public static Plan of(CellState state, List<Integer> nodes, List<Integer> renewed, boolean divisible) {
         return new Plan(

@@ -56,7 +56,7 @@ public final class Planner {
                                 state.membership().nodes(),
                                 mustGo,
                                 welcome);
-        return Plan.of(state, nodes, needs.nodes(SeatHealth.STALE), !whole);
+        return needs.plan(state, nodes, needs.nodes(SeatHealth.STALE), !whole);
     }
 
     /** Takes a cell that needs no mending to where a new one would be placed. */
@@ -87,9 +87,10 @@ public final class Planner {
         if (!unwelcome.isEmpty()) {
             best = view.placement().replace(state.cell(), primary, secondary, best, unwelcome, allowed);
         }
-        Plan plan = Plan.of(state, inTheOrderOf(members, best), List.of(), false);
+        Plan plan = needs.plan(state, inTheOrderOf(members, best), List.of(), false);
         List<Integer> held = needs.nodes(SeatHealth.HELD);
-        if (plan.asked().isEmpty() || held.stream().anyMatch(node -> isIn(node, primary) || isIn(node, secondary))) {
+        if (plan.nodes().equals(members)
+                || held.stream().anyMatch(node -> isIn(node, primary) || isIn(node, secondary))) {
             return null;
         }
         // Silent members are left behind only for a better shape, as when a copy has left their rack.
@@ -112,7 +113,8 @@ public final class Planner {
 
     /** Replaces one member of a whole cell, if some welcome node can without a new majority in one place. */
     public @Nullable Plan without(int member, CellState state, ClusterView view, IntPredicate welcome) {
-        if (new RepairNeed(state, view).nodes(SeatHealth.HEALTHY).size() < Seat.PER_CELL) {
+        var needs = new RepairNeed(state, view);
+        if (needs.nodes(SeatHealth.HEALTHY).size() < Seat.PER_CELL) {
             return null;
         }
         List<Integer> members = state.membership().nodes();
@@ -126,7 +128,7 @@ public final class Planner {
                         welcome.and(node -> node != member));
         // Room to grow is not worth a failover: a full member still votes, and its labels spread the cell.
         boolean worse = isRiskier(state, view, nodes, members);
-        return nodes.equals(members) || worse ? null : Plan.of(state, nodes, List.of(), false);
+        return nodes.equals(members) || worse ? null : needs.plan(state, nodes, List.of(), false);
     }
 
     public boolean isRiskier(CellState state, ClusterView view, List<Integer> these, List<Integer> those) {

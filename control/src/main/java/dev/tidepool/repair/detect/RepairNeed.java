@@ -21,6 +21,7 @@ public final class RepairNeed {
     private final ClusterView view;
     private final SeatHealth[] conditions = new SeatHealth[Seat.PER_CELL];
     private final Presence[] presences = new Presence[Seat.PER_CELL];
+    private final List<Integer> rebooted = new ArrayList<>(0);
     private final int healthy;
 
     public RepairNeed(CellState state, ClusterView view) {
@@ -36,8 +37,11 @@ public final class RepairNeed {
             ClusterView.Belief belief = view.beliefIn(seat.node());
             conditions[i] = ClusterView.conditionOf(seat, belief);
             presences[i] = ClusterView.presenceOf(seat, belief);
+            if (belief != null && belief.isOfEarlierIncarnation(seat) && presences[i].votes()) {
+                rebooted.add(seat.node());
+            }
         }
-        healthy = count(SeatHealth.STALE) > 0 ? health().healthyMembers() : sound();
+        healthy = count(SeatHealth.STALE) > 0 || hasRebootedSeats() ? health().healthyMembers() : sound();
     }
 
     CellHealth health() {
@@ -66,8 +70,41 @@ public final class RepairNeed {
 
     /** Whether a seat that still votes is from before its node's reboot. */
     public boolean hasRebootedSeats() {
-        return IntStream.range(0, seats.size())
-                .anyMatch(i -> conditions[i] == SeatHealth.STALE && presences[i] != Presence.LOST);
+        return !rebooted.isEmpty();
+    }
+
+    /** Every swap renews the rebooted seats, which would otherwise have to rejoin its generation, and might find too few partners. */
+    public Plan plan(CellState state, List<Integer> members, List<Integer> renewed, boolean divisible) {
+        var all = new ArrayList<>(renewed);
+        all.addAll(rebooted);
+        // If the quorum rests on seats that have rejoined, renewing only some of them would end it.
+        return Plan.of(state, members, all, divisible && (healthOfDisks().commits() || !health().commits()));
+    }
+
+    /**
+     * A seat that has not rejoined once its zone is back may be unable to reach enough partners. And callers of level
+     * 4 need five answers from a cell with a rejoined seat, and all seven if that was a suspect.
+     */
+    private boolean needsRenewal() {
+        if (hasRebootedSeats() && isRejoining()) {
+            return view.returns() == Returns.NONE;
+        }
+        return hasRebootedSeats()
+                && (healthy <= Seat.MAJORITY || healthOfDisks().count(Presence.SUSPECT) > 0);
+    }
+
+    private boolean isRejoining() {
+        return Arrays.stream(presences).anyMatch(Presence::isUnproven);
+    }
+
+    /** As if no seat had rejoined. */
+    private CellHealth healthOfDisks() {
+        var ofDisks = new ArrayList<Presence>();
+        for (int i = 0; i < presences.length; i++) {
+            ClusterView.Belief belief = view.beliefIn(seats.get(i).node());
+            ofDisks.add(belief != null && presences[i].votes() ? belief.presenceOfDisk(seats.get(i)) : presences[i]);
+        }
+        return new CellHealth(ofDisks);
     }
 
     /** The seats that need no swap. */
@@ -79,26 +116,19 @@ public final class RepairNeed {
     public @Nullable RepairTask task() {
         int sound = sound();
         int stale = count(SeatHealth.STALE);
-        if (count(SeatHealth.HEALTHY) == Seat.PER_CELL || sound + stale < Seat.MAJORITY || awaitsMembers()) {
+        if (sound + stale < Seat.MAJORITY) {
             return null;
         }
-        if (stale > 0 || (count(SeatHealth.DOWN) > 0 && hasSpare())) {
+        boolean lacks = stale > 0 || (count(SeatHealth.DOWN) > 0 && hasSpare());
+        if (lacks || needsRenewal()) {
             int slack = healthy() - Seat.MAJORITY;
-            if (slack < 0) {
+            // Members that are still rejoining mostly turn out to need no swap.
+            if (slack < 0 || (!lacks && isRejoining())) {
                 return RepairTask.MEND_IN_DOUBT;
             }
             return slack == 0 ? RepairTask.MEND_NO_SLACK : slack == 1 ? RepairTask.MEND_TWO : RepairTask.MEND_ONE;
         }
-        return sound == Seat.PER_CELL && hasSpare() ? RepairTask.DRAIN : null;
-    }
-
-    /** One swap renews all members, so a cell that has lost none waits for those that are about to be ready. */
-    private boolean awaitsMembers() {
-        boolean hasSlack = healthy > Seat.MAJORITY;
-        return (view.returns() == Returns.UNDER_WAY || (view.returns() == Returns.STRAGGLERS && hasSlack))
-                && (hasHeldSeats() || health().count(Presence.SUSPECT) > 0)
-                && count(SeatHealth.DOWN) == 0
-                && health().count(Presence.LOST) == 0;
+        return sound == Seat.PER_CELL && count(SeatHealth.DRAINING) > 0 && hasSpare() ? RepairTask.DRAIN : null;
     }
 
     /** Whether some seat calls for a swap, even if none is possible just now. */
@@ -135,7 +165,7 @@ public final class RepairNeed {
 
     private int rankOf(int position) {
         return switch (conditions[position]) {
-            case HEALTHY, DRAINING -> 0;
+            case HEALTHY, DRAINING -> rebooted.contains(seats.get(position).node()) ? 1 : 0;
             case STALE -> presences[position] == Presence.LOST ? 2 : 1;
             case HELD, DOWN -> -1;
         };

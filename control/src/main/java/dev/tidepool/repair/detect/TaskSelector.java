@@ -18,7 +18,6 @@ public final class TaskSelector {
     private final Planner planner;
     private final RepairQueue queue;
     private final StandIn standIn;
-    private boolean restoresShortcuts;
 
     public TaskSelector(
             Replicas replicas, ClusterViewTracker cluster, Planner planner, RepairQueue queue, StandIn standIn) {
@@ -36,7 +35,7 @@ public final class TaskSelector {
         if (need == null && needs.healthy() < Seat.MAJORITY && !needs.hasHeldSeats() && needs.turnOf(self) == 0) {
             queue.add(RepairTask.LOOK_UP, cell);
         }
-        if (need == null && lacksShortcuts(own)) {
+        if (need == null && isToRestoreShortcuts(needs, own)) {
             queue.add(RepairTask.RESTORE_SHORTCUTS, cell);
         }
         if (!standIn.isTurn(cell, needs, self) || need == null) {
@@ -46,14 +45,11 @@ public final class TaskSelector {
         return true;
     }
 
-    /** From now on, seats that lost their shortcuts in a power cut are renewed. */
-    public void restoreShortcuts() {
-        restoresShortcuts = true;
-    }
-
-    /** Only a seat's own node can tell. */
-    public boolean lacksShortcuts(Seat own) {
-        return restoresShortcuts && trust.standing(own.incarnation(), own.serial()) == Standing.INTACT;
+    /** Only a seat's own node knows of a crash. Others must see to a reboot, as an old disk may lack the row. */
+    public boolean isToRestoreShortcuts(RepairNeed needs, Seat own) {
+        return needs.hasRebootedSeats()
+                ? needs.turnOf(self) == 0
+                : trust.standing(own.incarnation(), own.serial()) == Standing.INTACT;
     }
 
     void considerMoving(CellState state) {
@@ -110,6 +106,9 @@ public final class TaskSelector {
             queue.retry(need, cell);
         } else if (old != null && needs.turnOf(self) == 0) {
             queue.add(RepairTask.FOLLOW, cell);
+            if (needs.hasRebootedSeats()) {
+                queue.add(RepairTask.RESTORE_SHORTCUTS, cell);
+            }
         }
     }
 

@@ -145,16 +145,18 @@ public final class Reconfigurer {
         return swap(state, new RepairNeed(state, cluster.now()), plan, done, () -> {});
     }
 
-    /** Gives every member that answers a new seat, and so all that need one. The scrub repeats it if it fails. */
+    /** Gives every member that answers a new seat, and so all that need one. */
     public boolean renew(CellState state, Runnable done) {
         var needs = new RepairNeed(state, cluster.now());
-        return swap(state, needs, Plan.of(state, state.membership().nodes(), needs.answering(), true), done, () -> {});
+        Runnable again = () -> queue.add(RepairTask.RESTORE_SHORTCUTS, state.cell());
+        return swap(state, needs, needs.plan(state, state.membership().nodes(), needs.answering(), true), done, again);
     }
 
     /** Decides the next generation without the seats that were offered for it, which frees them. */
     public boolean fence(CellState state, Runnable done) {
         Runnable again = () -> queue.add(RepairTask.FOLLOW_UP, state.cell());
-        return swap(state, new RepairNeed(state, cluster.now()), Plan.sameSeats(state), done, again);
+        var needs = new RepairNeed(state, cluster.now());
+        return swap(state, needs, needs.plan(state, state.membership().nodes(), List.of(), false), done, again);
     }
 
     private boolean isWelcome(int node) {

@@ -30,7 +30,7 @@ public enum RepairTask {
     /** The row may be of no more use. */
     RETIRE(0.4),
     SCRUB(0.4),
-    /** This node's seat may have lost a promise in a power cut. It counts in full, but its writes take a round more. */
+    /** A seat may have lost a promise in a reboot or a crash. It counts in full, but its writes take a round more. */
     RESTORE_SHORTCUTS(0.2);
 
     static final List<RepairTask> ALL = List.of(values());
@@ -71,12 +71,15 @@ public enum RepairTask {
                 && this != LOOK_UP
                 && this != ABANDONED
                 && this != RETIRE
-                && this != SCRUB;
+                && this != SCRUB
+                && this != RESTORE_SHORTCUTS;
     }
 
     long delayNs(RepairSettings settings) {
         return switch (this) {
-            case MEND_NO_SLACK, MEND_TWO, MEND_ONE, DRAIN, RENEW, REBALANCE, ABANDONED, SCRUB, RESTORE_SHORTCUTS -> 0;
+            case MEND_NO_SLACK, MEND_TWO, MEND_ONE, DRAIN, RENEW, REBALANCE, ABANDONED, SCRUB -> 0;
+            // After a power cut, whatever else it broke is mended first, and one swap then renews all members.
+            case RESTORE_SHORTCUTS -> 120 * Scheduler.SECOND;
             case MEND_IN_DOUBT -> 2 * Scheduler.SECOND;
             // Longer than a swap takes, so that none under way is fenced.
             case HAND_OVER, FOLLOW_UP -> 5 * Scheduler.SECOND;

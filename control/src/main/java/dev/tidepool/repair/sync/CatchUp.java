@@ -3,16 +3,19 @@ package dev.tidepool.repair.sync;
 import dev.tidepool.antientropy.PartnerSync;
 import dev.tidepool.antientropy.SyncRequest;
 import dev.tidepool.cell.Seat;
+import dev.tidepool.consensus.Boot;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.health.Diagnosis;
 import dev.tidepool.health.Health;
 import dev.tidepool.health.Returns;
+import dev.tidepool.health.WorkWindow;
 import dev.tidepool.member.Replicas;
 import dev.tidepool.repair.detect.ClusterView.SeatHealth;
 import dev.tidepool.repair.detect.ClusterViewTracker;
 import dev.tidepool.repair.schedule.Pacer;
 import dev.tidepool.roster.Roster;
 import dev.tidepool.store.Store;
+import dev.tidepool.store.Trust;
 import dev.tidepool.topology.NodeInfo;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,9 +28,6 @@ public final class CatchUp {
     /** The second makes up for one that is behind too, or does not answer. */
     private static final int PARTNERS = 2;
 
-    /** In a large cluster there are a thousand partners, whose answers a slow node could not take all at once. */
-    private static final int MAX_REQUESTS = 8;
-
     private static final long SLICE_PAUSE_NS = 5 * Scheduler.MS;
     private static final long SLICE_COST_NS = Scheduler.MS;
 
@@ -36,6 +36,8 @@ public final class CatchUp {
     private final ClusterViewTracker cluster;
     private final Pacer pacer;
     private final PartnerSync partners;
+    private final Trust trust;
+    private Boot lastBoot;
     private boolean wanted = true;
     private boolean running;
 
@@ -53,10 +55,14 @@ public final class CatchUp {
         this.cluster = cluster;
         this.pacer = pacer;
         partners = new PartnerSync(store, replicas, health, scheduler, new StatesOnly());
+        trust = replicas.trust();
+        lastBoot = trust.boot();
         int self = replicas.node();
         // A paused or cut-off node hears afterwards that it was found silent, and overrides that a moment later.
         health.onChange(node -> {
             wanted |= node == self && health.diagnosis(self) != Diagnosis.FIT;
+            // A twin that took the name may have claimed the seats too, which only the partners can tell.
+            wanted |= node == self && health.incarnation(self) != trust.incarnation();
             scheduler.soon(this::startIfWanted);
         });
         cluster.onChange((before, after) -> {
@@ -76,8 +82,13 @@ public final class CatchUp {
                 && cluster.now().usableCount() > 0
                 && cluster.now().returns() != Returns.UNDER_WAY) {
             wanted = false;
+            if (!trust.boot().equals(lastBoot)) {
+                // Rejoining asks all partners about all rows, and waits for those that are silent.
+                lastBoot = trust.boot();
+                return;
+            }
             running = true;
-            partners.catchUpAfresh(() -> {
+            partners.catchUp(() -> {
                 running = false;
                 startIfWanted();
             });
@@ -116,8 +127,8 @@ public final class CatchUp {
         }
 
         @Override
-        public int mostRequests() {
-            return MAX_REQUESTS;
+        public WorkWindow.Rank rank() {
+            return WorkWindow.Rank.MEND;
         }
 
         @Override

@@ -12,7 +12,6 @@ import dev.tidepool.member.Replicas;
 import dev.tidepool.repair.batch.Links;
 import dev.tidepool.repair.detect.ClusterViewTracker;
 import dev.tidepool.repair.detect.RepairNeed;
-import dev.tidepool.repair.detect.TaskSelector;
 import dev.tidepool.repair.reconfigure.CellDriver;
 import dev.tidepool.repair.reconfigure.LocationPublisher;
 import dev.tidepool.repair.schedule.RepairQueue;
@@ -51,7 +50,6 @@ public final class Scrub {
     private final CellDriver driver;
     private final Links links;
     private final LocationPublisher locations;
-    private final TaskSelector selector;
     private final ClusterViewTracker cluster;
     private final RepairQueue queue;
     private Consumer<String> alarm = message -> {};
@@ -68,7 +66,6 @@ public final class Scrub {
             Links links,
             LocationPublisher locations,
             ClusterViewTracker cluster,
-            TaskSelector selector,
             RepairQueue queue) {
         this.store = store;
         this.replicas = replicas;
@@ -78,7 +75,6 @@ public final class Scrub {
         this.driver = driver;
         this.links = links;
         this.locations = locations;
-        this.selector = selector;
         this.cluster = cluster;
         this.queue = queue;
     }
@@ -117,8 +113,6 @@ public final class Scrub {
         Seat seat = replica.seat(self);
         if (state == null || seat == null) {
             queue.add(RepairTask.RETIRE, cell);
-        } else if (selector.lacksShortcuts(seat)) {
-            queue.add(RepairTask.RESTORE_SHORTCUTS, cell);
         } else if (new RepairNeed(state, cluster.now()).turnOf(self) == 0
                 || Math.floorMod(cell + self + passes, OTHERS_ONE_IN) == 0) {
             queue.add(RepairTask.SCRUB, cell);

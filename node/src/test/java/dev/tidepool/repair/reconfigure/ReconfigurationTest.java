@@ -53,7 +53,7 @@ class ReconfigurationTest {
                         links,
                         cells,
                         state,
-                        Plan.sameSeats(state),
+                        Plan.of(state, state.membership().nodes(), List.of(), false),
                         false,
                         next -> decided.add(next != null))
                 .start(false);

@@ -201,7 +201,7 @@ final class Metrics {
         out.gauge("replicas", "The cells that this node is a member of.", census.seats());
         out.gauge(
                 "suspect_replicas",
-                "Those on a disk that is not proven, until they are renewed.",
+                "Those on a disk that is not proven, until they have rejoined or are renewed.",
                 reading.vitals().suspectSeats());
         var cells = new HashMap<Labels, Long>();
         for (int healthy = 0; healthy <= Seat.PER_CELL; healthy++) {

@@ -63,6 +63,8 @@ class SimulatorTest {
                 "one old disk: restored",
                 "one old disk: the original woke",
                 "rollback: restored",
+                "rollback: the clone rejoined",
+                "rollback: the old disk rejoined",
                 "rollback: the original woke",
                 "blackout: under the standing vouch",
                 "blackout: four members need a vouch",

@@ -18,7 +18,7 @@ import picocli.CommandLine.Parameters;
         name = "vouch",
         header = "Give your word that disks were never restored or cloned.",
         description = {
-            "After a reboot a node's seats count only in a quorum of 5, until repair has renewed them. A cell that has only 4 members left then waits, and `status` prints this command. Starting a missing node is the better way out.",
+            "After a reboot a node's seats count only in a quorum of 5, until it has caught up with 4 other members. A cell that has only 4 members left then waits, and `status` prints this command. Starting a missing node is the better way out.",
             "",
             "Your word is that each node has the disk that it went down with, in every earlier reboot. Do not give it if a disk was ever restored, rolled back or cloned: two copies of a volume could then both become primary. Use `recover` for those, which takes new epochs. A node refuses if a witness has shown its disk to be old, or if its files are copies.",
             "",
@@ -72,7 +72,7 @@ public final class VouchCommand extends LookoutCommand {
             console.result(
                     given
                             ? "the standing vouch is on: rebooted seats count in full, so never restore or clone a disk"
-                            : "the standing vouch is off: rebooted seats count only in a quorum of 5 until they are renewed",
+                            : "the standing vouch is off: rebooted seats count only in a quorum of 5 until they have rejoined",
                     Map.of("standing_vouch", given));
         }
         return Exit.OK;

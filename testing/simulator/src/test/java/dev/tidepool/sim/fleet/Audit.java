@@ -197,10 +197,12 @@ final class Audit {
                 return seat + " is on a dead node";
             } else if (disasters.draining.contains(seat.node())) {
                 return seat + " is on a draining node";
-            } else if (!node.replicas().trust().standing(seat.incarnation()).isProven()) {
-                return seat + " was not renewed";
             } else if (row == null || !seat.equals(row.seat(seat.node()))) {
                 return seat + " is not held";
+            } else if (!node.replicas()
+                    .standing(node.replicas().row(state.cell()))
+                    .isProven()) {
+                return seat + " has not rejoined, and was not renewed";
             }
         }
         return null;

@@ -2,11 +2,17 @@ package dev.tidepool.sim.fleet;
 
 import static dev.tidepool.env.Scheduler.SECOND;
 
+import dev.tidepool.antientropy.SyncRequest;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Seat;
+import dev.tidepool.member.ReplicaRow;
+import dev.tidepool.member.Replicas;
+import dev.tidepool.rpc.MethodCode;
 import dev.tidepool.sim.world.Machine;
+import dev.tidepool.sim.world.Wires;
 import dev.tidepool.sim.world.World;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntPredicate;
 
 /**
@@ -27,21 +33,55 @@ final class Rollback {
         IntPredicate laggards = members.subList(Seat.MAJORITY, Seat.PER_CELL)::contains;
 
         world.runFor(world.random.nextLong(SECOND));
-        Runnable unhide = world.wires.cut(from -> from == old.id, cluster::isNode);
-        Runnable bringLaggardsBack = world.wires.isolate(laggards);
+        // A disk that is to rejoin gets a fourth partner, which hears from nobody else.
+        boolean rejoins = world.chance(0.6);
+        boolean cloned = world.chance(0.4);
+        int fourth = rejoins ? members.get(cloned ? Seat.MAJORITY : 1) : old.id;
+        Runnable unhide = world.wires.drop(packet ->
+                packet.from() == old.id && cluster.isNode(packet.to()) && !(rejoins && isOfRejoining(packet)));
+        Runnable bringLaggardsBack = isolate(world, laggards, Set.copyOf(List.of(old.id, fourth)));
         old.backUp();
-        boolean cloned = world.chance(0.3);
         Runnable goBack = cloned ? old.replaceWithClone() : () -> old.restore(true);
         world.runFor(world.random.nextLong(VOTES_WITHIN_NS));
+        noteIfRejoined(world, cluster, old, cell, "rollback: the clone rejoined");
         first.run();
 
-        Runnable bringHoldersBack = world.wires.isolate(holders);
+        Runnable bringHoldersBack = isolate(world, holders, Set.copyOf(List.of(old.id, fourth)));
         goBack.run();
-        unhide.run();
+        if (!rejoins || world.chance(0.3)) {
+            unhide.run();
+        }
         bringLaggardsBack.run();
         world.runFor(world.random.nextLong(VOTES_WITHIN_NS));
+        noteIfRejoined(world, cluster, old, cell, "rollback: the old disk rejoined");
         second.run();
+        unhide.run();
         bringHoldersBack.run();
         world.reach(cloned ? "rollback: the original woke" : "rollback: restored");
+    }
+
+    /** No tick is among them, and nothing that would tell an original of its clone. */
+    private static boolean isOfRejoining(Wires.Packet packet) {
+        return (packet.isRequest() && packet.bytes()[0] == MethodCode.WITNESS_ASK.code)
+                || (packet.asks(SyncRequest.METHOD)
+                        && !SyncRequest.read(packet.requestBody()).claims().isEmpty());
+    }
+
+    private static Runnable isolate(World world, IntPredicate side, Set<Integer> stillLinked) {
+        return world.wires.drop(packet -> side.test(packet.from()) != side.test(packet.to())
+                && !(stillLinked.contains(packet.from()) && stillLinked.contains(packet.to())));
+    }
+
+    private static void noteIfRejoined(
+            World world, Cluster cluster, Machine machine, CellState cell, String situation) {
+        Replicas replicas = cluster.node(machine.id).replicas();
+        ReplicaRow row = replicas.row(cell.cell());
+        if (row != null
+                && row.seat() != null
+                && replicas.standing(row)
+                        != replicas.trust()
+                                .standing(row.seat().incarnation(), row.seat().serial())) {
+            world.reach(situation);
+        }
     }
 }

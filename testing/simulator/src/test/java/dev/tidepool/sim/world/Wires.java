@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A network that does all that {@link Network} allows it to. Its messages outlive their senders and receivers. */
@@ -34,7 +35,7 @@ public final class Wires {
     private final World world;
     private final Map<Integer, Port> ports = new HashMap<>();
     private final Map<Integer, Long> distancesNs = new HashMap<>();
-    private final List<Cut> cuts = new ArrayList<>();
+    private final List<Predicate<Packet>> cuts = new ArrayList<>();
     private final Set<List<Integer>> clearLinks = new HashSet<>();
     private final List<Packet> recorded = new ArrayList<>();
 
@@ -88,8 +89,6 @@ public final class Wires {
         }
     }
 
-    private record Cut(IntPredicate from, IntPredicate to) {}
-
     Wires(World world) {
         this.world = world;
     }
@@ -125,7 +124,10 @@ public final class Wires {
 
     /** Drops what the first parties send to the second, until the returned task is run. */
     public Runnable cut(IntPredicate from, IntPredicate to) {
-        var cut = new Cut(from, to);
+        return drop(packet -> from.test(packet.from) && to.test(packet.to));
+    }
+
+    public Runnable drop(Predicate<Packet> cut) {
         cuts.add(cut);
         return () -> cuts.remove(cut);
     }
@@ -184,8 +186,8 @@ public final class Wires {
     }
 
     private boolean isCut(Packet packet) {
-        for (Cut cut : cuts) {
-            if (cut.from.test(packet.from) && cut.to.test(packet.to)) {
+        for (Predicate<Packet> cut : cuts) {
+            if (cut.test(packet)) {
                 return true;
             }
         }

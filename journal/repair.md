@@ -189,7 +189,7 @@ second. Every history verified. The aim for a dead node is 10 s for 5,000 seats,
 
 The large repair is bound by CPU: the cluster made 5,000 to 8,000 swaps a second, and has made 16,000 on a quieter host. In the
 power cuts the rack dies 5 s after the restart. Twelve JVMs on 8 cores need most of that to start, so the cells that have a member
-in it [wait for its return](../docs/disks.md#renewal).
+in it [wait for its return](../docs/disks.md#rejoining).
 
 `experiments/repair/operate.py` does what a workload cannot, under load, with 8,600 volumes. One verified run, at `21aefc3`:
 

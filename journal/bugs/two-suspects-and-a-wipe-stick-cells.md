@@ -13,7 +13,7 @@
 **Still open.** The cells wait for the `vouch` that both print. In `RebootTest.countingThoseSixWouldLoseAWrite` the three come back on older images, every disk gets the same finding as here, and a quorum of six would lose a confirmed write.
 
 That history has four bad disks, one more than is promised. So a rule that counted the empty node as a seventh answer could be within the promise.
-We did not build it. An empty folder does not prove that the seat's disk is gone, as a [clone's original](../../docs/disks.md#renewal) may still run. If it does, three old disks would lose a write that is safe today.
+We did not build it. An empty folder does not prove that the seat's disk is gone, as a [clone's original](../../docs/disks.md#rejoining) may still run. If it does, three old disks would lose a write that is safe today.
 
 **Cost.** None. The rule for a quorum is unchanged.
 

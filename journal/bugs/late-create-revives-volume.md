@@ -21,5 +21,5 @@ The tombstone's horizon cannot date a deletion, since a Java client's stamps are
 
 **Cost.** Reusing a name with no key takes 20 ms more over HTTP and gRPC, and gets a 503 if the node needs over 2 s to read the catalog. A caller that closes its half of the connection early gets no answer to it.
 
-**Tests.** `LateCreateTest`, `CreationTest.aTryThatBeganBeforeAVolumeWasMadeDoesNotBringItBack` and `norDoesOneWhoseRequesterHasGivenUp`.
+**Tests.** `RetriesTest.norDoesOneWithNoKey`, `CreationTest.aTryThatBeganBeforeAVolumeWasMadeDoesNotBringItBack` and `norDoesOneWhoseRequesterHasGivenUp`.
 `KeyedRequestsTest.aLateTryOfACreationWithNoKeyDoesNotBringADeletedVolumeBack` is expected to fail, for what is left.

@@ -13,7 +13,11 @@ No name may hold a tab, so revoking the operator `s1` cannot end the server `s1`
 | Ask a cell's majority at each call, as for a server | A round trip for each call. A monitor could not read the metrics of a node that is cut off, which is when they matter | No |
 | Each node judges by its own roster, and the command fails until every node has saved the entry | A dead node makes the command exit with 4 until it is removed | **Chosen** |
 
-A node on a disk from before the revocation takes the token until it has pulled the roster from one other node. Until then it reaches no quorum either.
+A node on an empty disk, or one from before the revocation, knows nothing of it at first. We guessed that this was harmless, since such a node reaches no quorum either.
+A model's independent check showed otherwise on seven real nodes: the request waited in the node until the network came up, and the revoked token then deleted a volume.
+Now a node that has not yet compared its roster with three others puts an operator's token to a majority, as it always does a server's. Later calls cost no round trip.
+Answering 503 until one node is heard would have been shorter, but that node may share the machine and its old disk. Monitoring is still judged locally, so that a node that is cut off shows its status.
+
 `token operator` must now ask the nodes for the generation. With no node running it waits 10 s and gives generation 0, which any revocation ends.
 
 ## An expired credential stays expired

@@ -29,7 +29,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Puts a server's token to the members of a volume's cell, before a gateway acts on it. The gateway may have missed a
+ * Puts a token to the members of a volume's cell, before a gateway acts on it. The gateway may have missed a
  * revocation, but a majority that knows of one shares a member with any other. See journal/bugs/removed-server-token.md.
  */
 public final class TokenCheck implements Rpc.Listener<TokenFacts> {
@@ -60,8 +60,8 @@ public final class TokenCheck implements Rpc.Listener<TokenFacts> {
     private boolean located;
     private boolean ended;
 
-    /** What a server's token says, once its signature has been checked. */
-    public record Token(String server, long generation) {}
+    /** What a token says, once its signature has been checked. */
+    public record Token(String holder, long generation) {}
 
     /** With no volume, most of the {@link Keepers} are asked. {@code done} hears null if the token is good, and runs once, later. */
     public TokenCheck(
@@ -127,7 +127,7 @@ public final class TokenCheck implements Rpc.Listener<TokenFacts> {
     private void ask() {
         exchange.send(
                 members.stream().filter(member -> !counts(member)).toList(),
-                new TokenFacts.Query(token.server(), unproven == null ? 0 : unproven.cell()));
+                new TokenFacts.Query(token.holder(), unproven == null ? 0 : unproven.cell()));
     }
 
     private boolean counts(int member) {
@@ -182,7 +182,7 @@ public final class TokenCheck implements Rpc.Listener<TokenFacts> {
     }
 
     private void judge() {
-        if (node.access().objectionToToken(token.server(), token.generation()) == Denial.REVOKED) {
+        if (node.access().objectionToToken(token.holder(), token.generation()) == Denial.REVOKED) {
             end(new Outcome.NotApplied(Outcome.Reason.CREDENTIAL_REVOKED, 0, Effort.NONE));
         } else if (members.stream().filter(this::counts).count() >= Math.max(Seat.MAJORITY, members.size() / 2 + 1)) {
             end(null);

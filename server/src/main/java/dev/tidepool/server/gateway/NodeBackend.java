@@ -81,6 +81,12 @@ final class NodeBackend implements Backend {
     }
 
     @Override
+    public boolean rosterClears(TokenCheck.Token token) {
+        return node.roster().freshness().isCrossChecked()
+                && node.access().objectionToToken(token.holder(), token.generation()) == null;
+    }
+
+    @Override
     public void check(
             TokenCheck.Token token,
             @Nullable String volume,

@@ -3,6 +3,9 @@ package dev.tidepool.server.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidepool.topology.NodeInfo;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import dev.tidepool.access.Revocations;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.inspect.TokenUse;
@@ -255,6 +258,34 @@ class AccessTest extends ServedCluster {
         cluster.start(cluster.nodes.get(6));
         Http returned = Http.to(serve(6, Gateway.Security.PROXIED).url());
         assertThat(returned.token(stolen).get("/v1/whoami").status()).isEqualTo(503);
+    }
+
+    /** The request waits in the node until that reaches the others. */
+    @ParameterizedTest
+    @ValueSource(strings = {"delete", "create"})
+    void aNodeWhoseDiskLacksARevocationDoesNothingForThatOperator(String operation) throws Exception {
+        cluster.stop(cluster.nodes.get(6));
+        cluster.change(Revocations.revoke(List.of(new Caller(Caller.Role.OPERATOR, "gone").holder()), 1_000));
+        gateways.forEach(Gateway::close);
+        gateways.clear();
+        cluster.nodes.subList(0, 6).forEach(cluster::stop);
+        cluster.start(cluster.nodes.get(6));
+        Http returned = Http.to(serve(6, Gateway.Security.PROXIED).url()).with("Tidepool-Timeout-Ms", "60000");
+        Http revoked = returned.token(mint(Caller.Role.OPERATOR, "gone"));
+        String body = operation.equals("delete") ? "{'volume':'v'}" : "{'volume':'w','primary':'east'}";
+        var request = new FutureTask<>(() -> revoked.write(operation, body));
+        new Thread(request).start();
+        KeyRing rotated = cluster.cluster.keys().withNewKey(2).activating(2);
+        while (!cluster.process(6).tokens().underOtherKeys(rotated, Instant.now(), (holder, generation) -> null)
+                .toString().contains("operator gone")) {
+            LockSupport.parkNanos(50 * Scheduler.MS);
+        }
+        for (NodeInfo node : cluster.nodes.subList(0, 6)) {
+            cluster.start(node);
+        }
+
+        assertThat(request.get().summary()).isEqualTo(STRANGER);
+        assertThat(returned.token(operatorToken).get("/v1/read?volume=v").summary()).isEqualTo("200 ok");
     }
 
     @Test

@@ -18,6 +18,11 @@ public interface Backend extends KeyedRequests.Means {
 
     Inventory newInventory();
 
+    /** Whether this party's roster has been compared with others' since its start, and does not revoke the token. */
+    default boolean rosterClears(TokenCheck.Token token) {
+        return false;
+    }
+
     /** Runs a {@link TokenCheck}. An agent has no need, as members judge the credential that its requests carry. */
     default void check(
             TokenCheck.Token token,

@@ -11,7 +11,7 @@ import dev.tidepool.server.gateway.http.Exchange;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Holds back the work of a server's token until other nodes have said that it is not revoked. */
+/** Holds back the work of a token until other nodes have shown that it is not revoked. */
 record TokenGate(Backend backend) {
     /** A watch that cannot hear its cell fails within this time, however long its caller would wait. */
     private static final long MAX_CHECK_NS = 30 * Scheduler.SECOND;
@@ -40,12 +40,14 @@ record TokenGate(Backend backend) {
     Consumer<Consumer<Answer>> guard(
             Exchange exchange, @Nullable String volume, Priority priority, long timeoutNs, Work work) {
         Caller caller = exchange.caller();
-        if (caller.role() != Caller.Role.SERVER) {
-            return done -> work.run(timeoutNs, done);
-        }
         var token = new TokenCheck.Token(
-                caller.name(), Tokens.generationIn(String.valueOf(exchange.header("authorization"))));
+                caller.holder(), Tokens.generationIn(String.valueOf(exchange.header("authorization"))));
         return done -> {
+            // Every node saves an operator's revocation, so only an old or empty disk can lack one.
+            if (caller.role() != Caller.Role.SERVER && backend.rosterClears(token)) {
+                work.run(timeoutNs, done);
+                return;
+            }
             Scheduler scheduler = backend.rpc().scheduler();
             long deadlineNs = scheduler.nowNs() + timeoutNs;
             backend.check(token, volume, priority, Math.min(timeoutNs, MAX_CHECK_NS), objection -> {

@@ -189,8 +189,8 @@ public final class Creator {
      * A fence on this name records that the key's creation was refused. The volume's own fence cannot tell that, as any
      * 404 raises it, and must not stop a creation from a slightly slow clock.
      */
-    public static String refusalName(Request.Key key) {
-        return UnusedNames.REFUSAL_PREFIX + Long.toHexString(key.id());
+    public static String refusalName(long keyId) {
+        return UnusedNames.REFUSAL_PREFIX + Long.toHexString(keyId);
     }
 
     private static void checkForm(NewVolume volume) {

@@ -202,7 +202,7 @@ final class ShardJob {
             return;
         }
         if (entry.cell() == order.clearedCell) {
-            makeUnlessRefused(order, entry);
+            makeUnlessRefused(order, entry, 0);
         } else if (order.key == null) {
             reuseUnlessLate(order, entry);
         } else if (entry.mayHaveApplied(order.key.stamp())) {
@@ -213,14 +213,14 @@ final class ShardJob {
     }
 
     /** A refusal is recorded before the name is fenced, so one that this misses defeats the claim. */
-    private void makeUnlessRefused(Order order, CatalogEntry entry) {
+    private void makeUnlessRefused(Order order, CatalogEntry entry, int spelling) {
         Request.Key key = order.key;
-        if (key == null || key.stamp() > entry.horizon()) {
+        if (key == null || key.stamp() > entry.horizon() || spelling == key.spellings().size()) {
             makeCell(order, entry);
             return;
         }
         building++;
-        List<String> names = List.of(Creator.refusalName(key));
+        List<String> names = List.of(Creator.refusalName(key.spellings().get(spelling)));
         shop.catalog().lookUp(names, true, shop.priority(), Math.max(1, timeoutNs.getAsLong()), reply -> {
             Entries refusals = reply.answer();
             if (refusals == null) {
@@ -228,7 +228,7 @@ final class ShardJob {
             } else if (refusals.first().horizon() >= key.stamp()) {
                 order.done.accept(Creation.FORGOTTEN);
             } else {
-                makeCell(order, entry);
+                makeUnlessRefused(order, entry, spelling + 1);
             }
             built();
         });

@@ -4,6 +4,8 @@ import static dev.tidepool.env.Scheduler.MS;
 import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidepool.topology.Site;
+import java.util.Objects;
 import dev.tidepool.catalog.ShardMap;
 import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Batch;
@@ -331,6 +333,18 @@ class MissedBarTest {
             pool.network.isolate(party -> party == caller);
             return true;
         };
+    }
+
+    @Test
+    void onlyTheFirstUnbarAfterARemovalRaisesAnEpoch() {
+        Site site = Objects.requireNonNull(roster.server("s3"));
+        assertThat(change(inventory::remove)).isEqualTo(Status.OK);
+        pool.change(new RosterChange().addServer("s3", site));
+        pool.answer(0, ATTACH);
+        for (int tries = 0; tries < 2; tries++) {
+            assertThat(change(inventory::unbar)).isEqualTo(Status.OK);
+            assertThat(record()).isEqualTo(new VolumeRecord(3, "s0", "s3"));
+        }
     }
 
     @Test

@@ -160,6 +160,7 @@ public final class Inventory {
         String server = call.server();
         BooleanSupplier stands = () -> !roster().barred(server);
         Reservation reserved = Reservation.ofUnbar(roster(), server);
+        List<Reservation> finished = Reservation.finishedByUnbar(roster(), server);
         boolean wasShutOut = Reservation.mayHaveHandOvers(roster(), server);
         change(call, new RosterChange().barServer(server, false), reserved, stands, reach -> {
             boolean leavesNotices =
@@ -169,7 +170,7 @@ public final class Inventory {
                         ServerChange ended = unbarred(server, outdated, tooMany(reach.missed()), report);
                         boolean ok = ended.status() == ServerChange.Status.OK;
                         Runnable tell = () -> call.done().accept(ended);
-                        ifItStands(call, reserved, stands, ok, ok ? () -> editor.finish(reserved, tell) : tell);
+                        ifItStands(call, reserved, stands, ok, ok ? () -> editor.finish(finished, tell) : tell);
                     });
             if (wasShutOut) {
                 outdateHandOvers(server, giveBack);

@@ -1,5 +1,6 @@
 package dev.tidepool.roster;
 
+import java.util.List;
 import dev.tidepool.gossip.Entry;
 import dev.tidepool.roster.Kind.Setting;
 
@@ -30,9 +31,23 @@ public record Reservation(long key, long version) {
 
     /** Whether a bar or removal of the server may have begun since the last unbar that was finished. */
     public static boolean mayHaveHandOvers(RosterView view, String server) {
-        long key = RosterView.barKey(server);
-        boolean finished = FINISHED.equals(view.setting(setting(key))) && reserved(view, key) == last(view, key);
-        return (last(view, key) > 0 && !finished) || reserved(view, Kind.SERVER.key(server)) > 0;
+        long bar = RosterView.barKey(server);
+        long removal = Kind.SERVER.key(server);
+        boolean barFinished = isFinished(view, bar) && reserved(view, bar) == last(view, bar);
+        return (last(view, bar) > 0 && !barFinished) || (reserved(view, removal) > 0 && !isFinished(view, removal));
+    }
+
+    /** What an unbar that begins now finishes: itself, and any removal that an addition has undone. */
+    public static List<Reservation> finishedByUnbar(RosterView view, String server) {
+        long key = Kind.SERVER.key(server);
+        long removal = reserved(view, key);
+        return removal > 0 && removal < view.ledger.version(key)
+                ? List.of(ofUnbar(view, server), new Reservation(key, removal))
+                : List.of(ofUnbar(view, server));
+    }
+
+    private static boolean isFinished(RosterView view, long key) {
+        return FINISHED.equals(view.setting(setting(key)));
     }
 
     /** Whether another change has reserved a higher version, and may still write it. */

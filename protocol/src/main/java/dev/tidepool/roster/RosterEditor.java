@@ -84,7 +84,7 @@ public final class RosterEditor {
      * editor's copy also has each change that had reached all but three nodes when the reservation was saved.
      */
     public void reserve(Reservation reservation, Consumer<Boolean> done) {
-        Upload upload = toKeepers(reservation.entry(false));
+        Upload upload = toKeepers(List.of(reservation.entry(false)));
         upload.start(() -> BoundedWork.over(
                 upload.savedOn(),
                 Upload.COPIES,
@@ -94,14 +94,14 @@ public final class RosterEditor {
     }
 
     /** Notes that an unbar has succeeded, so that a repeat leaves the volumes' epochs alone. */
-    public void finish(Reservation unbar, Runnable done) {
-        toKeepers(unbar.entry(true)).start(done);
+    public void finish(List<Reservation> finished, Runnable done) {
+        toKeepers(finished.stream().map(each -> each.entry(true)).toList()).start(done);
     }
 
-    private Upload toKeepers(Entry entry) {
+    private Upload toKeepers(List<Entry> entries) {
         var keepers = new ArrayList<>(Keepers.of(reader.view().nodes()));
         keepers.sort(Comparator.comparing(reader::lastFetchFailed));
-        return new Upload(rpc, List.of(entry), false, keepers).onlyToKnownNodes();
+        return new Upload(rpc, entries, false, keepers).onlyToKnownNodes();
     }
 
     /**

@@ -111,9 +111,10 @@ class Judge:
             direct = entry["interface"] in DIRECT and entry["call"]["volume"].startswith(("hot-", "cold-"))
             answered = entry["reply"]["outcome"] in ANSWERED or entry["reply"].get("reason") == "forbidden"
             # A barred server's promote ends at once. It is not refused if it has a key, or its takeover may be on the way.
-            answered |= self._during_bar(entry) and (
-                (entry["call"]["op"], entry["call"].get("server"), entry["reply"].get("reason"))
-                in (("promote", BARRED, "forgotten"), ("promote", BARRED, "barred"))
+            answered |= (
+                self._during_bar(entry)
+                and (entry["call"]["op"], entry["call"].get("server")) == ("promote", BARRED)
+                and entry["reply"].get("reason") in (("forgotten", "barred") if entry.get("keyed") else ("forgotten",))
             )
             if direct and entry["seconds"] >= 1 and not answered and entry["call"]["op"] != "watch":
                 spans = (
@@ -156,10 +157,10 @@ class Judge:
                     # A later try may apply it, but this one must have found its server without a copy.
                     volumes[call["volume"]].append(Operation(call, start, end, reply, entry["interface"]))
             if (again := entry.get("again")) and again["outcome"] == "refused" and record_of(again):
-                # It shows the current record, and either the first values or the current ones.
-                values = again.get("values") if again.get("values") != reply.get("values") else None
-                read = {"op": "read-both" if values else "read"}
-                shown = {"outcome": "ok", "record": again["record"], "values": values}
+                # It shows the current record. Its values are current too, unless it repeats the first answer whole.
+                repeats = (record_of(again), again.get("values")) == (record_of(reply), reply.get("values"))
+                read = {"op": "read-both" if call["op"].endswith("-both") and not repeats else "read"}
+                shown = {"outcome": "ok", "record": again["record"], "values": None if repeats else again.get("values")}
                 volumes[call["volume"]].append(Operation(read, again["start"], again["end"], shown, entry["interface"]))
         for page in self.of["list"]:
             listed = {entry["volume"]: entry for entry in page["entries"]}

@@ -63,9 +63,19 @@ def swap_refused_across_the_promote(was_retried: bool) -> list[Entry]:
     return [PROMOTE, swap | {"retried": was_retried}]
 
 
-def doubted_promote(server: str) -> list[Entry]:
+def reading_retry(record: Record, values: list[str]) -> Entry:
+    """Its first try is refused with the values of START, and it is tried again at 4."""
+    reply = call(4, "write-both", "refused", record, values=values)["reply"] | {"start": 4, "end": 4.5}
+    first = call(1.6, "write-both", "refused", PAIR, server="s1", key="a", expected="q", values=["x", ""], lasts=0.1)
+    return first | {"again": reply, "caller": "s1"}
+
+
+WRITE_AFTER_PROMOTE = [PROMOTE, call(3, "put", "ok", ALONE, server="s2", epoch=2, key="a", value="y")]
+
+
+def doubted_promote(server: str, reason: str = "forgotten", *, keyed: bool = False) -> list[Entry]:
     harmless = {"kind": "harmless", "what": "one node is down", "start": 1, "end": 9}
-    return [harmless, call(3, "promote", "unknown", server=server, epoch=2, reason="forgotten")]
+    return [harmless, call(3, "promote", "unknown", server=server, epoch=2, reason=reason) | {"keyed": keyed}]
 
 
 RIGHT = {
@@ -75,6 +85,9 @@ RIGHT = {
         call(4, "read", "ok", (3, "s3", None)),
     ],
     "a barred server's promote in doubt": [*BAR_OF_SECONDARY, *doubted_promote("s5")],
+    "a barred server's keyed promote": [*BAR_OF_SECONDARY, *doubted_promote("s5", "barred", keyed=True)],
+    "a retry with the current record and values": [*WRITE_AFTER_PROMOTE, reading_retry(ALONE, ["y", ""])],
+    "a retry with its first record and values": [put(3, "ok", "y"), reading_retry(PAIR, ["x", ""])],
     "a vetoed promote": [*BAR_OF_SECONDARY, call(3, "promote", "refused", MIRRORED, server="s5", epoch=2)],
     "the current record for a retry with no copy": [PROMOTE, retried("s3", PAIR, ALONE)],
     "the current record for a retry with a copy": [PROMOTE, retried("s2", PAIR, ALONE)],
@@ -135,6 +148,9 @@ WRONG = {
     "the first record for a retried refusal": [PROMOTE, retried("s2", PAIR, PAIR)],
     "a record that never was for a retried refusal": [retried("s3", PAIR, ALONE)],
     "a first try that is refused with a record that allows it": swap_refused_across_the_promote(False),
+    "a retry with its first values and a later record": [*WRITE_AFTER_PROMOTE, reading_retry(ALONE, ["x", ""])],
+    "a retry that lost its values": [*WRITE_AFTER_PROMOTE, reading_retry(ALONE, [])],
+    "a refusal withheld from a promote with no key": [*BAR_OF_SECONDARY, *doubted_promote("s5", "barred")],
     "a retried refusal that is granted": [retried("s2", PAIR, PAIR) | {"again": PROMOTE["reply"]}],
     "a retried grant with another record": [PROMOTE | {"again": call(3, "promote", "ok", PAIR)["reply"]}],
     "a grant to a revoked credential": [{"kind": "revoked", "reply": {"outcome": "ok"}}],

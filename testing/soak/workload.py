@@ -120,6 +120,7 @@ class Workload:
             end=end,
             reply=reply,
             again=again,
+            keyed=keyed,
             retried=doubtful,
             seconds=seconds,
         )

@@ -215,7 +215,9 @@ final class ShardJob {
     /** A refusal is recorded before the name is fenced, so one that this misses defeats the claim. */
     private void makeUnlessRefused(Order order, CatalogEntry entry, int spelling) {
         Request.Key key = order.key;
-        if (key == null || key.stamp() > entry.horizon() || spelling == key.spellings().size()) {
+        if (key == null
+                || key.stamp() > entry.horizon()
+                || spelling == key.spellings().size()) {
             makeCell(order, entry);
             return;
         }

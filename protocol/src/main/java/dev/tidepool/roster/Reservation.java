@@ -1,8 +1,8 @@
 package dev.tidepool.roster;
 
-import java.util.List;
 import dev.tidepool.gossip.Entry;
 import dev.tidepool.roster.Kind.Setting;
+import java.util.List;
 
 /**
  * The one version that a bar, unbar or removal may write. Four nodes save it first, so each later change knows what to

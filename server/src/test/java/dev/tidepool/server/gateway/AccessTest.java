@@ -3,15 +3,13 @@ package dev.tidepool.server.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tidepool.topology.NodeInfo;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import dev.tidepool.access.Revocations;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.inspect.TokenUse;
 import dev.tidepool.server.gateway.access.Authority;
 import dev.tidepool.server.gateway.access.Caller;
 import dev.tidepool.server.gateway.access.Tokens;
+import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.transport.KeyRing;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -29,6 +27,8 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AccessTest extends ServedCluster {
     private static final String FORBIDDEN = "403 not_applied forbidden";
@@ -276,8 +276,11 @@ class AccessTest extends ServedCluster {
         var request = new FutureTask<>(() -> revoked.write(operation, body));
         new Thread(request).start();
         KeyRing rotated = cluster.cluster.keys().withNewKey(2).activating(2);
-        while (!cluster.process(6).tokens().underOtherKeys(rotated, Instant.now(), (holder, generation) -> null)
-                .toString().contains("operator gone")) {
+        while (!cluster.process(6)
+                .tokens()
+                .underOtherKeys(rotated, Instant.now(), (holder, generation) -> null)
+                .toString()
+                .contains("operator gone")) {
             LockSupport.parkNanos(50 * Scheduler.MS);
         }
         for (NodeInfo node : cluster.nodes.subList(0, 6)) {
@@ -285,7 +288,8 @@ class AccessTest extends ServedCluster {
         }
 
         assertThat(request.get().summary()).isEqualTo(STRANGER);
-        assertThat(returned.token(operatorToken).get("/v1/read?volume=v").summary()).isEqualTo("200 ok");
+        assertThat(returned.token(operatorToken).get("/v1/read?volume=v").summary())
+                .isEqualTo("200 ok");
     }
 
     @Test

@@ -132,7 +132,17 @@ public final class VolumeApi {
             Request.Key key = header == null ? null : RequestKeys.of(header, exchange.caller(), create);
             long timeoutNs = timeoutOf(exchange).toNanos();
             Runnable leave = quota.take(exchange.caller(), false, exchange.body().length);
-            onLoop(loop, exchange, leave, gate.guard(exchange, null, Priority.CLIENT, timeoutNs, (leftNs, done) -> desk.create(create.volume(), key, leftNs, done)), reply);
+            onLoop(
+                    loop,
+                    exchange,
+                    leave,
+                    gate.guard(
+                            exchange,
+                            null,
+                            Priority.CLIENT,
+                            timeoutNs,
+                            (leftNs, done) -> desk.create(create.volume(), key, leftNs, done)),
+                    reply);
         } else if (order instanceof Order.Watch watch) {
             long timeoutNs = timeoutOf(exchange).toNanos();
             Runnable leave = quota.takeWatch(exchange.caller());

@@ -10,6 +10,7 @@ import dev.tidepool.rpc.Dispatcher;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.topology.Names;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 
 /** A node's part in the catalog: it serves the shards that it is a member of, and publishes the moves that it makes. */
@@ -32,14 +33,16 @@ public final class Catalog {
         CatalogEntry applyTo(int shard, String name, CatalogEntry entry);
     }
 
-    public Catalog(Roster roster, Replicas replicas, Driver driver, Rpc rpc, Dispatcher dispatcher) {
+    public Catalog(
+            Roster roster, Replicas replicas, Driver driver, Rpc rpc, Dispatcher dispatcher, LongSupplier clockUs) {
         var map = new ShardMap(roster.view(), roster.self().site());
         var shards = new LocalShards(replicas, roster, map, driver, rpc.scheduler());
         var pending = new PendingMoves(rpc.scheduler(), shards, map, dispatcher.waves());
 
         client = new CatalogClient(rpc, map);
         publisher = new Publisher(rpc, roster.view(), dispatcher.waves());
-        service = new ShardService(shards, map, pending, new HeldFences(shards, rpc.scheduler()), rpc.random());
+        service =
+                new ShardService(shards, map, pending, new HeldFences(shards, rpc.scheduler()), clockUs, rpc.random());
         service.serve(dispatcher);
         client.carrier.serve(dispatcher);
         dispatcher.serve(CatalogMethods.REFRESH, new RefreshService(client)::onRefresh);

@@ -9,6 +9,7 @@ import dev.tidepool.cell.Action;
 import dev.tidepool.cell.Amend;
 import dev.tidepool.cell.Amendment;
 import dev.tidepool.cell.CatalogEntry;
+import dev.tidepool.cell.Folding;
 import dev.tidepool.cell.Location;
 import dev.tidepool.cell.ShardEra;
 import dev.tidepool.cell.Transaction;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -36,11 +38,20 @@ final class ShardService {
     private final ShardMap map;
     private final PendingMoves pending;
     private final HeldFences fences;
+    private final OpenCreations creations = new OpenCreations();
+    private final LongSupplier clockUs;
 
     private final RandomGenerator random;
     Catalog.View view;
 
-    ShardService(LocalShards shards, ShardMap map, PendingMoves pending, HeldFences fences, RandomGenerator random) {
+    ShardService(
+            LocalShards shards,
+            ShardMap map,
+            PendingMoves pending,
+            HeldFences fences,
+            LongSupplier clockUs,
+            RandomGenerator random) {
+        this.clockUs = clockUs;
         this.fences = fences;
         this.shards = shards;
         this.map = map;
@@ -80,6 +91,7 @@ final class ShardService {
         List<String> names = lookUp.names();
         Shard shard = ownShardOf(names, responder);
         if (shard != null) {
+            creations.begin(shard, names);
             drive(
                     shard,
                     Transaction.READ,
@@ -122,13 +134,18 @@ final class ShardService {
         if (shard != null && fences.putsOff(shard, asked)) {
             responder.unable(hintMs());
         } else if (shard != null) {
-            drive(shard, bounded(asked), responder, amended -> entriesAfter(amended, names));
+            Folding folding =
+                    map.protocol() >= Protocol.V5 ? new Folding(clockUs.getAsLong(), creations.in(shard)) : null;
+            drive(shard, new Amend(bounded(asked), folding), responder, amended -> {
+                creations.end(names);
+                return entriesAfter(amended, names);
+            });
         }
     }
 
     /** Done here, so that no client of any release can fill a shard with the entries of unused names. */
-    private static Amend bounded(Amend asked) {
-        return new Amend(asked.amendments().stream().map(ShardService::atLevel4).toList());
+    private static List<Amendment> bounded(Amend asked) {
+        return asked.amendments().stream().map(ShardService::atLevel4).toList();
     }
 
     private static Amendment atLevel4(Amendment asked) {

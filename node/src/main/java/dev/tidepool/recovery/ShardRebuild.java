@@ -2,15 +2,16 @@ package dev.tidepool.recovery;
 
 import dev.tidepool.cell.CatalogEntry;
 import dev.tidepool.cell.CellState;
+import dev.tidepool.cell.Folding;
 import dev.tidepool.cell.Keys;
 import dev.tidepool.wire.Bytes;
-import dev.tidepool.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Works out a lost catalog shard's entries from its last surviving state and from the volumes' own cells. */
 public final class ShardRebuild {
@@ -22,6 +23,7 @@ public final class ShardRebuild {
     private final List<Wreck> living = new ArrayList<>();
     private final List<Doubt> doubts = new ArrayList<>();
     private final Word word;
+    private final @Nullable Folding folding;
     private final long generation;
     private int sizeBytes;
 
@@ -33,16 +35,21 @@ public final class ShardRebuild {
     /** A cell that may have had its name, and why that is not proven. */
     public record Doubt(Image image, String why) {}
 
-    /** {@code volumes} are all cells that bear a name of this shard. */
+    /** For a cluster below level 5, which folds nothing. */
     public ShardRebuild(Wreck shard, List<Wreck> volumes, Word word) {
+        this(shard, volumes, word, null);
+    }
+
+    /** {@code volumes} are all cells that bear a name of this shard. */
+    public ShardRebuild(Wreck shard, List<Wreck> volumes, Word word, @Nullable Folding folding) {
+        this.folding = folding;
         this.word = word;
         generation = shard.sealed().generation();
         toSeal.add(shard);
         // A pending vote may have lost, and the cells themselves show whatever it would add.
         CellState last = shard.newest();
         Keys kept = last == null ? Keys.NONE : last.keys();
-        kept.forEach(entries::put);
-        sizeBytes = kept.sizeBytes();
+        startFrom(kept);
         var byName = new TreeMap<String, List<Wreck>>();
         volumes.forEach(cell ->
                 byName.computeIfAbsent(cell.name(), name -> new ArrayList<>()).add(cell));
@@ -51,6 +58,7 @@ public final class ShardRebuild {
                 .sorted(Comparator.comparing(cells -> cells.stream().noneMatch(Wreck::wasUsed)))
                 .map(cells -> cells.get(0).name())
                 .toList();
+        // For a name with no entry this is the floor, which rules out the stale rows of a folded volume.
         List<CatalogEntry> old = CatalogEntry.findAll(kept, names);
         for (int i = 0; i < names.size(); i++) {
             enter(old.get(i), byName.getOrDefault(names.get(i), List.of()));
@@ -119,7 +127,11 @@ public final class ShardRebuild {
         Bytes key = Bytes.utf8(name);
         Bytes before = entries.get(key);
         Bytes after = Bytes.wrap(entry.encode());
-        int growth = sizeOf(key, after) - (before == null ? 0 : sizeOf(key, before));
+        int growth = Keys.sizeOf(key, after) - (before == null ? 0 : Keys.sizeOf(key, before));
+        if (before == null && sizeBytes + growth > MAX_BYTES && folding != null) {
+            // The survivors may have missed the folds that made room for this name.
+            startFrom(folding.fit(keys(), MAX_BYTES - growth));
+        }
         if (before == null && sizeBytes + growth > MAX_BYTES) {
             return false;
         }
@@ -128,7 +140,9 @@ public final class ShardRebuild {
         return true;
     }
 
-    private static int sizeOf(Bytes key, Bytes value) {
-        return new WireWriter().bytes(key).bytes(value).toArray().length;
+    private void startFrom(Keys keys) {
+        entries.clear();
+        keys.forEach(entries::put);
+        sizeBytes = keys.sizeBytes();
     }
 }

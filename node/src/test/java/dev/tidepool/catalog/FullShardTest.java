@@ -1,6 +1,7 @@
 package dev.tidepool.catalog;
 
 import static org.junit.jupiter.api.Assertions.*;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.tidepool.catalog.CatalogClient.Fate;
 import dev.tidepool.cell.Action;
@@ -85,8 +86,10 @@ class FullShardTest {
         assertEquals(0, missed);
         assertEquals(
                 Status.CREATED, world.createAll(List.of(restored(last))).get(0).status());
+        assertFalse(world.entry("d").isFolded());
         assertEquals(
-                Status.FAILED, world.createAll(List.of(restored("c"))).get(0).status());
+                Status.CREATED, world.createAll(List.of(restored("c"))).get(0).status());
+        assertTrue(world.entry("d").isFolded(), "one more had no room but that of the tombstones");
     }
 
     @Test

@@ -104,10 +104,14 @@ final class World {
         new Seating(store, replicas).serve(dispatcher);
         var roster = new Roster(node, ids.subList(0, 3), store, store, rpc, dispatcher);
         var driver = new Driver(rpc, (route, priority) -> {});
-        var catalog = new Catalog(roster, replicas, driver, rpc, dispatcher);
+        var catalog = new Catalog(roster, replicas, driver, rpc, dispatcher, this::nowUs);
         Freezer.attach(catalog, replicas, host, () -> frozen);
         roster.start();
         members.put(node.id(), new Member(host, store, replicas, roster, catalog));
+    }
+
+    long nowUs() {
+        return 1_800_000_000_000_000L + clock.nowNs() / 1_000;
     }
 
     Member member(int node) {

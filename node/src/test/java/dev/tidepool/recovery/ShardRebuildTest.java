@@ -10,6 +10,8 @@ import dev.tidepool.cell.Batch;
 import dev.tidepool.cell.CatalogEntry;
 import dev.tidepool.cell.CellState;
 import dev.tidepool.cell.Command;
+import dev.tidepool.cell.Folding;
+import dev.tidepool.cell.Keys;
 import dev.tidepool.cell.Membership;
 import dev.tidepool.cell.Receipts;
 import dev.tidepool.cell.Seat;
@@ -23,6 +25,7 @@ import dev.tidepool.wire.Bytes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -179,6 +182,56 @@ class ShardRebuildTest {
         var dropRest = new Word(Set.of(), Set.copyOf(inDoubt(overfull)), true);
         assertThat(new ShardRebuild(wreck(emptyShard), cells, dropRest).doubts())
                 .isEmpty();
+    }
+
+    @Test
+    void theStaleRowOfAFoldedVolumeGetsNoName() {
+        CellState buried = batch(new Amend(List.of(new Amendment.Bury("v", live.cell(), 1, 0))))
+                .applyTo(shard);
+        CellState folded = withKeys(buried, new Folding(ERA, List.of()).fit(buried.keys(), 0));
+        assertThat(folded.keys().get(Bytes.utf8("v")).isEmpty()).isTrue();
+
+        Wreck stale = wreck(written);
+        var rebuild = new ShardRebuild(wreck(folded), List.of(stale), KEEP_ALL);
+        assertThat(named(rebuild)).isZero();
+        assertThat(rebuild.toSeal()).contains(stale);
+
+        Wreck next = wreck(cell(2, "v", entry(rebuild).nextEpoch()));
+        assertThat(named(new ShardRebuild(wreck(folded), List.of(stale, next), KEEP_ALL)))
+                .isEqualTo(2);
+    }
+
+    @Test
+    void tombstonesThatTheSurvivorsStillHaveMakeRoomForLaterVolumes() {
+        var tombstones = new TreeMap<Bytes, Bytes>();
+        for (int i = 0; i < 8_500; i++) {
+            tombstones.put(
+                    Bytes.utf8("gone" + (10_000 + i)), Bytes.wrap(new CatalogEntry(1, 5, -1 - i, 0, null).encode()));
+        }
+        Wreck full = wreck(withKeys(emptyShard, Keys.NONE.with(tombstones)));
+        assertThat(unaided(full, List.of(wreck(written))).doubts())
+                .as("with no folding")
+                .isNotEmpty();
+
+        var rebuild = new ShardRebuild(full, List.of(wreck(written)), Word.NONE, new Folding(ERA, List.of()));
+        assertThat(named(rebuild)).isEqualTo(written.cell());
+        assertThat(CatalogEntry.findAll(rebuild.keys(), List.of("gone10000"))
+                        .get(0)
+                        .nextEpoch())
+                .isGreaterThan(6);
+    }
+
+    private static CellState withKeys(CellState state, Keys keys) {
+        return new CellState(
+                state.cell(),
+                state.slot(),
+                state.membership(),
+                state.name(),
+                state.record(),
+                0,
+                false,
+                keys,
+                state.receipts());
     }
 
     /** Between the cells 1 and 2. */

@@ -5,10 +5,16 @@ import dev.tidepool.wire.WireReader;
 import dev.tidepool.wire.WireWriter;
 import java.util.List;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
-/** Changes entries of one catalog shard. It returns no values: the state after it shows how each name fared. */
-public record Amend(List<Amendment> amendments) implements Action {
+/**
+ * Changes entries of one catalog shard. It returns no values: the state after it shows how each name fared.
+ *
+ * @param folding added by the member that proposes it
+ */
+public record Amend(List<Amendment> amendments, @Nullable Folding folding) implements Action {
     static final int CODE = 7;
+    static final int CODE_WITH_FOLDING = 9;
 
     /** With the longest names, this many still fit one action. */
     public static final int MAX_AMENDMENTS = 640;
@@ -17,7 +23,7 @@ public record Amend(List<Amendment> amendments) implements Action {
     public static final int MAX_BYTES_AFTER_CLAIM = CellState.MAX_SYSTEM_KEY_BYTES - 16 * 1024;
 
     /** Up to here a dismissal merges nothing. A merge defeats the claims under way, whose cells are dismissed in turn. */
-    private static final int ROOMY_BYTES = MAX_BYTES_AFTER_CLAIM / 4 * 3;
+    public static final int ROOMY_BYTES = MAX_BYTES_AFTER_CLAIM / 4 * 3;
 
     public Amend {
         if (amendments.isEmpty() || amendments.size() > MAX_AMENDMENTS) {
@@ -26,13 +32,24 @@ public record Amend(List<Amendment> amendments) implements Action {
         amendments = List.copyOf(amendments);
     }
 
+    public Amend(List<Amendment> amendments) {
+        this(amendments, null);
+    }
+
+    static Amend readWithFolding(WireReader in) {
+        return new Amend(in.list(Amendment::read), Folding.read(in));
+    }
+
     public static Amend readBody(WireReader in) {
         return new Amend(in.list(Amendment::read));
     }
 
     @Override
     public void write(WireWriter out) {
-        out.int8(CODE).list(amendments);
+        out.int8(folding == null ? CODE : CODE_WITH_FOLDING).list(amendments);
+        if (folding != null) {
+            out.value(folding);
+        }
     }
 
     public List<String> names() {
@@ -63,7 +80,7 @@ public record Amend(List<Amendment> amendments) implements Action {
             CatalogEntry before = changed == null ? found.get(i) : CatalogEntry.decode(changed);
             CatalogEntry after = amendment.applyTo(before);
             if (!after.equals(before)) {
-                changes.put(key, Bytes.wrap(after.encode()));
+                changes.put(key, folding == null ? Bytes.wrap(after.encode()) : folding.dated(after));
                 fenced |= amendment instanceof Amendment.Fence;
                 dismissed |= amendment instanceof Amendment.Dismiss;
                 atLevel4 |= dismissed || (amendment instanceof Amendment.Fence fence && fence.atLevel4());
@@ -78,6 +95,7 @@ public record Amend(List<Amendment> amendments) implements Action {
         keys = dismissed && keys.sizeBytes() > MAX_BYTES_AFTER_CLAIM ? UnusedNames.allMerged(keys) : keys;
         // Restored volumes may have filled a shard that had no era.
         limit = newEra ? Math.min(limit + ShardEra.MAX_BYTES, state.maxKeyBytes()) : limit;
+        keys = folding == null ? keys : folding.fit(keys, limit);
         return keys.sizeBytes() > limit ? Effect.of(Verdict.TOO_LARGE, state) : Effect.of(Verdict.OK, state.with(keys));
     }
 }

@@ -103,9 +103,11 @@ public sealed interface Amendment extends Writable {
 
         @Override
         public CatalogEntry applyTo(CatalogEntry entry) {
-            return entry.names(cell)
-                    ? new CatalogEntry(entry.version(), lastEpoch, cell, horizon, null)
-                    : new Disown(name, cell).applyTo(entry);
+            if (entry.names(cell)) {
+                return new CatalogEntry(entry.version(), lastEpoch, cell, horizon, null);
+            }
+            // A cell below the floor can claim nothing, so its clean-up need not list its name again.
+            return entry.isFolded() && lastEpoch <= entry.epoch() ? entry : new Disown(name, cell).applyTo(entry);
         }
 
         @Override

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param version rises with each claim, disowning and fence, so a claim prepared before one of them can never win
  * @param epoch the last epoch of the buried cell, or the first of the named one. For a revived volume or a reused
  *     name it is only a low bound, and a recovery keeps it
- * @param cell the named cell or the buried one; 0 if there never was one
+ * @param cell the named cell or the buried one, or the id of a {@linkplain Folding fold}; 0 if there never was one
  * @param horizon no command with a higher stamp was applied by the buried cell, or fenced since; see {@link Receipts}
  */
 public record CatalogEntry(
@@ -25,6 +25,9 @@ public record CatalogEntry(
         long horizon,
         @Nullable Location location) implements Writable {
     public static final CatalogEntry ABSENT = new CatalogEntry(0, 0, 0, 0, null);
+
+    /** A cell's id is random, so only one in a billion is as low as those of folds. */
+    static final long MAX_FLOOR_ID = 1L << 34;
 
     /** One look-up walks half of a shard, so for more names than this one pass over all of it is cheaper. */
     private static final int FEW_NAMES = 16;
@@ -99,6 +102,25 @@ public record CatalogEntry(
     /** Whether an earlier volume of this free name may have applied a command with this stamp. */
     public boolean mayHaveApplied(long stamp) {
         return !isUnused() && stamp <= horizon;
+    }
+
+    /** Whether the shard no longer knows if this free name ever had a volume. */
+    public boolean isFolded() {
+        return location == null && cell > 0 && cell <= MAX_FLOOR_ID;
+    }
+
+    boolean isTombstone() {
+        return location == null && cell != 0;
+    }
+
+    /** This free entry, raised so that it can stand for the other too. */
+    CatalogEntry covering(CatalogEntry other) {
+        return new CatalogEntry(
+                Math.max(version, other.version),
+                Math.max(epoch, other.epoch),
+                cell,
+                Math.max(horizon, other.horizon),
+                null);
     }
 
     boolean isUnused() {

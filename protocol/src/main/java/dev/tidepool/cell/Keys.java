@@ -46,6 +46,11 @@ public final class Keys implements Writable {
         return pairs.length;
     }
 
+    /** What one pair adds to {@link #sizeBytes}. */
+    public static int sizeOf(Bytes key, Bytes value) {
+        return new WireWriter().bytes(key).bytes(value).size();
+    }
+
     public Bytes get(Bytes key) {
         WireReader in = reader();
         byte[] wanted = key.toArray();

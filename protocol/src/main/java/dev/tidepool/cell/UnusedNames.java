@@ -10,7 +10,7 @@ import java.util.function.Function;
 
 /**
  * A shard's entries for names that never had a volume. Anybody can mistype a name, so only the newest few keep an entry.
- * The others are merged into one, which stands for every name that has none. See journal/keyed-refusals.md.
+ * The others are merged into the floor, which stands for every name that has none. See journal/keyed-refusals.md.
  */
 public final class UnusedNames {
     /** Starts the names whose fences record refused creations. */
@@ -22,7 +22,7 @@ public final class UnusedNames {
     static final int MAX_ENTRIES = 64;
 
     /** Those names are merged here from level 4 on, so that other fences put no creation in doubt. */
-    private static final Bytes REFUSALS_KEY = Bytes.utf8(CellState.SYSTEM_PREFIX + "r");
+    static final Bytes REFUSALS_KEY = Bytes.utf8(CellState.SYSTEM_PREFIX + "r");
 
     private UnusedNames() {}
 
@@ -33,7 +33,19 @@ public final class UnusedNames {
         return name -> name.startsWith(REFUSAL_PREFIX) && !apart.isEmpty() ? CatalogEntry.decode(apart) : others;
     }
 
-    /** Past the limit, merges the older half. No name's version or horizon falls, and claims under way start again. */
+    static Bytes floorKeyOf(String name) {
+        return name.startsWith(REFUSAL_PREFIX) ? REFUSALS_KEY : KEY;
+    }
+
+    static boolean isFloorKey(Bytes key) {
+        return key.equals(KEY) || key.equals(REFUSALS_KEY);
+    }
+
+    static String nameOf(Bytes key) {
+        return new String(key.toArray(), StandardCharsets.UTF_8);
+    }
+
+    /** Past the limit, merges the older half. No name's version, epoch or horizon falls, and claims under way start again. */
     static Keys bounded(Keys shard, boolean atLevel4) {
         return merged(shard, MAX_ENTRIES, MAX_ENTRIES / 2, atLevel4);
     }
@@ -44,10 +56,14 @@ public final class UnusedNames {
     }
 
     private static Keys merged(Keys shard, int limit, int kept, boolean atLevel4) {
+        Function<String, CatalogEntry> unlisted = entriesIn(shard);
         var unused = new ArrayList<Map.Entry<Bytes, CatalogEntry>>();
         shard.forEach((key, value) -> {
             CatalogEntry entry = CatalogEntry.decode(value);
-            if (entry.isUnused() && !key.equals(KEY) && !key.equals(REFUSALS_KEY)) {
+            // A fence or dismissal of a name that has no entry gives it a copy of the floor.
+            boolean copied = entry.isFolded()
+                    && entry.cell() == unlisted.apply(nameOf(key)).cell();
+            if ((entry.isUnused() || copied) && !isFloorKey(key)) {
                 unused.add(Map.entry(key, entry));
             }
         });
@@ -55,7 +71,6 @@ public final class UnusedNames {
             return shard;
         }
         unused.sort(Comparator.comparingLong(each -> each.getValue().horizon()));
-        Function<String, CatalogEntry> unlisted = entriesIn(shard);
         var sums = new TreeMap<Bytes, CatalogEntry>(Map.of(KEY, unlisted.apply("")));
         boolean apart = atLevel4 || !shard.get(REFUSALS_KEY).isEmpty();
         if (apart) {
@@ -63,17 +78,13 @@ public final class UnusedNames {
         }
         var changes = new TreeMap<Bytes, Bytes>();
         for (var each : unused.subList(0, unused.size() - kept)) {
-            boolean isRefusal = new String(each.getKey().toArray(), StandardCharsets.UTF_8).startsWith(REFUSAL_PREFIX);
-            sums.merge(apart && isRefusal ? REFUSALS_KEY : KEY, each.getValue(), UnusedNames::covering);
+            sums.merge(apart ? floorKeyOf(nameOf(each.getKey())) : KEY, each.getValue(), CatalogEntry::covering);
             changes.put(each.getKey(), Bytes.EMPTY);
         }
-        sums.forEach((key, sum) ->
-                changes.put(key, Bytes.wrap(new CatalogEntry(sum.version() + 1, 0, 0, sum.horizon(), null).encode())));
+        sums.forEach((key, sum) -> {
+            var floor = new CatalogEntry(sum.version() + 1, sum.epoch(), sum.cell(), sum.horizon(), null);
+            changes.put(key, Bytes.wrap(floor.encode()));
+        });
         return shard.with(changes);
-    }
-
-    private static CatalogEntry covering(CatalogEntry one, CatalogEntry other) {
-        return new CatalogEntry(
-                Math.max(one.version(), other.version()), 0, 0, Math.max(one.horizon(), other.horizon()), null);
     }
 }

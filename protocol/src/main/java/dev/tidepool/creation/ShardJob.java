@@ -238,7 +238,9 @@ final class ShardJob {
 
     /** The claim holds only for this version of the entry, so no delay after this can revive a later volume. */
     private void reuseUnlessLate(Order order, CatalogEntry entry) {
-        if (Objects.equals(order.firstSeenCell, entry.cell()) && order.mayReuseName.getAsBoolean()) {
+        // A folded name looks like a new one, and new names need no key.
+        if (entry.isFolded()
+                || (Objects.equals(order.firstSeenCell, entry.cell()) && order.mayReuseName.getAsBoolean())) {
             makeCell(order, entry);
         } else {
             order.done.accept(Creation.OVERTAKEN);
@@ -408,7 +410,7 @@ final class ShardJob {
         }
         if (entry.version() > cell.seenVersion() + 1
                 && entry.epoch() > first.record().epoch()) {
-            return Creation.without(Status.UNKNOWN, "the name was deleted and created again meanwhile");
+            return Creation.without(Status.UNKNOWN, "the name may have been created and deleted meanwhile");
         }
         if (entry.location() != null
                 && !(full && entry.names(cell.order().volume.heritage().replaces()))) {

@@ -2,6 +2,7 @@ package dev.tidepool.cli.admin;
 
 import dev.tidepool.catalog.Page;
 import dev.tidepool.catalog.Shards;
+import dev.tidepool.cell.Folding;
 import dev.tidepool.cell.Location;
 import dev.tidepool.cell.Seat;
 import dev.tidepool.cell.ShardEra;
@@ -18,6 +19,7 @@ import dev.tidepool.recovery.Salvage;
 import dev.tidepool.recovery.ShardRebuild;
 import dev.tidepool.recovery.Turn;
 import dev.tidepool.recovery.Wreck;
+import dev.tidepool.roster.Protocol;
 import dev.tidepool.roster.RosterChange;
 import dev.tidepool.topology.Words;
 import dev.tidepool.witness.DiskCheck.Finding;
@@ -157,9 +159,11 @@ public final class Rescue implements AutoCloseable {
                 lost.isEmpty() ? List.of() : unanimous(done -> salvage.volumesOf(List.copyOf(lost.keySet()), done));
         Map<Integer, List<Wreck>> byShard =
                 volumes.stream().collect(Collectors.groupingBy(cell -> Shards.keyOf(cell.name()) % shards));
+        long nowUs = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+        Folding folding = operator.protocol() >= Protocol.V5 ? new Folding(nowUs, List.of()) : null;
         var rebuilds = new TreeMap<Integer, ShardRebuild>();
         lost.forEach((shard, wreck) ->
-                rebuilds.put(shard, new ShardRebuild(wreck, byShard.getOrDefault(shard, List.of()), word)));
+                rebuilds.put(shard, new ShardRebuild(wreck, byShard.getOrDefault(shard, List.of()), word, folding)));
         return rebuilds;
     }
 

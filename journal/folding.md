@@ -1,0 +1,52 @@
+# Deleted names in bounded space
+
+A tombstone was kept for good, and a shard takes 176 KiB. A model that tested 0.6.0 created and deleted 40-byte names in a catalog of one shard. After 2,950 deletions the shard refused
+every new name, with no volume in it, and `status` said "All is well". By arithmetic, a fleet of 2,000,000 volumes that replaces 1% a day would stop after 15 months.
+
+## What replaces a tombstone
+
+All but the last were rejected on paper.
+
+| Option | Trouble |
+| --- | --- |
+| Drop old tombstones | The name's next volume starts in epoch 1, and a server that was off for a year is granted its old epoch |
+| Start every volume at the time in microseconds | Safety rests on clocks, and every program that expects epoch 1 breaks at once |
+| A filter of deleted names | It fills too. It only puts off the day when every name looks deleted |
+| **Fold tombstones into one floor** | In a shard that has folded, new names start above 1 |
+
+The floor has the form of a tombstone, and a look-up gives it for every name that has no entry. So callers of 0.6.0 need no change: to them each such name had a volume that is now deleted.
+Only the members must agree on how to fold, so the member that proposes an amendment adds `Folding` from level 5 on. A shard folds only when an amendment would not fit, which keeps epoch 1 for as long as it can be kept.
+
+## The rules
+
+A model that reviewed the plan found the first five. The others came up in the building. Each has a scripted test that failed when the rule was taken out, and `fold.pml` breaks without any of the first six.
+
+| Rule | Without it |
+| --- | --- |
+| Each fold gives the floor a new id | A slow try of a key skips the horizon, and answers 404 for a key that was applied |
+| The floor's version is above all that it folds | A creator takes a claim that won for one that lost |
+| Merging unused names keeps the floor's epoch, and takes in copies of the floor | 65 mistyped names bring epoch 1 back, or fill the shard |
+| A rebuilt shard goes by the surviving floor | `recover catalog` gives the name to a stale row |
+| No horizon that is ahead is folded | One key from a fast clock stops keyed writes in all new volumes of the shard |
+| The floor's epoch is one above all that it folds | A creator that missed its volume's whole life makes it again, or says that it failed. This rule reaches 0.6.0's creators, which go by the epoch |
+| A tombstone is stored with its date | A Java client's deletion has no time in its horizon, so it would be folded at once |
+| To a creation with no key, a folded name is new | After one fold, every `create` over HTTP with no key got 400 |
+| A fold spares the names that are being created | Those creations end as unknown |
+
+A rebuild folds too, since its survivors may still hold the tombstones that had made room for later volumes. And the clean-up of a folded cell lists no name, or it would grow the shard back.
+
+## A shard that fills within a day
+
+The plan was to fold only what is a day old. That caps a shard at about 2,700 deletions a day, and at a handful if volumes nearly fill it. So age became a preference, and no promise rests on it: the model folds at any age.
+If the day-old tombstones do not make room, the oldest quarter of the rest goes, which keeps the floor's horizon as far back as the room allows.
+
+## What it costs
+
+**A late `create` with no key can bring a folded name back.** That cannot be had otherwise: a shard of bounded size cannot tell every deleted name from a new one, and new names need no key.
+The try must be held up for a day, or for as long as its shard takes to fill. The volume is empty and above all old epochs. With a key it ends as unknown.
+
+Only the member that a creator asked knows that the name is being created. Creators all ask the same one, but a fold that another member proposes can still end a creation as unknown.
+
+A forced deletion or a recovered volume leaves an epoch of 16 digits. Once that is folded, the shard's new volumes have such epochs too.
+
+On 7 real nodes with one shard, 32 callers at once created and deleted 4,000 names over HTTP, and no creation failed.

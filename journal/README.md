@@ -107,6 +107,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | [model-check](model-check.md) | Spin searches the protocol's departures from Paxos | Current |
 | [reboot-model](reboot-model.md) | Spin searches the return from a reboot | Current |
 | [simulator](simulator.md) | Planted bugs measure whether the random faults bite | Current |
+| [simulated-callers](simulated-callers.md) | Request keys, credentials, bars and watches get a level of the simulator, with judges that go by decisions | Current |
 | [test-time](test-time.md) | Tests run side by side, scaled to the cores | Current |
 | [verifier](verifier.md) | A history is split by epoch, and then searched by key | Current |
 | [replay](replay.md) | A wait counts from when its operation was due | Current |

@@ -130,8 +130,8 @@ No seed has shown a wrong answer or a lost write.
 ## Not covered
 
 The sealed transport, the gateway and real files are outside it. Tasks take no virtual time, so it says nothing about
-speed or overload. All parties share one clock rate. Names that are deleted and created again are checked for one live
-cell and rising epochs, but take no client traffic. At fleet level, progress is required only after the faults end.
+speed or overload. All parties share one clock rate. Request keys, credentials, bars and watches have
+[a level of their own](simulated-callers.md). At fleet level, progress is required only after the faults end.
 
 ## Large states
 

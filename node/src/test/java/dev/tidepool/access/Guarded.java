@@ -14,15 +14,14 @@ import dev.tidepool.driver.Request;
 import dev.tidepool.driver.Route;
 import dev.tidepool.env.Claims;
 import dev.tidepool.env.Role;
-import dev.tidepool.env.Signer;
 import dev.tidepool.repair.Pool;
 import dev.tidepool.rpc.Method;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.store.Table;
 import dev.tidepool.testing.SimHost;
+import dev.tidepool.testing.SimSigner;
 import dev.tidepool.volumes.Volumes;
-import dev.tidepool.wire.Bytes;
 import dev.tidepool.wire.Writable;
 import java.util.Arrays;
 import java.util.List;
@@ -50,18 +49,7 @@ final class Guarded {
         cell = pool.routes.get(0).cell();
         first = pool.newest(cell);
         members = first.membership().nodes();
-        Signer signer = new Signer() {
-            @Override
-            public Bytes sign(byte[] message) {
-                return Bytes.utf8("secret " + Arrays.hashCode(message));
-            }
-
-            @Override
-            public boolean verifies(byte[] message, Bytes signature) {
-                return sign(message).equals(signature);
-            }
-        };
-        pool.running.values().forEach(each -> each.node().access().use(this::nowSeconds, signer));
+        pool.running.values().forEach(each -> each.node().access().use(this::nowSeconds, new SimSigner()));
     }
 
     long nowSeconds() {

@@ -13,7 +13,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A simulated node, as the taker of keyed requests. */
-record Gateway(Node node) implements KeyedRequests.Means {
+public record Gateway(Node node) implements KeyedRequests.Means {
     @Override
     public ClusterClock clock() {
         return node.clock();
@@ -36,6 +36,7 @@ record Gateway(Node node) implements KeyedRequests.Means {
 
     @Override
     public void create(NewVolume volume, Request.@Nullable Key key, long timeoutNs, Consumer<Creation> done) {
-        new Creator(node.rpc(), node.roster().view()).create(volume, key, timeoutNs, done);
+        var creator = new Creator(node.rpc(), node.roster().view());
+        node.roster().servers().learn(volume.servers(), () -> creator.create(volume, key, timeoutNs, done));
     }
 }

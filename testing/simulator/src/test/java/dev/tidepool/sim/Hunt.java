@@ -54,7 +54,7 @@ final class Hunt {
                                     + failure.getValue().getMessage())
                             .orElse("NOT CAUGHT"));
         }
-        return seeds.size() == bugs.size();
+        return !bugs.isEmpty() && seeds.size() == bugs.size();
     }
 
     /** Such a seed shows a real bug, and says nothing of the planted one. */
@@ -69,10 +69,13 @@ final class Hunt {
     }
 
     void saveSeeds() throws IOException {
+        lastSeeds.putAll(seeds);
         Files.write(
                 LAST_SEEDS,
-                seeds.entrySet().stream()
-                        .map(bug -> bug.getValue() + " " + bug.getKey())
+                PlantedBug.all().stream()
+                        .map(PlantedBug::name)
+                        .filter(lastSeeds::containsKey)
+                        .map(name -> lastSeeds.get(name) + " " + name)
                         .toList());
     }
 }

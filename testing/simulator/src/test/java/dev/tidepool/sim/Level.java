@@ -1,5 +1,6 @@
 package dev.tidepool.sim;
 
+import dev.tidepool.sim.callers.Callers;
 import dev.tidepool.sim.cell.CellRun;
 import dev.tidepool.sim.cell.RivalsRun;
 import dev.tidepool.sim.fleet.FleetRun;
@@ -10,6 +11,7 @@ enum Level {
     CELL,
     RIVALS,
     FLEET,
+    CALLERS,
     FULL_SIZE;
 
     /** Throws if the run breaks a promise, or production code throws. */
@@ -18,6 +20,7 @@ enum Level {
             case CELL -> CellRun.run(world);
             case RIVALS -> RivalsRun.run(world);
             case FLEET -> FleetRun.runSmall(world);
+            case CALLERS -> FleetRun.runUnder(world, Callers::new);
             case FULL_SIZE -> FleetRun.runFullSize(world);
         }
     }

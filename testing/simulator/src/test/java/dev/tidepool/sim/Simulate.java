@@ -46,10 +46,18 @@ public final class Simulate {
     @Command(description = "Plants each known bug in a copy of the code, and exits with 1 if any goes unnoticed.")
     int planted(
             @Option(names = "--save-seeds", description = "Notes each catching seed, to be tried first next time.")
-                    boolean save)
+                    boolean save,
+            @Option(
+                            names = "--only",
+                            paramLabel = "TEXT",
+                            defaultValue = "",
+                            description = "Plants only the bugs with this in their level or name.")
+                    String only)
             throws IOException, ReflectiveOperationException, InterruptedException, ExecutionException {
         var hunt = new Hunt();
-        boolean caughtAll = hunt.run(PlantedBug.all());
+        boolean caughtAll = hunt.run(PlantedBug.all().stream()
+                .filter(bug -> (bug.level() + " " + bug.name()).contains(only))
+                .toList());
         if (save) {
             hunt.saveSeeds();
         }

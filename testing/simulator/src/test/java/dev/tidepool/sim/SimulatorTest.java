@@ -77,8 +77,36 @@ class SimulatorTest {
         assertClean(Sweep.run(Level.FLEET, 1, 200, 1), situations.toArray(String[]::new));
     }
 
+    @Test
+    void keysCredentialsBarsAndWatchesKeepEveryPromise() throws InterruptedException {
+        assertClean(
+                Sweep.run(Level.CALLERS, 1, 100, 1),
+                "key: retried after a swap",
+                "key: retried after a deletion",
+                "key: retried after a re-creation",
+                "key: retried under the horizon",
+                "key: refused, GONE",
+                "key: refused, BARRED",
+                "key: refused, EXISTS",
+                "key: refused, BAD_INPUT",
+                "key: unknown, EARLY",
+                "key: unknown, BARRED",
+                "credential: a server's command was decided",
+                "credential: an outsider skipped a phase",
+                "credential: a revoked one got CREDENTIAL_REVOKED",
+                "credential: some nodes missed a revocation",
+                "bar: BAR IN_USE",
+                "bar: UNBAR OK",
+                "bar: a copy was asked for a barred server",
+                "fault: a quorum needs members that missed a command",
+                "slot: takeover",
+                "slot: a veto was overridden",
+                "watch: a later record",
+                "watch: a deletion");
+    }
+
     @ParameterizedTest
-    @EnumSource(names = {"CELL", "FLEET"})
+    @EnumSource(names = {"CELL", "FLEET", "CALLERS"})
     void aSeedReplaysExactly(Level level) {
         var fingerprints = new HashSet<Long>();
         for (long seed = 1; seed <= 3; seed++) {

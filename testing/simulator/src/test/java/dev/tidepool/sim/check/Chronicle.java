@@ -25,6 +25,13 @@ public final class Chronicle {
     private final Map<Long, Life> cells = new LinkedHashMap<>();
     private final Set<Action> applied = new HashSet<>();
     private final Set<Action> ruledOut = new HashSet<>();
+    private final Set<Long> promoteKeys = new HashSet<>();
+    private final List<Listener> listeners = new ArrayList<>();
+
+    /** Hears of each slot at the moment of its deciding vote. */
+    public interface Listener {
+        void decided(CellState before, Batch value, CellState after);
+    }
 
     private static final class Life {
         final List<CellState> states = new ArrayList<>();
@@ -36,6 +43,10 @@ public final class Chronicle {
         this.world = world;
         world.wires.watch(new Scrutineer(world, this::elected));
         world.wires.onDecision(this::announced);
+    }
+
+    public void listen(Listener listener) {
+        listeners.add(listener);
     }
 
     public void watch(Replicas replicas) {
@@ -86,6 +97,11 @@ public final class Chronicle {
         ruledOut.add(action);
     }
 
+    /** A try that met a veto is proposed as a refusal, which does not show that it is a promote's. */
+    void notePromote(long key) {
+        promoteKeys.add(key);
+    }
+
     private void elected(Decision decision) {
         Life life = cells.get(decision.cell());
         if (life != null && decision.slot() < life.states.size()) {
@@ -132,6 +148,7 @@ public final class Chronicle {
                 checkOnce(life, command, before, after);
             }
         }
+        listeners.forEach(listener -> listener.decided(before, decision.value(), after));
     }
 
     /** The mark changes no state, which {@link #witness} checks. */
@@ -147,7 +164,8 @@ public final class Chronicle {
         Result result = after.receipts().find(command.id());
         Result first = life.firstResults.putIfAbsent(command.id(), result);
         // A promote whose receipt was dropped runs again, and must end as it did.
-        boolean once = first == null || (command.action() instanceof Action.Promote && endAlike(first, result));
+        boolean promote = command.action() instanceof Action.Promote || promoteKeys.contains(command.id());
+        boolean once = first == null || (promote && endAlike(first, result));
         Violation.unless(gained == 1 && once, "applied twice: %s", command);
         if (result.verdict() == Verdict.OK) {
             Violation.unless(!ruledOut.contains(command.action()), "said not to be applied, then was: %s", command);

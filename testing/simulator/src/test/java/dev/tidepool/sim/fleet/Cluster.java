@@ -18,6 +18,7 @@ import dev.tidepool.sim.world.World;
 import dev.tidepool.store.Store;
 import dev.tidepool.store.Trust;
 import dev.tidepool.testing.SimCore;
+import dev.tidepool.testing.SimSigner;
 import dev.tidepool.topology.NodeInfo;
 import dev.tidepool.topology.Site;
 import dev.tidepool.volumes.Volumes;
@@ -30,7 +31,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The nodes and storage servers of one run, and ways to reach them. */
-final class Cluster {
+public final class Cluster {
     private static final int SEEDS = 3;
 
     /** What a message takes on the fastest of the shared cores, and how many times as long on the slowest. */
@@ -38,9 +39,9 @@ final class Cluster {
 
     private static final int SLOWEST = 6;
 
-    final List<NodeInfo> infos = new ArrayList<>();
+    public final List<NodeInfo> infos = new ArrayList<>();
     final List<Machine> machines = new ArrayList<>();
-    final Map<String, Site> servers = new LinkedHashMap<>();
+    public final Map<String, Site> servers = new LinkedHashMap<>();
     final List<Integer> seeds;
     final List<Integer> clientIds = new ArrayList<>();
     boolean discoveryFrozen;
@@ -101,6 +102,7 @@ final class Cluster {
         var config = new Node.Config(member.info, seeds, health, () -> scheduler.nowNs() / 1_000, repair, false);
         member.node = new Node(config, scheduler, port, store, world.random.split());
         member.node.indexNames();
+        member.node.access().use(() -> scheduler.nowNs() / Scheduler.SECOND, new SimSigner());
         Freezer.attach(member.node.catalog(), member.node.replicas(), scheduler, () -> discoveryFrozen);
         var addressBook = new HashSet<>(seeds);
         member.node.roster().view().followNodes(node -> addressBook.add(node.id()));
@@ -124,18 +126,17 @@ final class Cluster {
         return members.containsKey(id);
     }
 
-    NodeInfo info(int id) {
+    public NodeInfo info(int id) {
         return members.get(id).info;
     }
 
     /** Null if it does not run. */
-    @Nullable
-    Node node(int id) {
+    public @Nullable Node node(int id) {
         return machine(id).isUp() ? members.get(id).node : null;
     }
 
     /** A new process that is no node. */
-    Wires.Port newClient() {
+    public Wires.Port newClient() {
         clientIds.add(-1 - clientIds.size());
         return world.wires.start(-clientIds.size());
     }

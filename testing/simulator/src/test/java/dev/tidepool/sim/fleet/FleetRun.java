@@ -48,6 +48,7 @@ public final class FleetRun implements Nemesis.Targets {
     private final Traffic traffic;
     private List<Long> cells = List.of();
     private boolean nemesisStruck;
+    private int mostAlteredDisks = Integer.MAX_VALUE;
 
     private FleetRun(World world, Cluster.Size size, HealthSettings health, RepairSettings repair) {
         this.world = world;
@@ -61,13 +62,45 @@ public final class FleetRun implements Nemesis.Targets {
         traffic = new Traffic(world, chronicle, testimony, List.copyOf(cluster.servers.keySet()));
     }
 
-    /** Holds and retention last seconds instead of minutes, so that they end in the middle of the faults. */
     public static void runSmall(World world) {
         boolean crowded = world.chance(CROWDED_SHARE);
         int nodes = world.pick(crowded ? List.of(36, 48, 72) : List.of(7, 8, 9, 10, 12, 12, 18, 24));
         if (crowded) {
             world.reach("fleet: over 32 nodes on shared cores");
         }
+        FleetRun run = small(world, nodes, crowded);
+        run.open(world.pick(List.of(0, 0, 1, 2)));
+        run.storm(world.anyScale(4 * SECOND, 20 * SECOND));
+        run.recover();
+        if (world.chance(0.5)) {
+            run.blackOut();
+        } else if (world.chance(0.4)) {
+            run.rollBackOneDisk();
+        }
+        if (!crowded) {
+            run.retireOneCellsNodes();
+        }
+        run.close();
+    }
+
+    /** The same faults, under a load that brings its own volumes and judges. */
+    public static void runUnder(World world, Load.Maker maker) {
+        FleetRun run = small(world, world.pick(List.of(7, 8, 9, 10, 12, 14)), false);
+        run.mostAlteredDisks = 1; // A bar that three nodes missed holds against no more.
+        run.found(0);
+        Load load = maker.make(world, run.cluster, run.chronicle);
+        long stormNs = world.anyScale(4 * SECOND, 30 * SECOND);
+        Nemesis nemesis = run.perhapsRouseNemesis(stormNs);
+        world.atRandomMoments(world.random.nextInt(4), stormNs / 2, () -> run.disasters.strike(stormNs / 2));
+        run.nemesisStruck = true; // The load cuts links too.
+        load.runFor(stormNs);
+        nemesis.heal();
+        run.recover();
+        load.close();
+    }
+
+    /** Holds and retention last seconds instead of minutes, so that they end in the middle of the faults. */
+    private static FleetRun small(World world, int nodes, boolean crowded) {
         int racks = world.pick(List.of(1, 3, 4, 6, 6));
         var size = new Cluster.Size(
                 nodes,
@@ -82,19 +115,7 @@ public final class FleetRun implements Nemesis.Targets {
                 world.anyScale(SECOND, 10 * SECOND),
                 world.anyScale(SECOND / 10, 10 * SECOND),
                 10 * SECOND);
-        var run = new FleetRun(world, size, health, repair);
-        run.open(world.pick(List.of(0, 0, 1, 2)));
-        run.storm(world.anyScale(4 * SECOND, 20 * SECOND));
-        run.recover();
-        if (world.chance(0.5)) {
-            run.blackOut();
-        } else if (world.chance(0.4)) {
-            run.rollBackOneDisk();
-        }
-        if (!crowded) {
-            run.retireOneCellsNodes();
-        }
-        run.close();
+        return new FleetRun(world, size, health, repair);
     }
 
     /** The largest fleet that Tidepool is meant for, with its default settings. */
@@ -111,11 +132,15 @@ public final class FleetRun implements Nemesis.Targets {
         run.close();
     }
 
-    private void open(int rivalFounders) {
+    private void found(int rivalFounders) {
         births.found(size.shards(), rivalFounders);
         Violation.unless(
                 within(RECOVERY_NS, () -> cluster.machines.stream().allMatch(this::isReady)),
                 "some node never got the roster");
+    }
+
+    private void open(int rivalFounders) {
+        found(rivalFounders);
         cells = births.createAll(size.volumes());
         cells.forEach(cell -> testimony.add(chronicle.states(cell).get(0)));
         for (int left = 2 + world.random.nextInt(3); left > 0; left--) {
@@ -130,12 +155,17 @@ public final class FleetRun implements Nemesis.Targets {
         return cluster.node(machine.id).roster().ready();
     }
 
-    private void storm(long stormNs) {
+    private Nemesis perhapsRouseNemesis(long stormNs) {
         var nemesis = new Nemesis(world, cluster.machines, this, stormNs / 3);
         if (world.chance(0.6)) {
             nemesisStruck = true;
             nemesis.begin(stormNs / world.anyScale(2, 20));
         }
+        return nemesis;
+    }
+
+    private void storm(long stormNs) {
+        Nemesis nemesis = perhapsRouseNemesis(stormNs);
         traffic.begin(cells, stormNs / world.anyScale(30, 200));
         world.atRandomMoments(1 + world.random.nextInt(4), stormNs / 2, () -> disasters.strike(stormNs / 2));
         world.atRandomMoments((long) world.noneOrUpTo(10), stormNs, () -> births.race(world.pick(CONTESTED_NAMES)));
@@ -158,7 +188,8 @@ public final class FleetRun implements Nemesis.Targets {
 
     @Override
     public boolean mayLoseDisk(Machine machine) {
-        return disasters.mayLose(machine);
+        return (disasters.lost.size() < mostAlteredDisks || disasters.lost.contains(machine.id))
+                && disasters.mayLose(machine);
     }
 
     /** Members that lose touch at the very moment of an image confirm it, and a quorum allows for one such disk. */

@@ -2,6 +2,7 @@ package dev.tidepool.sim.world;
 
 import dev.tidepool.consensus.Consensus;
 import dev.tidepool.consensus.Decision;
+import dev.tidepool.env.Claims;
 import dev.tidepool.env.Network;
 import dev.tidepool.env.Scheduler;
 import dev.tidepool.repair.batch.Step;
@@ -103,15 +104,20 @@ public final class Wires {
         return port;
     }
 
+    /** Null if the party has the cluster key. */
+    public @Nullable Claims credentialOf(int party) {
+        return ports.get(party).credential;
+    }
+
     public void setWeather(Weather newWeather) {
         world.trace.note("%s", newWeather);
         weather = newWeather;
     }
 
-    /** Hears each decision that a driver announces, whether or not anyone else gets to know. */
+    /** Hears each decision that a sound driver announces, whether or not anyone else gets to know. */
     public void onDecision(Consumer<Decision> listener) {
         watch(packet -> {
-            if (packet.asks(Consensus.DECIDE)) {
+            if (packet.asks(Consensus.DECIDE) && !ports.get(packet.from).rogue) {
                 listener.accept(Decision.read(packet.requestBody()));
             }
         });
@@ -236,6 +242,8 @@ public final class Wires {
 
         private IntPredicate knownAddresses = node -> true;
         private @Nullable SimCore core;
+        private @Nullable Claims credential;
+        private boolean rogue;
 
         private Port(int id, long run, SimScheduler.Party loop) {
             this.id = id;
@@ -252,6 +260,17 @@ public final class Wires {
         public Scheduler runOn(SimCore shared) {
             core = shared;
             return shared.timersOf(loop);
+        }
+
+        /** From now on it asks under a credential. A rogue's own code is not told so, and holds nothing back. */
+        public void useCredential(Claims claims, boolean asRogue) {
+            credential = claims;
+            rogue = asRogue;
+        }
+
+        @Override
+        public @Nullable Claims claims() {
+            return rogue ? null : credential;
         }
 
         public Rpc newRpc() {
@@ -284,17 +303,22 @@ public final class Wires {
         private void hear(Packet packet) {
             world.trace.delivered(packet);
             if (packet.isRequest) {
-                requests.heard(new Sender(this, packet), packet.bytes);
+                requests.heard(new Sender(ports.get(packet.from), this, packet), packet.bytes);
             } else {
                 replies.heard(packet.from, packet.bytes);
             }
         }
     }
 
-    private record Sender(Port answerer, Packet request) implements Network.Caller {
+    private record Sender(Port asker, Port answerer, Packet request) implements Network.Caller {
         @Override
         public long id() {
             return request.run;
+        }
+
+        @Override
+        public @Nullable Claims claims() {
+            return asker.credential;
         }
 
         @Override

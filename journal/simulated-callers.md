@@ -1,0 +1,49 @@
+# Request keys, credentials, bars and watches in the simulator
+
+## The problem
+
+Request keys had 44 pages of bugs in 0.6.0, and bars and revocations 24. The simulator could find few of them. Its keys went straight to a driver, its bars were a switch
+in one cell's members, and it had no credential and no watch. Names that were deleted and created again took no keyed write.
+
+## Decisions
+
+**A level of its own, `callers`.** It shares the fleet's nodes, faults and audit, and brings its own load. The other options were judged on paper.
+
+| option | verdict |
+| --- | --- |
+| Add them to `cell` | Fences, bars and revocations need the catalog and the roster, which would have been stubs |
+| Add them to `fleet` | A bar's hand-overs are writes that no client's history has, and a retried refusal has two records, so the history verifier would have needed exceptions. Every saved seed would have been dealt anew |
+| **A new level** | Chosen. The price is that this load has no search for a linearization |
+
+**Judges go by decisions, not answers.** A key that is refused and then applied fails the run, even if no try hears of the grant.
+`Tenures` follows the catalog's decisions, so a key or a watch is judged across all the cells that have had its name.
+
+**A command's author is whoever first asks for votes on it.** Anyone may finish another's value, so the driver that gets it decided proves nothing.
+A takeover has no author, so it needs some claim under a good credential. A key that was retried is exempt from the check for revocation, since two parties can then propose the same command.
+
+**An outsider is the production driver, not told of its credential.** So its own guards are off, and only members can stop it. It also sends accepts, decisions and states with no first phase.
+
+**Faults alter at most one disk in a run**, since a bar that three nodes missed is promised against no more. Up to three nodes still die for good.
+
+## What it took to catch the planted bugs
+
+Fourteen of 17 fell within 18 seeds of the first version. The other three need a member that missed a bar or a revocation. The entries are first failing seeds, so each is one sample.
+A dash is a miss within the number of seeds in brackets.
+
+| faults | a bar closes no slot | no deferral after a missed bar | a takeover after a missed revocation |
+| --- | --- | --- | --- |
+| Up to three nodes hear only servers during the command (500) | - | - | - |
+| They are members of one volume, alone get the votes just before the command, and three others go silent after it. Secondaries read before they promote (800) | 184 | - | - |
+| Repair also stalls meanwhile, and the run waits for the command (400) | not run | 63 | 392 |
+
+A command waits 5 s or more for silent nodes. That is long enough for repair to take their seats, or for a short storm to end. `Eclipse` is the last row.
+
+## False alarms
+
+- A keyed `create` ended as `not_applied` because the catalog was silent, and another try of it was granted. The API says that this settles no other try. The judge now requires only that not every try failed.
+- 2 of 800 seeds gave one key two receipts. Both were refusals of a promote, which may run again. After a veto it is proposed as a bare refusal, so the judge had not known it for a promote.
+
+## Not covered
+
+Tokens, expiry, renewal, `remove-server`, wrong clocks on nodes, callers of 0.6.0, and a server that breaks the protocol in its own volumes.
+The steps of `credential revoke` are in the command line's module, so `Operators` restates them.

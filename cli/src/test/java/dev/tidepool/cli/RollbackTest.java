@@ -41,6 +41,30 @@ class RollbackTest {
     }
 
     @Test
+    void restoreAndRecoverNameALivingCellThatIsBehindTheClaimsOrTheBackup() throws IOException, InterruptedException {
+        try (var yard = new Yard(folder)) {
+            forgetAPromote(yard);
+            yard.ok("vouch --moved zone:z");
+            yard.awaitOk("list");
+            yard.ok("backup", folder.resolve("after"));
+            Path claims = Files.writeString(
+                    folder.resolve("claims.csv"),
+                    "server,volume,epoch,primary,secondary,mirror,first_epoch\ns2,v0,2,s2,,,1\n");
+
+            assertThat(yard.run("restore --trust-records", folder.resolve("before")).exitsWith(Exit.UNKNOWN))
+                    .contains("not restored: v0: its cell answers, but below");
+            assertThat(yard.run("restore", folder.resolve("after"), "--claims", claims).exitsWith(Exit.UNKNOWN))
+                    .contains("not restored: v0: its cell answers, but below");
+            assertThat(yard.run("recover volumes --claims", claims).exitsWith(Exit.UNHEALTHY))
+                    .contains("rolled back: v0");
+
+            yard.awaitOk("promote v0 --server s2 --epoch 1");
+            assertThat(yard.ok("restore", folder.resolve("before"), "--claims", claims)).contains("1 exist");
+            yard.ok("recover volumes --claims", claims);
+        }
+    }
+
+    @Test
     void aRecoveryFromItIsNoRollback() throws IOException, InterruptedException {
         try (var yard = new Yard(folder)) {
             forgetAPromote(yard);
@@ -62,6 +86,7 @@ class RollbackTest {
         try (var client = open(yard)) {
             assertThat(client.hold("v0").join()).isInstanceOf(Reply.Ok.class);
         }
+        yard.ok("backup", folder.resolve("before"));
         yard.ok("down");
         Folders.replace(nodes, folder.resolve("copy"));
         yard.reboot();

@@ -33,6 +33,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Makes volumes anew from their images, in a {@link NewEra}. */
 public final class Reviver {
+    public static final String WENT_BACK = "its cell answers, but below an epoch that the backup, a claim or the plan"
+            + " shows. Follow \"The cluster has forgotten decisions\" in docs/runbooks.md";
+
+    private static final String BEGAN_EARLY = "another volume of this name may use its epochs again. If that was"
+            + " created ahead of the restore, delete it, and run this again";
+
     /** Enough to keep the nodes' messages full, at no more than 32 MiB of keys. */
     private static final int BATCH = 4_096;
 
@@ -194,10 +200,7 @@ public final class Reviver {
                 noteStandIn(name, answered.state().record().primary(), notes);
                 followsBackup(volume, answered.state(), follows -> {
                     if (!follows) {
-                        problems.put(
-                                name,
-                                "another volume of this name may use its epochs again. If that was created"
-                                        + " ahead of the restore, delete it, and run this again");
+                        problems.put(name, answered.state().cell() == volume.image.cell() ? WENT_BACK : BEGAN_EARLY);
                     }
                     done.run();
                 });
@@ -213,12 +216,12 @@ public final class Reviver {
         });
     }
 
-    /** Tells whether the name's volume is the backup's, or is proven to have begun above all epochs of that one. */
+    /** Tells whether the name's volume is the backup's with no epoch forgotten, or is proven to have begun above them all. */
     private void followsBackup(Unmade volume, CellState found, Consumer<Boolean> done) {
         Image saved = volume.image;
         long epoch = found.record().epoch();
         if (found.cell() == saved.cell()) {
-            done.accept(true);
+            done.accept(epoch >= Math.max(saved.record().epoch(), volume.lastEpoch));
         } else if (epoch <= saved.record().epoch() || epoch < volume.lastEpoch) {
             done.accept(false);
         } else if (epoch >= earliestEra || !sameCluster) {
@@ -306,10 +309,8 @@ public final class Reviver {
             noteStandIn(volume.name(), Objects.requireNonNull(route.record()).primary(), notes);
         } else if (!creation.problem().isEmpty()) {
             problems.put(volume.name(), creation.problem());
-        } else if (route.cell() != order.image.cell() || Names.isStandIn(volume.primary())) {
-            unmade.add(new Unmade(order.image, order.lastEpoch, "it was deleted during this run"));
         } else {
-            existed++;
+            unmade.add(new Unmade(order.image, order.lastEpoch, "it was deleted during this run"));
         }
     }
 }

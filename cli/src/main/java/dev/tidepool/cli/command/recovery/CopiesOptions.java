@@ -112,14 +112,13 @@ final class CopiesOptions {
         return strays.isEmpty() ? "" : "claimed, but not found in " + where + ": " + Words.some(strays) + "\n";
     }
 
-    /** The volume exists, so its rows are no mistake. */
-    void excuse(String volume) {
-        if (listed != null) {
-            listed.match(volume);
+    /** The volume exists, so its rows are no mistake. Returns the highest epoch in them, or 0. */
+    long excuse(String volume) {
+        Copies planned = listed == null ? null : listed.match(volume);
+        if (planned != null) {
+            return planned.lastEpoch();
         }
-        if (claims != null) {
-            claims.match(volume);
-        }
+        return claims == null ? 0 : ServerClaim.highestEpoch(claims.match(volume));
     }
 
     /** Refuses a plan with a row that neither {@link #of} nor {@link #excuse} was asked about. */

@@ -164,8 +164,11 @@ public final class RecoverCommand extends ClusterCommand {
         var toClear = new TreeMap<String, VolumeRecord>();
         // A run that was killed may have made some of these, and told nobody.
         var withoutCopy = new ArrayList<String>();
+        var wentBack = new ArrayList<String>();
         Harvester.Gaps gaps = harvester.findSilent(READ_TIMEOUT, image -> {
-            copies.excuse(image.name());
+            if (copies.excuse(image.name()) > image.record().epoch()) {
+                wentBack.add(image.name());
+            }
             Reviver.noteStandIn(image.name(), image.record().primary(), withoutCopy);
             if (shutOuts.touch(image.record())
                     || (saved != null && saved.shutOuts().touch(image.record()))) {
@@ -194,10 +197,12 @@ public final class RecoverCommand extends ClusterCommand {
                 .forEach(shard -> text.append("not examined: catalog shard " + shard + " did not answer\n"));
         var result = new TreeMap<String, Object>(
                 Map.of("lost", losses.names(), "left_alone", waiting, "unlisted_shards", gaps.unlistedShards()));
+        wentBack.forEach(name -> text.append("rolled back: " + name + ": " + Reviver.WENT_BACK + "\n"));
+        result.put("rolled_back", wentBack);
         List<Loss> chosen = losses.all().stream()
                 .filter(loss -> acts && copiesOf(loss) != null)
                 .toList();
-        boolean whole = waiting.isEmpty() && gaps.unlistedShards().isEmpty();
+        boolean whole = waiting.isEmpty() && wentBack.isEmpty() && gaps.unlistedShards().isEmpty();
         // A backup's bars and revocations count even if no volume is lost.
         if (!chosen.isEmpty() || (acts && saved != null)) {
             Reviver.Tally tally = replace(operator, rescue, chosen, saved, rosterMayBeOlder);

@@ -29,8 +29,7 @@ record ServerClaim(
      * @param decided the last record that Tidepool is known to have granted
      */
     static Copies judge(List<ServerClaim> claims, Image image, VolumeRecord decided) {
-        long highest =
-                claims.stream().mapToLong(claim -> claim.record.epoch()).max().orElse(0);
+        long highest = highestEpoch(claims);
         if (highest == 0) {
             return Copies.unknown(0, "no server claims it");
         }
@@ -46,6 +45,10 @@ record ServerClaim(
         return doubt == null
                 ? new Copies(List.of(latest.get(0).record.primary()), highest, named, "")
                 : Copies.unknown(highest, doubt);
+    }
+
+    static long highestEpoch(List<ServerClaim> claims) {
+        return claims.stream().mapToLong(claim -> claim.record.epoch()).max().orElse(0);
     }
 
     private static @Nullable String doubt(

@@ -6,7 +6,7 @@ import java.util.Locale;
 /** The phrases that reports share. */
 public final class Words {
     /** The first steps of a recovery. Both only look, and say what comes next. */
-    public static final String RECOVER_COMMAND = "tidepool recover catalog && tidepool recover volumes --plan plan.csv";
+    public static final String RECOVER_COMMAND = "tidepool recover catalog && tidepool recover volumes";
 
     private static final int MAX_NAMES_SHOWN = 12;
 

@@ -25,6 +25,7 @@ import dev.tidepool.rpc.Nothing;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.testing.KnownBug;
 import dev.tidepool.wire.Bytes;
+import dev.tidepool.roster.RosterChange;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -143,6 +144,30 @@ class NoBallotTest {
                                 .isEqualTo(cluster.server("s0")
                                         .answer(Transaction.READ)
                                         .record()));
+    }
+
+    @Test
+    void soIsOneAtFourSeconds() {
+        leaveAVoteOpen();
+        cluster.pool.network.distance(reader.id, 2 * SECOND);
+        cluster.pool.clock.after(20 * SECOND, cluster.pool.network::heal);
+        assertThat(reader.run("v0", Request.of(Transaction.READ, 300 * SECOND))).isInstanceOf(Outcome.Answered.class);
+    }
+
+    @Test
+    void soIsOneWhoseOpenVoteNamesABarredServer() {
+        cluster.pool.network.heal();
+        leaveAVoteOpen();
+        cluster.pool.change(new RosterChange().barServer("s2", true));
+        cluster.cutNodesFromEachOther();
+        Outcome whileCut = reader.run("v0", Request.of(Transaction.READ, 30 * SECOND));
+        cluster.pool.network.heal();
+
+        assertThat(reader.run("v0", Request.of(Transaction.READ, 30 * SECOND))).isInstanceOf(Outcome.Answered.class);
+        KnownBug.expect(
+                "reader-needs-members-to-meet",
+                "NO_MAJORITY",
+                () -> assertThat(whileCut).isInstanceOf(Outcome.Answered.class));
     }
 
     /** A caller of 0.6.0 asks a member to lead a round for it with these three methods. */

@@ -96,6 +96,7 @@ Start with [consensus](consensus.md), [fast-path](fast-path.md) and [five-until-
 | [status-advice](status-advice.md) | One list of advice serves the terminal and the page | Current |
 | [false-alarms](false-alarms.md) | A survey carries its age, a loss is confirmed by the members, and only a lockout pages | Current |
 | [recovery](recovery.md) | A lost cell is replaced, in an epoch from the clock | Current, with the corrections in [operator-mistakes](operator-mistakes.md) and [clocks](clocks.md) |
+| [volume-identity](volume-identity.md) | A volume has an identity, and `restore` and `recover` take proof or ask | Current |
 | [operator-mistakes](operator-mistakes.md) | A recovery may be suspended, `explain` reads the cell, and `attach` checks its server | Current |
 | [rollout](rollout.md) | A rollout plans its steps from the real cells, and cells have no colours | Current |
 | [staged-rollout](staged-rollout.md) | A release goes to two racks, their zone and each other zone, and is judged by real traffic | Current |

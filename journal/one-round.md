@@ -1,5 +1,23 @@
 # One round of Paxos
 
+## One class has the rules
+
+In 0.6.0 the client's proposer and repair's swaps each had their own copy of the rules of a round. The proposer restarted its round from 16 places, some of them under a method that went on using the old one.
+Boots, fewer datagrams and speed work would all have had to change both copies.
+
+`Round` now makes the two requests and says what their replies prove. It has no timer and sends nothing, which `ArchitectureTest` checks, so `RoundTest` can test it by tables.
+Each of the proposer's events returns what comes next, and one method acts on that. Resending, admission and the back-off in a duel each have a class.
+
+| lines | 0.6.0 | after the change |
+| --- | ---: | ---: |
+| `Proposer` | 574 | 438 |
+| `QuorumCall` | 557 | 375 |
+| `Backlog` | 438 | 274 |
+| `Round` | | 267 |
+| The package `driver`, with the other changes of that time | 3,370 | 3,636 |
+
+So the files are smaller, and the package is not. The gain is that each rule is written once.
+
 ## Led rounds are deleted
 
 A credential with no copy of a volume gets no ballot. In 0.6.0, when such a caller needed one to finish a dead writer's slot, a member
@@ -29,3 +47,9 @@ A caller of 0.6.0 still asks for a led round, with method 121. A new member answ
 Clients before 0.6.0 send the attach after their own promote in `Ballot.KEPT`, with no first phase and no look-up of the secondary. Members checked the secondary for them.
 Dropping that check alone would let such a client attach a server that does not exist. So members veto every new vote in that ballot, which makes a client of 0.5.0 look the server up and take an ordinary round.
 A vote in that ballot that is already on a disk counts like any other. Members also no longer close a vetoed slot for clients of 0.4.0, which hear no veto. Those time out.
+
+## An independent check
+
+A model that wrote none of this read `Round`, `Proposer` and `Reconfiguration` against the invariants, and found no fault. It also wrote the first section, from the commits.
+No proposer of 0.6.0 uses the kept ballot, so the searches for its owners were rightly deleted from the models.
+Two cases had gone with the tests of led rounds: a reader at a round trip of 4 s, and one behind a vote that a bar vetoes. `NoBallotTest` has them again, and both readers are answered once the cut ends.

@@ -30,14 +30,17 @@ The table gives the faults, of five, in which `status` shows the alarm. Without 
 
 | what s0 has done meanwhile | s1's client has restarted | it kept running |
 | --- | ---: | ---: |
-TABLE
+| nothing | 5 | 3 |
+| was granted epoch 2 | 5 | 3 |
+| that, and a write | 5 | 5 |
+| went on to epoch 3 | 0 | 0 |
 
-MISSES
+That is 26 of 40. In 8 of the misses s1 is refused with epoch 3, which looks like a true successor. In the other 6 a running client is told that its own record still holds.
 
 **It does not prevent the second grant.** s0 never saw epoch 2, so its client has nothing to object to. In all 30 cases in which s0 asked, it was granted the epoch.
 The guard keeps s1 from acting on the wrong record, and it calls an operator. If s1 asks first, that can be before any harm.
 
-It also misses a forgotten `put` or `cas`, a volume that was created after the image, and a record from the last second before a client was killed. Lists are not checked.
+It also misses a forgotten `put` or `cas`, a record that only a watch's notices brought, a volume that was created after the image, and a record from the last second before a client was killed. Lists are not checked.
 
 ## A wrong guess
 
@@ -50,5 +53,14 @@ An agent's `/readyz` and `/metrics` read one of its volumes with no cached state
 
 ## False alarms
 
-For one run, every party in the tests of `node` and in the seeded simulator got a guard that only counted. FALSE
 `RecordGuardTest` and `RollbackTest` keep the cases that could misfire: overtaking answers, a retried grant, a reused name, `recover` and `restore`.
+
+## An independent check
+
+A model that wrote none of this looked for false alarms on seven real nodes. One agent kept running, one was stopped meanwhile, and one was of 0.6.0.
+Their volumes were deleted and created again, deleted by force, restored, and recovered from older folders. All 18 promotes that followed were granted at the first try, and no alarm was raised.
+
+It found that `restore` and `recover volumes` ignored the same evidence. On a cluster that had gone back they exited with 0, though the backup or the claims had a later epoch than the living cell.
+They now name each such volume (`RollbackTest`). That costs `restore` one more read for each volume that exists, and gives the operator a whole list, where `status` has a few examples.
+
+It left one miss as it is. A volume that was created after the image is answered as missing. The name's entry is then below the client's epoch, but so is that of a deleted volume whose shard was rebuilt, and that would be a false alarm.

@@ -21,3 +21,5 @@ It does not name one whose epoch has already passed the backup's.
 [That is fixed](restore-passes-early-twin.md). `RecoveryTest.norIsOneThatHasPassedTheBackupsEpoch` is the expected failure for what is left.
 
 **The expected failure was checked** by a model that wrote none of it. It fails because `restore` exits with 0, and any other wrong answer fails the build.
+
+**Ended in 0.7.0**, with its expected failure, by [a new design](../volume-identity.md): `restore` names every early volume (`RecoveryTest`).

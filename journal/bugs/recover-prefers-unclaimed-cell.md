@@ -25,3 +25,5 @@ If no cell is known to have had the name, [the operator chooses](recover-tie-goe
 `ShardRebuildTest.aRestoredCellGetsItThoughTheSurvivorsMissedBothTheDeletionAndTheRestore` is the expected failure for what is left.
 
 **The expected failure was checked** by a model that wrote none of it. The older cell gets the name, as described. Its rows are also those of a killed restore, so only leaving the choice to the operator could pass it safely.
+
+**Ended in 0.7.0**, with its expected failure, by [a new design](../volume-identity.md): the operator chooses between such cells (`ShardRebuildTest`).

@@ -18,3 +18,5 @@ Two histories leave the same rows on every survivor. In one, the creator install
 **Test.** `RecoveryTest.aRecoveryLeavesNoLivingCellToABarredServer`.
 `LimitsOfRecoveryTest.theCellOfAStoppedCreationGetsNoName` is an expected failure.
 `RecoveryDoubtsTest` has the unanswered hand-over.
+
+**Ended in 0.7.0**, with its expected failure, by [a new design](../volume-identity.md): such a cell waits for the operator's word (`SalvageTest`).

@@ -28,3 +28,5 @@ The survivors were cut off, and hold the same in both. Either choice loses block
 A second model found the two witnesses above, which the first fix had left out.
 Neither helps if the operator's machine is slow too and the servers that saw the later epochs are silent.
 For the copies, letting the servers claim each volume with their saved epochs fails in the same way, as a silent one may be the last primary.
+
+**Ended in 0.7.0**, with its expected failure, by [a new design](../volume-identity.md): the servers' claims prove a primary, or the operator names one (`ClaimsTest`).

@@ -16,3 +16,5 @@ would destroy what a later release could save, so that needs the operator's word
 **Cost.** One method, used from protocol level 4 on.
 
 **Tests.** `SalvageTest.aStateThatThrowsStopsNoSearchAndIsNotTakenForLost`. `LimitsOfRecoveryTest.aVolumeWhoseStateThrowsCanBeDeleted` is an expected failure.
+
+**Ended in 0.7.0**, with its expected failure, by [a new design](../volume-identity.md): `delete --force` erases such a volume (`ErasureTest`).

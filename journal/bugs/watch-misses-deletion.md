@@ -25,3 +25,5 @@ In each case `recover` of 0.5.0, run at the time that the entry's epoch spells, 
 **A check of the changed test.** The third fix changed the set-up of `andIfTheNameWasDeletedTwice`. A model that had not written the change read it, and found it as strict.
 The assertion, the two deletions, the 1,800 s cut and the wait are the same, and a failure is no longer excused. The era now comes from the roster, where the old test gave its epoch straight to the creator.
 The fix would not pass that old set-up, but no command leads to it: `NewEra.begin` raises the roster's era before any volume starts in it. Neither form covers members whose rosters all lack the era.
+
+**Ended in 0.7.0**, with its expected failure, by [a new design](../volume-identity.md): a watch compares identities (`WatchTest`).

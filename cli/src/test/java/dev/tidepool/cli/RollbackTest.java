@@ -51,15 +51,18 @@ class RollbackTest {
                     folder.resolve("claims.csv"),
                     "server,volume,epoch,primary,secondary,mirror,first_epoch\ns2,v0,2,s2,,,1\n");
 
-            assertThat(yard.run("restore --trust-records", folder.resolve("before")).exitsWith(Exit.UNKNOWN))
+            assertThat(yard.run("restore --trust-records", folder.resolve("before"))
+                            .exitsWith(Exit.UNKNOWN))
                     .contains("not restored: v0: its cell answers, but below");
-            assertThat(yard.run("restore", folder.resolve("after"), "--claims", claims).exitsWith(Exit.UNKNOWN))
+            assertThat(yard.run("restore", folder.resolve("after"), "--claims", claims)
+                            .exitsWith(Exit.UNKNOWN))
                     .contains("not restored: v0: its cell answers, but below");
             assertThat(yard.run("recover volumes --claims", claims).exitsWith(Exit.UNHEALTHY))
                     .contains("rolled back: v0");
 
             yard.awaitOk("promote v0 --server s2 --epoch 1");
-            assertThat(yard.ok("restore", folder.resolve("before"), "--claims", claims)).contains("1 exist");
+            assertThat(yard.ok("restore", folder.resolve("before"), "--claims", claims))
+                    .contains("1 exist");
             yard.ok("recover volumes --claims", claims);
         }
     }

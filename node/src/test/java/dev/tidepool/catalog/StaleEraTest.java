@@ -37,7 +37,9 @@ class StaleEraTest {
 
         assertThat(amend(new Amendment.Claim("lost", 0, 1, cell)).answer()).isNull();
         assertThat(world.entry("lost").location()).isNull();
-        assertThat(world.created("lost").record().epoch()).as("the name is not spoiled").isEqualTo(ERA);
+        assertThat(world.created("lost").record().epoch())
+                .as("the name is not spoiled")
+                .isEqualTo(ERA);
     }
 
     @Test

@@ -202,7 +202,8 @@ public final class RecoverCommand extends ClusterCommand {
         List<Loss> chosen = losses.all().stream()
                 .filter(loss -> acts && copiesOf(loss) != null)
                 .toList();
-        boolean whole = waiting.isEmpty() && wentBack.isEmpty() && gaps.unlistedShards().isEmpty();
+        boolean whole =
+                waiting.isEmpty() && wentBack.isEmpty() && gaps.unlistedShards().isEmpty();
         // A backup's bars and revocations count even if no volume is lost.
         if (!chosen.isEmpty() || (acts && saved != null)) {
             Reviver.Tally tally = replace(operator, rescue, chosen, saved, rosterMayBeOlder);

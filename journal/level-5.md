@@ -63,4 +63,12 @@ Until it has risen, such a node may have to go back. Two places still ask whethe
 
 ## With the real programs
 
-RESULTS
+A model that wrote none of this ran `.ci/upgrade` once, on three busy cores, before rejoining and refill were built. Nine nodes went from 0.6.0 to 0.7.0 one by one, and four went back and forth.
+Of 99,776 operations, `tidepool verify` found no broken promise. Agents of 0.6.0 made 4,824 of them, and all were answered.
+`status`, the metric, `upgrade callers` and `upgrade finish` named the old callers. An agent and a Java client that had been stopped throughout failed over at level 5, and 0.6.0 refused a folder of that level.
+
+The run still failed, with 26 findings that an epoch went back. All were repeats of refusals, since the history has none without those. The five that it printed were traced, and the judge was at fault.
+A caller abandons a try that was refused, and a new node answers its retry with the current record. A node of 0.6.0 then repeats the first refusal, which is older, and which the caller never saw.
+The judge now dates such a repeat from the first try, if old nodes still run and there were several tries.
+
+A `recover` of 0.6.0 was turned away, with a message that names the release to use. Its `restore` still runs.

@@ -6,7 +6,7 @@ export const answered = ({ outcome }) => outcome === "ok" || outcome === "refuse
 export function* findings(rows) {
   for (const volume of new Set(rows.map((row) => row.request.volume))) {
     const answers = rows.filter((row) => row.request.volume === volume && answered(row) && row.record);
-    const shown = [...answers, ...answers.filter(hasCurrentRepeat).map(({ repeat }) => repeat)];
+    const shown = [...answers, ...answers.flatMap(repeatedRefusal)];
     yield* oneRecordForEachEpoch(shown);
     yield* epochsNeverGoBack(shown);
     yield* grantsAreForTheCurrentEpoch(answers);
@@ -18,9 +18,15 @@ export function* findings(rows) {
   }
 }
 
-/** The repeat of a refusal shows the current record, though a node of 0.6.0 shows the first. */
-const hasCurrentRepeat = ({ record, repeat }) =>
-  repeat?.outcome === "refused" && repeat.record && !(repeat.mayBeOld && isDeepStrictEqual(repeat.record, record));
+/**
+ * The repeat of a refusal shows the current record. A node of 0.6.0 shows that of the first refusal, which may have gone
+ * to a try that was abandoned. So it is only as new as the first try.
+ */
+function repeatedRefusal({ record, repeat, attempts, startUs }) {
+  if (repeat?.outcome !== "refused" || !repeat.record) return [];
+  const mayBeFirst = repeat.mayBeOld && (attempts > 1 || isDeepStrictEqual(repeat.record, record));
+  return [mayBeFirst ? { ...repeat, startUs } : repeat];
+}
 
 function* oneRecordForEachEpoch(answers) {
   const first = new Map();

@@ -1,6 +1,5 @@
 package dev.tidepool.inspect;
 
-import static dev.tidepool.env.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidepool.cell.Batch;
@@ -43,25 +42,20 @@ class UnclaimedCellsTest {
                 .isFalse();
     }
 
-    /** The silent members keep the level from rising. */
     @Test
     void notEvenBeforeAnOldClustersUpgradeIsFinished() {
         Pool old = Pool.heldAt(Protocol.OLDEST - 1, 1, 63, 21, 1);
-        old.change(new RosterChange().holdUpgrade(false));
-        old.clock.runFor(5 * SECOND);
         List<Integer> members = old.members(0);
-        List<Integer> all = List.copyOf(old.running.keySet());
-        List<Integer> rest =
-                all.stream().filter(node -> !members.contains(node)).toList();
-        all.forEach(old::kill);
-        rest.forEach(old::start);
-        old.clock.runFor(10 * SECOND);
-        install(
-                old,
-                rest.subList(0, Seat.PER_CELL),
-                seats -> CellState.first(UNCLAIMED, seats, "w", new VolumeRecord(1, "s5", "s6")));
+        List<Integer> rest = old.running.keySet().stream()
+                .filter(node -> !members.contains(node))
+                .limit(Seat.PER_CELL)
+                .toList();
+        old.network.cut(party -> party == -1, members::contains);
         Node node = old.at(rest.get(0)).node();
         var inspector = new Inspector(old.client, node.roster().view(), node.volumes());
+        RemovalCost before = old.await(done -> inspector.costOfRemoving(Set.copyOf(members), done));
+        assertThat(before.volumes()).isEqualTo(1);
+        install(old, rest, seats -> CellState.first(UNCLAIMED, seats, "w", new VolumeRecord(1, "s5", "s6")));
         RemovalCost cost = old.await(done -> inspector.costOfRemoving(Set.copyOf(members), done));
         assertThat(node.roster().view().protocol()).isEqualTo(Protocol.OLDEST - 1);
         assertThat(cost.volumes()).isEqualTo(1);

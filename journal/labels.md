@@ -52,3 +52,12 @@ The CSV library's comment marker misses a `#` after a space, so a small reader n
 
 We also read 146 variants of the three files, as spreadsheets and editors save them. No value was misread. 25 were refused with the line and the cause, mostly for a title above the header.
 A zone that was typed in another case passed as a new zone, and is now refused.
+
+## An independent check
+
+A model that wrote none of this restarted a real node with another node's address, an unclosed quote, a rack name of 300 bytes and a new zone. The node ran each time, and `status` said what was wrong.
+It also gave `add-servers` 17 odd files. These are valid CSV, and are read as written, though their authors may mean something else:
+
+- A comment after the last field, and single or curly quotes, become part of a label. The command then notes that no node is in that rack or zone.
+- A row that begins with `//` is data, with no note.
+- A field that opens a double quote takes in all rows up to one that closes it, with no note if its column is not used.

@@ -45,3 +45,9 @@ It leaves out removals, and disks that go back. `MissedBarTest` stalls the real 
 - A change takes one more read of four nodes. An unbar also takes a listing, a last read and a small write.
 - Two changes of one server at the same moment can both end as unknown. A change that ended as unknown has no protection.
 - An `unbar` ends as unknown while one of the server's volumes also names another server whose bar is unfinished.
+
+## An independent check
+
+A model that wrote none of this replayed old versions on real nodes, after bars and unbars by the command of 0.6.0, and after a removal and a new addition. Each was refused as stale.
+It found one fault. Once a server had ever been removed, every `unbar` raised the epochs of all its volumes, even a late one with a made-up version. Nothing marked the removal's reservation as finished, and the first unbar now does.
+Tests failed when it took out the check of versions, and the raising of epochs.

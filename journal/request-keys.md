@@ -83,3 +83,17 @@ Over HTTP and gRPC it now needs a key, whose stamp the tombstone's horizon judge
 - A keyed promote that is two or more epochs old is `forgotten`, with the record, once no member remembers that epoch. With no key it is refused.
 - After most clocks were fast, a keyed attach can be `forgotten` until the epoch changes. With no key it is granted.
 - Rows of marks that 0.6.0 stored stay on disk, unread. A cell has at most 2.5 KB of them, and most have none.
+
+## An independent check
+
+A model that wrote none of this read the change and its tests. It then called seven real nodes, three of this release and four of 0.6.0, over HTTP and gRPC and through agents of both releases.
+Promotes were granted with keys that were empty in quotes, not ASCII, 6,000 bytes long, sent in two headers, or dated centuries ahead. Keyed writes to a missing volume were `unknown`, and took effect once it existed.
+
+| what it found | now |
+| --- | --- |
+| A `create` that named a barred server got 400, and after the unbar the same UUID in capitals was granted. The catalog recorded the refusal under one spelling's id | A creation looks up every spelling |
+| The soak's judge passed a retry that showed its first values beside a newer record, or none. It also excused a withheld refusal of a promote with no key | It catches all three, as planted faults show |
+| One test had dropped two epochs from its range, and one still asked that a `create` with no key reuse a name | The first asserts their new answers, and the second is deleted |
+| [Folding](folding.md) makes a deleted name look new, so a late `create` with no key is granted again | Open. Refusing it would demand a key for every new name of that shard |
+
+It also undid five fixes: spellings, any key on a promote, the barred promote, the current record and the missing volume. A test failed for each.

@@ -27,6 +27,7 @@ import dev.tidepool.roster.RosterView;
 import dev.tidepool.rpc.Priority;
 import dev.tidepool.rpc.Rpc;
 import dev.tidepool.store.Table;
+import dev.tidepool.testing.KnownBug;
 import dev.tidepool.testing.SimHost;
 import dev.tidepool.wire.Bytes;
 import java.util.ArrayList;
@@ -92,6 +93,18 @@ class FoldedNamesTest {
         deleteAndFold();
         assertThat(pool.<Creation>await(done -> requests().create(VOLUME, key, PATIENCE_NS, done)))
                 .isEqualTo(Creation.FORGOTTEN);
+    }
+
+    @Test
+    void norDoesOneWithNoKey() {
+        create();
+        deleteAndFold();
+        var creator = new Creator(node().rpc(), node().roster().view());
+        Creation late = pool.await(done -> creator.create(VOLUME, null, () -> false, PATIENCE_NS, done));
+        KnownBug.expect(
+                "late-create-revives-volume",
+                "CREATED",
+                () -> assertThat(late.status()).isNotEqualTo(Creation.Status.CREATED));
     }
 
     @Test
